@@ -1,0 +1,74 @@
+package dev.mayfly.api.task;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+
+/** What one attempt of a task may see and touch. The read methods are thread-safe. */
+public interface TaskContext {
+  /** The index of the planned task that this one is, or was split from. */
+  int origin();
+
+  /** This task's payload. Do not modify it. */
+  byte[] payload();
+
+  /** The first position of the range. A task made by a split starts inside its origin's range. */
+  long start();
+
+  /** The end of the range, exclusive. It is fixed for an attempt, and may shrink between them. */
+  long end();
+
+  /** The position of the last checkpoint, or {@link #start} if there is none. */
+  long position();
+
+  /** What the last checkpoint's {@link Snapshot#state} received, or empty if there is none. */
+  Optional<DataInputStream> savedState();
+
+  /** What the last checkpoint's {@link Snapshot#keep} received, in order. */
+  List<StoredObject> keptState();
+
+  /**
+   * The committed segments of one of the stage's inputs, by origin and then by position. The list
+   * is the same for every attempt that shares a checkpoint.
+   */
+  List<Segment> input(int index);
+
+  /**
+   * Streams a range of a user's file, and retries stalls. Closing early is cheap.
+   *
+   * @throws BadInputException if the file is gone or has changed
+   */
+  InputStream read(InputFile file, long offset, long length) throws IOException;
+
+  /**
+   * Streams a range of an object that a task wrote. A read of the whole object checks its checksum
+   * before it delivers the last byte. Whoever reads a part checks that part, and throws {@link
+   * LostObjectException} on a mismatch.
+   *
+   * @throws LostObjectException if it is gone or corrupt; its writer then runs again
+   */
+  InputStream read(StoredObject object, long offset, long length) throws IOException;
+
+  /**
+   * Starts a segment of this task's output. It must be finished by the end of the next snapshot or
+   * the last step, and is committed with that checkpoint.
+   *
+   * @param extension the end of its key, such as {@code csv}
+   */
+  ObjectWriter createSegment(String extension) throws IOException;
+
+  /** Starts a piece of state or spilled data, which lives on only through {@link Snapshot#keep}. */
+  ObjectWriter createState() throws IOException;
+
+  /**
+   * Returns a read-only value that this stage's tasks share while their worker stays warm, such as
+   * a broadcast table. It is loaded again when the stage or its input segments differ.
+   */
+  <T> T shared(String name, Callable<T> loader) throws Exception;
+
+  /** The heap, in bytes, that the task may fill, shared values included. */
+  long memoryBudget();
+}

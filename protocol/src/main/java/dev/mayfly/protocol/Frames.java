@@ -1,0 +1,31 @@
+package dev.mayfly.protocol;
+
+import com.google.protobuf.MessageLite;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+
+/** A frame is a four-byte big-endian length, then that many bytes of one message. */
+public final class Frames {
+  /** Sent in {@code Hello}. A scheduler refuses any other. */
+  public static final int PROTOCOL_VERSION = 1;
+
+  private Frames() {}
+
+  /** Writes one frame, without flushing. */
+  public static void write(DataOutputStream out, MessageLite message) throws IOException {
+    out.writeInt(message.getSerializedSize());
+    message.writeTo(out);
+  }
+
+  /** Reads the body of one frame. */
+  public static byte[] read(DataInputStream in) throws IOException {
+    int length = in.readInt();
+    if (length < 0 || length > Limits.FRAME_BYTES) {
+      throw new IOException("a frame of " + length + " bytes is over " + Limits.FRAME_BYTES);
+    }
+    byte[] body = new byte[length];
+    in.readFully(body);
+    return body;
+  }
+}

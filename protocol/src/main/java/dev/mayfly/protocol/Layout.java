@@ -1,0 +1,54 @@
+package dev.mayfly.protocol;
+
+import java.util.OptionalLong;
+
+/**
+ * Where the engine's objects live in the bucket. Output paths hold only manifests.
+ *
+ * <pre>
+ * _mayfly/jobs/JOB/upload/SHA256          the client's JAR, code and payloads
+ * _mayfly/jobs/JOB/lists/STAGE-SHA256     segment lists, written by the leader
+ * _mayfly/jobs/JOB/TOKEN-WORKER/N.EXT     state and segments of one attempt, output included
+ * _mayfly/logs/JOB/TOKEN-WORKER-N.log     what job code printed
+ * </pre>
+ */
+public final class Layout {
+  /** The prefix that the engine keeps for itself. */
+  public static final String ROOT = "_mayfly/";
+
+  private Layout() {}
+
+  /** The folder of a job, ending in a slash. A {@code Slice}'s name is relative to it. */
+  public static String jobFolder(String job) {
+    return ROOT + "jobs/" + job + "/";
+  }
+
+  /** The folder of a job's printed output, ending in a slash. */
+  public static String logFolder(String job) {
+    return ROOT + "logs/" + job + "/";
+  }
+
+  /** The name, in a job's folder, of a client's upload with this hash. */
+  public static String uploadName(String sha256Hex) {
+    return "upload/" + sha256Hex;
+  }
+
+  /** The name, in a job's folder, of a stage's segment list with this hash. */
+  public static String listName(int stage, String sha256Hex) {
+    return "lists/" + stage + "-" + sha256Hex;
+  }
+
+  /** The start of every name, in a job's folder, that one attempt writes. Ends in a slash. */
+  public static String attemptFolder(long token, String worker) {
+    return token + "-" + worker + "/";
+  }
+
+  /** The token of the attempt that wrote a name in a job's folder, if an attempt did. */
+  public static OptionalLong attemptOf(String name) {
+    int dash = name.indexOf('-');
+    if (dash < 1 || dash > 18 || !name.chars().limit(dash).allMatch(c -> c >= '0' && c <= '9')) {
+      return OptionalLong.empty();
+    }
+    return OptionalLong.of(Long.parseLong(name, 0, dash, 10));
+  }
+}

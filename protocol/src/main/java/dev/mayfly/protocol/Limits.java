@@ -1,0 +1,30 @@
+package dev.mayfly.protocol;
+
+/** Sizes that both ends of a connection rely on. */
+public final class Limits {
+  /** The largest frame on a worker's connection, in either direction. */
+  public static final int FRAME_BYTES = 1 << 20;
+
+  /** The largest frame from a worker that has not yet shown a ticket. */
+  public static final int HELLO_BYTES = 4 << 10;
+
+  /** The most saved state that travels inside a checkpoint. */
+  public static final int INLINE_STATE = 4 << 10;
+
+  /** The most code, payload or segment list that travels inside a grant, for each part. */
+  public static final int INLINE_BLOB = 32 << 10;
+
+  /** The most characters of a failure's message, and of its stack trace. */
+  public static final int FAILURE_TEXT = 8 << 10;
+
+  /** The largest encoded job specification. */
+  public static final int JOB_SPEC_BYTES = 24 << 20;
+
+  /** The most planned tasks in one job. */
+  public static final int JOB_TASKS = 250_000;
+
+  /** The most stages in one job. */
+  public static final int JOB_STAGES = 256;
+
+  private Limits() {}
+}

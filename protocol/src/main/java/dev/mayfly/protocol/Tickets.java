@@ -1,0 +1,52 @@
+package dev.mayfly.protocol;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.Optional;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** Signs and checks the tickets that let a worker dial in. Thread-safe. */
+public final class Tickets {
+  /** What a ticket says: which invocation carried it, and until when it admits a new worker. */
+  public record Ticket(long invocation, Instant expires) {}
+
+  private final SecretKeySpec key;
+
+  public Tickets(String clusterSecret) {
+    key = new SecretKeySpec(clusterSecret.getBytes(UTF_8), "HmacSHA256");
+  }
+
+  /** Returns the ticket as signed text. */
+  public String sign(Ticket ticket) {
+    String claims = ticket.invocation() + "." + ticket.expires().toEpochMilli();
+    return claims + "." + signature(claims);
+  }
+
+  /** Returns what the text says, if this cluster signed it. The caller checks the expiry. */
+  public Optional<Ticket> verify(String text) {
+    String[] parts = text.split("\\.", -1);
+    if (parts.length != 3
+        || !MessageDigest.isEqual(
+            signature(parts[0] + "." + parts[1]).getBytes(UTF_8), parts[2].getBytes(UTF_8))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Ticket(Long.parseLong(parts[0]), Instant.ofEpochMilli(Long.parseLong(parts[1]))));
+  }
+
+  private String signature(String claims) {
+    try {
+      Mac mac = Mac.getInstance(key.getAlgorithm());
+      mac.init(key);
+      byte[] signature = mac.doFinal(("ticket " + claims).getBytes(UTF_8));
+      return Base64.getUrlEncoder().withoutPadding().encodeToString(signature);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has HmacSHA256", e);
+    }
+  }
+}

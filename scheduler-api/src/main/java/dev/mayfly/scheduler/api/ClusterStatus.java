@@ -1,0 +1,23 @@
+package dev.mayfly.scheduler.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fleet and the queue, as the leader sees them. Totals count from when it took the lead.
+ *
+ * @param slots the most workers that the scheduler will run at once
+ * @param starting invocations that have not yet dialled in
+ * @param neverDialled invocations that ended or timed out without dialling in
+ * @param fleetProblem why workers are not arriving, in the platform's or the worker's words
+ */
+public record ClusterStatus(
+    int slots,
+    int workers,
+    int busy,
+    int starting,
+    int activeJobs,
+    long queuedTasks,
+    long invoked,
+    long throttled,
+    long neverDialled,
+    @Nullable String fleetProblem) {}

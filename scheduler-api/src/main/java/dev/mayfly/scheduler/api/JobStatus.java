@@ -1,0 +1,80 @@
+package dev.mayfly.scheduler.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One job, as every job route returns it.
+ *
+ * @param submittedAt zero until it is submitted
+ * @param endedAt zero until it ends
+ * @param waitingFor why it is not moving, if it is not
+ * @param manifest the key of its manifest, once it has succeeded
+ */
+public record JobStatus(
+    String id,
+    String name,
+    String analyst,
+    String output,
+    JobState state,
+    long reservedAt,
+    long submittedAt,
+    long endedAt,
+    List<Stage> stages,
+    @Nullable String waitingFor,
+    @Nullable Failure failure,
+    @Nullable String manifest,
+    Counts counts,
+    Cost cost) {
+
+  /**
+   * Progress of one stage.
+   *
+   * @param tasks planned tasks and those made by splits
+   * @param done the share of its input that is covered, from 0 to 1
+   * @param secondsLeft an estimate, once there is progress to go by
+   */
+  public record Stage(
+      String name,
+      int tasks,
+      int running,
+      int finished,
+      double done,
+      @Nullable Double secondsLeft) {}
+
+  /** Why a job failed. The task's fields are null if no task is to blame. */
+  public record Failure(
+      String message,
+      @Nullable String stage,
+      @Nullable Integer task,
+      @Nullable Long position,
+      @Nullable String stackTrace) {}
+
+  /**
+   * What the lifecycle did for the job.
+   *
+   * @param resumes grants that started from a checkpoint
+   * @param lost leases that ended because their worker died, hung or went silent
+   * @param failures attempts that reported a failure
+   * @param fenced checkpoints and results that were refused because their lease had ended
+   */
+  public record Counts(
+      long grants,
+      long resumes,
+      long checkpoints,
+      long handoffs,
+      long yields,
+      long splits,
+      long lost,
+      long failures,
+      long fenced,
+      long rollbacks) {}
+
+  /** What the job's attempts used while they held leases, at AWS's list prices. */
+  public record Cost(
+      double workerSeconds,
+      double gbSeconds,
+      long storageReads,
+      long storageWrites,
+      double dollars) {}
+}

@@ -1,0 +1,36 @@
+package dev.mayfly.scheduler.api;
+
+import java.util.Arrays;
+import java.util.List;
+
+/** The one spelling of an output path that the log, clients and readers use. */
+public final class OutputPaths {
+  private static final int MAX_LENGTH = 200;
+
+  private OutputPaths() {}
+
+  /**
+   * Drops leading, trailing and repeated slashes.
+   *
+   * @throws IllegalArgumentException if the path cannot hold an output
+   */
+  public static String normalise(String path) {
+    List<String> parts =
+        Arrays.stream(path.split("/", -1)).filter(part -> !part.isEmpty()).toList();
+    String normal = String.join("/", parts);
+    if (parts.isEmpty() || normal.length() > MAX_LENGTH) {
+      throw new IllegalArgumentException("an output path needs 1 to " + MAX_LENGTH + " characters");
+    }
+    if (parts.contains(".")
+        || parts.contains("..")
+        || normal.chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException(
+          "the output path '" + path + "' has a '.' or '..' part, or a control character");
+    }
+    if (parts.getFirst().equals("_mayfly")) {
+      throw new IllegalArgumentException(
+          "_mayfly/ is the engine's own folder; choose another path");
+    }
+    return normal;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.mayfly.scheduler.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The second step of a submit: the planned job, whose large parts are already in storage. The
+ * fields mean what they do in job.proto.
+ */
+public record SubmitRequest(
+    String name, @Nullable Part jar, List<Stage> stages, String format, List<Column> columns) {
+
+  /** Tasks that run the same code. */
+  public record Stage(
+      String name, Part code, List<Integer> inputs, List<Task> tasks, long minSplit) {}
+
+  /** One task, which covers positions {@code [start, end)}. */
+  public record Task(long start, long end, long weight, @Nullable Part payload) {}
+
+  /** Bytes, either {@code inline} or {@code stored}. */
+  public record Part(byte @Nullable [] inline, @Nullable Stored stored) {}
+
+  /** A range of an object in the job's folder, with the range's SHA-256 in hexadecimal. */
+  public record Stored(String name, long offset, long length, String sha256) {}
+
+  /** A column of the output. */
+  public record Column(String name, String type) {}
+}

@@ -1,0 +1,81 @@
+package dev.mayfly.scheduler.core;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.OutputSpec;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.Refusal;
+import java.util.List;
+
+/** Something that the core asks its driver to do. The driver must not call back into the core. */
+public sealed interface Effect {
+  /**
+   * Appends a record to the log. The driver batches records into entries and keeps their order. If
+   * it cannot tell whether one was appended, it calls {@link SchedulerCore#follow}, and {@link
+   * SchedulerCore#lead} again if it still leads.
+   */
+  record Propose(LogRecord record) implements Effect {}
+
+  /** Sends a frame, if the connection is still open. */
+  record Send(long connection, ToWorker message) implements Effect {}
+
+  /** Closes a connection once what was sent is flushed. */
+  record Close(long connection) implements Effect {}
+
+  /** Invokes the worker function once, with no retry, with a ticket for this number. */
+  record Invoke(long invocation) implements Effect {}
+
+  /** A request is durable. */
+  record Answer(long request, JobStatus status) implements Effect {}
+
+  /** A request is refused. */
+  record Refuse(long request, Refusal refusal) implements Effect {}
+
+  /** Wakes clients that wait for a job. */
+  record JobEnded(String job) implements Effect {}
+
+  /**
+   * Emitted on every member for every record, for audit trails and checkers.
+   *
+   * @param token the fencing token that a grant was given, otherwise zero
+   */
+  record Applied(LogRecord record, Outcome outcome, long token) implements Effect {}
+
+  /** Adds to a counter, or records a duration in seconds, as the metric says. */
+  record Measured(Metric metric, String label, double value) implements Effect {}
+
+  /** Work in storage, done off the core's thread and answered with {@link Event.ChoreEnded}. */
+  record Chore(long chore, StorageWork work) implements Effect {}
+
+  /** What a chore is to do. */
+  sealed interface StorageWork {}
+
+  /** Stores an object. */
+  record Put(String key, ByteString bytes) implements StorageWork {}
+
+  /** Checks that files exist with their sizes, and finds the newest manifest at a path. */
+  record CheckOutput(String path, List<ObjectRef> files) implements StorageWork {}
+
+  /** Writes a sealed job's manifest. Its key and bytes must depend on these fields alone. */
+  record WriteManifest(
+      int format,
+      String path,
+      long version,
+      String job,
+      String owner,
+      long sealedAtMs,
+      OutputSpec output,
+      List<ObjectRef> files)
+      implements StorageWork {}
+
+  /** Lists the keys under a prefix. */
+  record ListKeys(String prefix) implements StorageWork {}
+
+  /** Deletes objects. */
+  record Delete(List<String> keys) implements StorageWork {}
+
+  /** Discards unfinished multipart uploads under a prefix. */
+  record AbortUploads(String prefix) implements StorageWork {}
+}

@@ -1,0 +1,97 @@
+package dev.mayfly.scheduler.core;
+
+import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.Hello;
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import java.util.List;
+
+/**
+ * Something that happened to the leader. Events must be handled in the order in which they arrived,
+ * ticks included. Connections and requests have positive numbers that the driver never reuses.
+ */
+public sealed interface Event {
+  /**
+   * Lets time pass. Send one about every 50 ms, and none while the last is still queued: only ticks
+   * age leases, so a backlog or a pause does not count against workers.
+   */
+  record Tick() implements Event {}
+
+  /**
+   * A connection's first frame, with a ticket that this cluster signed. The core answers it.
+   *
+   * @param worker from {@code WorkerIds}
+   * @param ticketExpired if so, only a worker that is already known gets in
+   */
+  record Dialled(
+      long connection, String worker, long invocation, boolean ticketExpired, Hello hello)
+      implements Event {}
+
+  /** A later frame. The driver acknowledges heartbeats itself, and also passes them on. */
+  record Received(long connection, FromWorker message) implements Event {}
+
+  /** The connection is closed. */
+  record Disconnected(long connection) implements Event {}
+
+  /**
+   * The platform answered an {@link Effect.Invoke}, or could not be reached.
+   *
+   * @param detail the platform's error, or what the worker returned
+   */
+  record InvocationEnded(long invocation, InvocationResult result, String detail)
+      implements Event {}
+
+  /** How an invocation ended. */
+  enum InvocationResult {
+    /** The function returned. */
+    RETURNED,
+    /** The platform says that the function crashed, failed or timed out. */
+    DIED,
+    /** 429: it never started. */
+    THROTTLED,
+    /** The call failed, so it may or may not be running. */
+    UNKNOWN
+  }
+
+  /** Who sent a request. */
+  record Caller(String analyst, boolean admin) {}
+
+  /**
+   * Answered with {@link Effect.Answer} or {@link Effect.Refuse}, as are the next two.
+   *
+   * @param body with its output path normalised
+   * @param seen the newest manifest at that path in storage
+   */
+  record Reserve(long request, Caller caller, ReserveRequest body, PublishedVersion seen)
+      implements Event {}
+
+  /** Starts a reserved job. */
+  record Submit(long request, Caller caller, String job, JobSpec spec) implements Event {}
+
+  /** Cancels a job. */
+  record Cancel(long request, Caller caller, String job) implements Event {}
+
+  /** An {@link Effect.Chore} has ended. Each gets exactly one of these. */
+  record ChoreEnded(long chore, ChoreResult result) implements Event {}
+
+  /** What came of a chore. */
+  sealed interface ChoreResult {}
+
+  /** A put, a manifest or a delete is done. */
+  record Done() implements ChoreResult {}
+
+  /** The full keys under a prefix. */
+  record Listed(List<String> keys) implements ChoreResult {}
+
+  /**
+   * What storage holds of a job's output.
+   *
+   * @param lostKeys files that storage is sure are missing, or that have another size
+   * @param seen the newest manifest at the output path
+   */
+  record Checked(List<String> lostKeys, PublishedVersion seen) implements ChoreResult {}
+
+  /** The chore failed, or its outcome is unknown. The core asks again later. */
+  record Failed(String reason) implements ChoreResult {}
+}

@@ -1,0 +1,58 @@
+package dev.mayfly.scheduler.core;
+
+import java.time.Duration;
+
+/**
+ * What an operator can tune. Only the leader reads these, so members may differ.
+ *
+ * @param slots the most workers to run at once
+ * @param workerLifetime the platform's cap, after which no zombie can still write
+ * @param idleTimeout how long a worker with nothing to do is kept, and billed
+ * @param dialTimeout how long an invocation has to dial in before it is replaced; tickets last this
+ *     long
+ * @param stuckAfter how long an attempt may first go without progress; it doubles for each retry
+ * @param reservation how long a client has to upload and submit
+ * @param history how long ended jobs and their submit keys are kept
+ * @param maxHistory the most ended jobs that are kept
+ * @param maxJobs the most jobs that are reserved or running
+ * @param maxTasks the most planned tasks in running jobs
+ */
+public record Settings(
+    int slots,
+    Duration heartbeat,
+    Duration lease,
+    Duration workerLifetime,
+    Duration idleTimeout,
+    Duration dialTimeout,
+    Duration stuckAfter,
+    Duration reservation,
+    Duration history,
+    int maxHistory,
+    int maxJobs,
+    int maxJobsPerAnalyst,
+    long maxTasks) {
+
+  /** The production settings. */
+  public static final Settings DEFAULTS =
+      new Settings(
+          3000,
+          Duration.ofSeconds(1),
+          Duration.ofSeconds(10),
+          Duration.ofMinutes(10),
+          Duration.ofSeconds(1),
+          Duration.ofSeconds(60),
+          Duration.ofSeconds(30),
+          Duration.ofMinutes(30),
+          Duration.ofDays(7),
+          5000,
+          1000,
+          200,
+          1_000_000);
+
+  public Settings {
+    if (slots < 1 || !heartbeat.isPositive() || lease.compareTo(heartbeat.multipliedBy(3)) < 0) {
+      throw new IllegalArgumentException(
+          "a scheduler needs at least one slot, and a lease of at least three heartbeats");
+    }
+  }
+}

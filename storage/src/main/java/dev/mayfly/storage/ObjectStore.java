@@ -1,0 +1,54 @@
+package dev.mayfly.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One bucket. Mayfly asks only that it keeps what it acknowledged. Implementations are thread-safe
+ * and retry passing faults, so an exception from a write means that its outcome is unknown.
+ */
+public interface ObjectStore {
+  /** Stores an object durably and atomically. */
+  void put(String key, byte[] bytes) throws IOException;
+
+  /** Starts an object of any size, which is sent in parts with bounded memory. */
+  Upload upload(String key) throws IOException;
+
+  /**
+   * Streams {@code [offset, offset + length)}, and resumes by itself after a stall or a cut.
+   *
+   * @param etag if not null, the version that the object must still have
+   * @throws NoSuchObjectException if it is missing
+   * @throws ObjectChangedException if it has another version, or ends before the range does
+   */
+  InputStream read(String key, long offset, long length, @Nullable String etag) throws IOException;
+
+  /**
+   * Returns a whole, small object.
+   *
+   * @throws NoSuchObjectException if it is missing
+   */
+  byte[] get(String key) throws IOException;
+
+  /** Describes an object, if it exists. */
+  Optional<ObjectInfo> head(String key) throws IOException;
+
+  /** Lists every object whose key starts with the prefix, in key order. */
+  List<ObjectInfo> list(String prefix) throws IOException;
+
+  /** Deletes objects. A missing one is no error. */
+  void delete(List<String> keys) throws IOException;
+
+  /** Discards the parts of unfinished uploads whose keys start with the prefix. */
+  void abortUploads(String prefix) throws IOException;
+
+  /** An object being written. It appears on {@link #commit}; closing it first discards it. */
+  abstract class Upload extends OutputStream {
+    /** Makes the object durable and visible. */
+    public abstract void commit() throws IOException;
+  }
+}
