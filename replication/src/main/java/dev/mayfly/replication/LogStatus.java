@@ -1,0 +1,29 @@
+package dev.mayfly.replication;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one member believes right now; it may be stale.
+ *
+ * @param leader the leader's name, if one is known
+ * @param gatedBecause what a restarted member is waiting for before it votes freely, if anything
+ */
+public record LogStatus(
+    Role role,
+    @Nullable String leader,
+    long term,
+    long appliedIndex,
+    @Nullable String gatedBecause,
+    List<Member> members) {
+
+  /** A member's part in the cluster. */
+  public enum Role {
+    /** Waiting to hear from the other members after a start. */
+    GATED,
+    FOLLOWER,
+    CANDIDATE,
+    LEADER,
+    STOPPED
+  }
+}

@@ -1,0 +1,17 @@
+package dev.mayfly.replication;
+
+import java.time.Duration;
+
+/**
+ * Limits and timers of the log.
+ *
+ * @param electionTimeout the least silence from a leader after which a follower stands for election
+ * @param snapshotEntries entries after which a snapshot is taken and the log before it is dropped
+ * @param snapshotBytes bytes of entries after which the same happens
+ * @param reserveBytes free disk space below which {@link ReplicatedLog#diskShortage} reports
+ */
+public record LogTuning(
+    Duration electionTimeout, long snapshotEntries, long snapshotBytes, long reserveBytes) {
+  public static final LogTuning DEFAULT =
+      new LogTuning(Duration.ofMillis(500), 50_000, 64L << 20, 512L << 20);
+}
