@@ -1,0 +1,105 @@
+package dev.mayfly.manifest;
+
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import java.io.IOException;
+import java.util.List;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * One published version of an output path. Equal manifests have equal bytes, so every leader that
+ * publishes a sealed job writes the same object.
+ *
+ * @param formatVersion {@link #FORMAT_VERSION}
+ * @param owner the analyst who submitted the job
+ * @param sealedAt Unix milliseconds
+ * @param format of the data files, such as {@code csv}
+ * @param files in the order of the job's output
+ */
+@JsonPropertyOrder({
+  "formatVersion",
+  "path",
+  "version",
+  "job",
+  "owner",
+  "sealedAt",
+  "format",
+  "columns",
+  "files"
+})
+public record Manifest(
+    int formatVersion,
+    String path,
+    long version,
+    String job,
+    String owner,
+    long sealedAt,
+    String format,
+    List<Column> columns,
+    List<DataFile> files) {
+
+  /** The one format that this build reads and writes. */
+  public static final int FORMAT_VERSION = 1;
+
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  /** A column of the output. */
+  @JsonPropertyOrder({"name", "type"})
+  public record Column(String name, String type) {}
+
+  /**
+   * One data file.
+   *
+   * @param key from the root of the bucket
+   * @param crc32c of the whole file, unsigned, as {@link java.util.zip.CRC32C#getValue} gives it
+   */
+  @JsonPropertyOrder({"key", "size", "rows", "crc32c"})
+  public record DataFile(String key, long size, long rows, long crc32c) {}
+
+  public Manifest {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalArgumentException("this build has no manifest format " + formatVersion);
+    }
+    columns = List.copyOf(columns);
+    files = List.copyOf(files);
+  }
+
+  /** Where this manifest is stored. */
+  public ManifestKey key() {
+    return new ManifestKey(path, version, job);
+  }
+
+  /** The stored form. */
+  public byte[] toBytes() {
+    return JSON.writeValueAsBytes(this);
+  }
+
+  /**
+   * Reads the stored form.
+   *
+   * @param name what to call the bytes in an error
+   */
+  public static Manifest parse(String name, byte[] bytes) throws IOException {
+    try {
+      JsonNode tree = JSON.readTree(bytes);
+      JsonNode format = tree.path("formatVersion");
+      if (!format.isInt()) {
+        throw new IOException(name + " is not a manifest: it has no formatVersion");
+      }
+      if (format.intValue() != FORMAT_VERSION) {
+        throw new IOException(
+            "%s has manifest format %d, and this build reads only format %d"
+                .formatted(name, format.intValue(), FORMAT_VERSION));
+      }
+      return JSON.treeToValue(tree, Manifest.class);
+    } catch (JacksonException e) {
+      throw new IOException(name + " is not a manifest: " + e.getOriginalMessage(), e);
+    }
+  }
+}

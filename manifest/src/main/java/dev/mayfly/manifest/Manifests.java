@@ -1,0 +1,122 @@
+package dev.mayfly.manifest;
+
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.storage.NoSuchObjectException;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The manifests in one bucket. Paths must be normalised. Thread-safe. */
+public final class Manifests {
+  /** Holds a copy of each manifest whose pruning has begun, under its usual key. */
+  private static final String PRUNING = Layout.ROOT + "pruning/";
+
+  private static final int LOOKS = 3;
+
+  private final ObjectStore store;
+
+  public Manifests(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** Publishes a manifest. */
+  public void write(Manifest manifest) throws IOException {
+    store.put(manifest.key().toString(), manifest.toBytes());
+  }
+
+  /** Lists the versions of a path, oldest first. Nested paths and other files are ignored. */
+  public List<ManifestKey> versions(String path) throws IOException {
+    return keysUnder("", path);
+  }
+
+  /** Reads one version. */
+  public Manifest read(ManifestKey key) throws IOException {
+    return readUnder("", key);
+  }
+
+  /** Reads the newest version of a path, if it has any. */
+  public Optional<Manifest> newest(String path) throws IOException {
+    for (int look = 1; ; look++) {
+      List<ManifestKey> versions = versions(path);
+      try {
+        return versions.isEmpty() ? Optional.empty() : Optional.of(read(versions.getLast()));
+      } catch (NoSuchObjectException e) {
+        // It was replaced and pruned since the listing.
+        if (look == LOOKS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * Deletes all but the newest {@code keep} versions of a path, with their data.
+   *
+   * <p>A manifest goes before its files, so no reader finds one that names missing data. A copy of
+   * it is put aside first, so a prune that is interrupted is finished by the next.
+   *
+   * @return the versions that were deleted, oldest first
+   */
+  public List<Manifest> prune(String path, int keep) throws IOException {
+    if (keep < 1) {
+      throw new IllegalArgumentException("pruning keeps at least the newest version");
+    }
+    List<ManifestKey> versions = versions(path);
+    for (ManifestKey old : versions.subList(0, Math.max(0, versions.size() - keep))) {
+      Optional<Manifest> manifest = readIfPresent("", old);
+      if (manifest.isPresent()) {
+        requireOwnFiles(manifest.get());
+        store.put(PRUNING + old, manifest.get().toBytes());
+      }
+    }
+    List<Manifest> pruned = new ArrayList<>();
+    for (ManifestKey doomed : keysUnder(PRUNING, path)) {
+      // An interrupted prune may have put aside a version that this one keeps.
+      boolean kept = versions.indexOf(doomed) >= Math.max(0, versions.size() - keep);
+      Optional<Manifest> manifest = kept ? Optional.empty() : readIfPresent(PRUNING, doomed);
+      if (manifest.isPresent()) {
+        store.delete(List.of(doomed.toString()));
+        store.delete(manifest.get().files().stream().map(Manifest.DataFile::key).toList());
+        pruned.add(manifest.get());
+      }
+      store.delete(List.of(PRUNING + doomed));
+    }
+    return pruned;
+  }
+
+  /** Keeps a manifest that was written or edited by hand from deleting someone else's data. */
+  private static void requireOwnFiles(Manifest manifest) throws IOException {
+    for (Manifest.DataFile file : manifest.files()) {
+      if (!file.key().startsWith(Layout.jobFolder(manifest.job()))) {
+        throw new IOException(
+            "%s names %s, which its job did not write, so nothing was pruned"
+                .formatted(manifest.key(), file.key()));
+      }
+    }
+  }
+
+  private List<ManifestKey> keysUnder(String root, String path) throws IOException {
+    return store.list(root + ManifestKey.prefix(path)).stream()
+        .flatMap(object -> ManifestKey.parse(path, object.key().substring(root.length())).stream())
+        .toList();
+  }
+
+  /** Another prune of the same path may have got there first. */
+  private Optional<Manifest> readIfPresent(String root, ManifestKey key) throws IOException {
+    try {
+      return Optional.of(readUnder(root, key));
+    } catch (NoSuchObjectException e) {
+      return Optional.empty();
+    }
+  }
+
+  private Manifest readUnder(String root, ManifestKey key) throws IOException {
+    Manifest manifest = Manifest.parse(root + key, store.get(root + key));
+    if (!manifest.key().equals(key)) {
+      throw new IOException(root + key + " is a copy of " + manifest.key() + ", not a manifest");
+    }
+    return manifest;
+  }
+}
