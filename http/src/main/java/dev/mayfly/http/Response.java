@@ -1,0 +1,51 @@
+package dev.mayfly.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.channels.FileChannel;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** An answer. The server adds its length, and leaves out the body when answering a HEAD. */
+public record Response(int status, Map<String, String> headers, Body body) {
+  /** What follows the headers. */
+  public sealed interface Body {
+    long length();
+  }
+
+  /** A body in memory. */
+  public record Bytes(byte[] bytes) implements Body {
+    @Override
+    public long length() {
+      return bytes.length;
+    }
+  }
+
+  /** Part of a file, sent without copying unless TLS is on. The server closes the file. */
+  public record FileRange(FileChannel file, long offset, long length) implements Body {}
+
+  /** Declares a length but sends only {@code sent}: the answer to a HEAD, or an injected stall. */
+  public record Partial(long length, Body sent) implements Body {}
+
+  public static Response empty(int status) {
+    return new Response(status, Map.of(), new Bytes(new byte[0]));
+  }
+
+  public static Response of(int status, String contentType, byte[] body) {
+    return new Response(status, Map.of("Content-Type", contentType), new Bytes(body));
+  }
+
+  public static Response text(int status, String text) {
+    return of(status, "text/plain; charset=utf-8", text.getBytes(UTF_8));
+  }
+
+  public static Response json(int status, byte[] json) {
+    return of(status, "application/json", json);
+  }
+
+  public Response withHeader(String name, String value) {
+    Map<String, String> all = new LinkedHashMap<>(headers);
+    all.put(name, value);
+    return new Response(status, all, body);
+  }
+}

@@ -1,0 +1,96 @@
+package dev.mayfly.storage;
+
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a bucket is and how to reach it.
+ *
+ * @param endpoints equivalent servers, each {@code http[s]://host[:port]}
+ * @param proxy {@code host:port} of a SOCKS5 proxy
+ * @param tls whom to trust at {@code https} endpoints
+ */
+public record StorageSettings(
+    List<URI> endpoints,
+    String bucket,
+    String region,
+    Credentials credentials,
+    @Nullable String proxy,
+    Tls tls) {
+  public static final String DEFAULT_REGION = "us-east-1";
+
+  /** The start of the names of the variables that hold the store's credentials. */
+  public static final String PREFIX = "MAYFLY_STORAGE";
+
+  private static final String ENDPOINTS = PREFIX + "_ENDPOINTS";
+  private static final String BUCKET = PREFIX + "_BUCKET";
+  private static final String REGION = PREFIX + "_REGION";
+  private static final String PROXY = PREFIX + "_PROXY";
+
+  public StorageSettings {
+    endpoints = List.copyOf(endpoints);
+    if (endpoints.isEmpty()) {
+      throw new IllegalArgumentException("storage needs at least one endpoint");
+    }
+    for (URI endpoint : endpoints) {
+      boolean web = "http".equals(endpoint.getScheme()) || "https".equals(endpoint.getScheme());
+      if (!web || endpoint.getHost() == null || endpoint.getRawPath().length() > 1) {
+        throw new IllegalArgumentException(
+            "a storage endpoint must look like http://host:port, not " + endpoint);
+      }
+    }
+  }
+
+  /** Settings for the default region, with no proxy and no truststore. */
+  public StorageSettings(List<URI> endpoints, String bucket, Credentials credentials) {
+    this(endpoints, bucket, DEFAULT_REGION, credentials, null, Tls.NONE);
+  }
+
+  /**
+   * Reads the {@code MAYFLY_STORAGE_*} and {@code MAYFLY_TLS_*} variables.
+   *
+   * @throws IllegalArgumentException naming a variable that is missing
+   */
+  public static StorageSettings fromEnvironment(Map<String, String> environment) {
+    List<URI> endpoints = new ArrayList<>();
+    for (String url : Variables.required(environment, ENDPOINTS).split(",", -1)) {
+      endpoints.add(URI.create(url.strip()));
+    }
+    String region = Variables.first(environment, REGION, "AWS_REGION");
+    return new StorageSettings(
+        endpoints,
+        Variables.required(environment, BUCKET),
+        region == null ? DEFAULT_REGION : region,
+        Credentials.fromEnvironment(environment, PREFIX),
+        Variables.first(environment, PROXY),
+        Tls.fromEnvironment(environment));
+  }
+
+  /** The variables that let another process reach the bucket. They never name a keystore. */
+  public Map<String, String> toEnvironment() {
+    StringJoiner urls = new StringJoiner(",");
+    endpoints.forEach(endpoint -> urls.add(endpoint.toString()));
+    Map<String, String> environment = new HashMap<>();
+    environment.put(ENDPOINTS, urls.toString());
+    environment.put(BUCKET, bucket);
+    environment.put(REGION, region);
+    environment.put(PREFIX + "_ACCESS_KEY", credentials.accessKey());
+    environment.put(PREFIX + "_SECRET_KEY", credentials.secretKey());
+    if (credentials.sessionToken() != null) {
+      environment.put(PREFIX + "_SESSION_TOKEN", credentials.sessionToken());
+    }
+    if (proxy != null) {
+      environment.put(PROXY, proxy);
+    }
+    if (tls.truststore() != null) {
+      environment.put(Tls.TRUSTSTORE, tls.truststore());
+      environment.put(Tls.PASSWORD, tls.password());
+    }
+    return environment;
+  }
+}
