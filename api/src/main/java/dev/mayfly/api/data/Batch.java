@@ -1,0 +1,109 @@
+package dev.mayfly.api.data;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows held as one vector for each column. It counts its rows itself, since it may have no columns:
+ * whoever fills the vectors then calls {@link #setSize}.
+ */
+public final class Batch {
+  /** The usual number of rows, chosen so that a few columns stay in the processor's cache. */
+  public static final int ROWS = 2048;
+
+  private final Vector[] columns;
+  private int size;
+
+  /** An empty batch. */
+  public Batch(List<Type> types) {
+    columns = new Vector[types.size()];
+    for (int index = 0; index < columns.length; index++) {
+      columns[index] = new Vector(types.get(index));
+    }
+  }
+
+  /** A view of existing vectors. */
+  public Batch(Vector[] columns, int size) {
+    this.columns = columns;
+    this.size = size;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public void setSize(int rows) {
+    size = rows;
+  }
+
+  /** The number of columns. */
+  public int width() {
+    return columns.length;
+  }
+
+  public Vector column(int index) {
+    return columns[index];
+  }
+
+  /** Empties the batch and keeps its arrays. */
+  public void clear() {
+    for (Vector column : columns) {
+      column.clear();
+    }
+    size = 0;
+  }
+
+  /** The heap that the vectors take. */
+  public long retainedBytes() {
+    long total = 0;
+    for (Vector column : columns) {
+      total += column.retainedBytes();
+    }
+    return total;
+  }
+
+  /** The bytes that the rows take, without spare capacity. */
+  public long usedBytes() {
+    long total = 0;
+    for (Vector column : columns) {
+      total += column.usedBytes();
+    }
+    return total;
+  }
+
+  /** Appends the rows {@code rows[from..to)} of another batch with the same types. */
+  public void appendRows(Batch source, int[] rows, int from, int to) {
+    for (int index = 0; index < columns.length; index++) {
+      columns[index].appendRows(source.columns[index], rows, from, to);
+    }
+    size += to - from;
+  }
+
+  /** Appends the rows {@code [from, to)} of another batch with the same types. */
+  public void appendRange(Batch source, int from, int to) {
+    for (int index = 0; index < columns.length; index++) {
+      columns[index].appendRange(source.columns[index], from, to);
+    }
+    size += to - from;
+  }
+
+  /** Appends a row by position, and throws as {@link Vector#append} does. */
+  public void append(Row row) {
+    if (row.size() != columns.length) {
+      throw new IllegalArgumentException("Expected " + columns.length + " values but got " + row);
+    }
+    for (int index = 0; index < columns.length; index++) {
+      columns[index].append(row.get(index));
+    }
+    size++;
+  }
+
+  /** Copies out one row, with the schema's names. */
+  public Row row(Schema schema, int row) {
+    @Nullable Object[] values = new Object[columns.length];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = columns[index].get(row);
+    }
+    return new Row(schema, values);
+  }
+}

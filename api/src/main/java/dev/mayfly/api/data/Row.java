@@ -1,0 +1,123 @@
+package dev.mayfly.api.data;
+
+import java.io.Serializable;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One immutable row, as users' functions see and return it. Values are {@link Boolean}, {@link
+ * Integer}, {@link Long}, {@link Double}, {@link BigDecimal}, {@link String}, {@link LocalDate},
+ * {@link LocalDateTime} or null. The typed getters throw on a null: ask {@link #isNull} first.
+ */
+public final class Row implements Serializable {
+  private static final long serialVersionUID = 1;
+  private static final Schema UNNAMED = Schema.of();
+
+  private final Schema schema;
+  private final @Nullable Object[] values;
+
+  Row(Schema schema, @Nullable Object[] values) {
+    this.schema = schema;
+    this.values = values;
+  }
+
+  /** A row for a function to return: values in the order of the schema declared for its result. */
+  public static Row of(@Nullable Object... values) {
+    return new Row(UNNAMED, values.clone());
+  }
+
+  /** A row whose values can be read by name. */
+  public static Row named(Schema schema, @Nullable Object... values) {
+    if (values.length != schema.size()) {
+      throw new IllegalArgumentException(values.length + " values for (" + schema + ")");
+    }
+    return new Row(schema, values.clone());
+  }
+
+  public int size() {
+    return values.length;
+  }
+
+  public List<@Nullable Object> values() {
+    return Collections.unmodifiableList(Arrays.asList(values));
+  }
+
+  public @Nullable Object get(int index) {
+    return values[index];
+  }
+
+  public @Nullable Object get(String name) {
+    return values[schema.indexOf(name)];
+  }
+
+  public boolean isNull(String name) {
+    return get(name) == null;
+  }
+
+  public boolean getBoolean(String name) {
+    return typed(name, Boolean.class);
+  }
+
+  public int getInt(String name) {
+    return typed(name, Integer.class);
+  }
+
+  /** Reads a BIGINT or an INTEGER. */
+  public long getLong(String name) {
+    return get(name) instanceof Integer value ? value.longValue() : typed(name, Long.class);
+  }
+
+  public double getDouble(String name) {
+    return typed(name, Double.class);
+  }
+
+  public BigDecimal getDecimal(String name) {
+    return typed(name, BigDecimal.class);
+  }
+
+  public String getString(String name) {
+    return typed(name, String.class);
+  }
+
+  public LocalDate getDate(String name) {
+    return typed(name, LocalDate.class);
+  }
+
+  public LocalDateTime getTimestamp(String name) {
+    return typed(name, LocalDateTime.class);
+  }
+
+  private <T> T typed(String name, Class<T> wanted) {
+    Object value = get(name);
+    if (value == null) {
+      throw new IllegalStateException("Column '" + name + "' is null: check isNull first");
+    }
+    if (!wanted.isInstance(value)) {
+      throw new IllegalArgumentException(
+          "Column '%s' is %s, not %s"
+              .formatted(name, schema.type(schema.indexOf(name)), wanted.getSimpleName()));
+    }
+    return wanted.cast(value);
+  }
+
+  /** Rows are equal if their values are, whatever the names. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Row row && Arrays.equals(values, row.values);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(values);
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.toString(values);
+  }
+}

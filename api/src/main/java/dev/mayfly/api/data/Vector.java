@@ -1,0 +1,351 @@
+package dev.mayfly.api.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A growable, reusable column of values. Not thread-safe while it is written.
+ *
+ * <p>A VARCHAR is UTF-8 in {@link #bytes}, from {@code offsets[row]} to {@code offsets[row + 1]}.
+ * Every other type is one element of {@link #longs}: 0 or 1, an integer, a double's bits, a
+ * decimal's unscaled value, days since 1970 or microseconds since 1970. Decimals that outgrow a
+ * long also have {@link #highs}. A null holds zero or the empty string.
+ *
+ * <p>Fill it with the append methods, or call {@link #resize} and write into {@link #longs}. Arrays
+ * may be longer than {@link #size}, and are replaced when the vector grows.
+ */
+public final class Vector {
+  private static final long MICROS_PER_SECOND = 1_000_000;
+
+  private final Type type;
+  private final boolean text;
+  private int size;
+  private int capacity;
+  private long[] longs = {};
+  private int[] offsets = {0};
+  private byte[] bytes = {};
+  private boolean @Nullable [] nulls;
+  private long @Nullable [] highs;
+
+  public Vector(Type type) {
+    this.type = type;
+    this.text = type.kind() == Type.Kind.VARCHAR;
+  }
+
+  public Type type() {
+    return type;
+  }
+
+  /** Whether this is a VARCHAR vector. */
+  public boolean isText() {
+    return text;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public long[] longs() {
+    return longs;
+  }
+
+  public int[] offsets() {
+    return offsets;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  /** Which rows are null. If this is null, none is. */
+  public boolean @Nullable [] nulls() {
+    return nulls;
+  }
+
+  /** The upper 64 bits of each decimal. If this is null, every value fits in {@link #longs}. */
+  public long @Nullable [] highs() {
+    return highs;
+  }
+
+  /** The heap that the arrays take. */
+  public long retainedBytes() {
+    return 8L * longs.length
+        + 4L * offsets.length
+        + bytes.length
+        + (nulls == null ? 0 : nulls.length)
+        + (highs == null ? 0 : 8L * highs.length);
+  }
+
+  /** The bytes that the rows take, without spare capacity. */
+  public long usedBytes() {
+    return text ? 4L * size + offsets[size] : (highs == null ? 8L : 16L) * size;
+  }
+
+  /** Empties the vector and keeps its arrays. */
+  public void clear() {
+    size = 0;
+    nulls = null;
+    highs = null;
+  }
+
+  /** Makes room for this many rows in all. */
+  public void reserve(int rows) {
+    if (rows > capacity) {
+      grow(rows);
+    }
+  }
+
+  private void grow(int rows) {
+    capacity = Math.max(rows, Math.max(16, capacity + (capacity >> 1)));
+    if (text) {
+      offsets = Arrays.copyOf(offsets, capacity + 1);
+    } else {
+      longs = Arrays.copyOf(longs, capacity);
+    }
+    nulls = nulls == null ? null : Arrays.copyOf(nulls, capacity);
+    highs = highs == null ? null : Arrays.copyOf(highs, capacity);
+  }
+
+  /** Makes room for this many bytes of text in all. */
+  public void reserveBytes(int total) {
+    if (total > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(total, bytes.length + (bytes.length >> 1) + 64));
+    }
+  }
+
+  /**
+   * Drops the last rows, or adds rows that are not null and whose elements of {@link #longs} (and
+   * {@link #highs}, if any) or {@link #offsets} the caller writes.
+   */
+  public void resize(int rows) {
+    reserve(rows);
+    if (rows < size && nulls != null) {
+      Arrays.fill(nulls, rows, size, false);
+    }
+    size = rows;
+  }
+
+  /** Marks an existing row as null. In a VARCHAR vector it must be empty. */
+  public void setNull(int row) {
+    if (nulls == null) {
+      nulls = new boolean[capacity];
+    }
+    nulls[row] = true;
+    if (!text) {
+      setLong(row, 0);
+    }
+  }
+
+  /** Overwrites an existing row's element of {@link #longs}. */
+  public void setLong(int row, long value) {
+    longs[row] = value;
+    if (highs != null) {
+      highs[row] = value >> 63;
+    }
+  }
+
+  /** Overwrites an existing row with a 128-bit unscaled decimal. */
+  public void setWide(int row, long high, long low) {
+    longs[row] = low;
+    if (highs == null) {
+      if (high == low >> 63) {
+        return;
+      }
+      highs = new long[capacity];
+      for (int index = 0; index < size; index++) {
+        highs[index] = longs[index] >> 63;
+      }
+    }
+    highs[row] = high;
+  }
+
+  /** Overwrites an existing row with a decimal that {@link Decimals#fit fits} the type. */
+  public void setDecimal(int row, BigDecimal value) {
+    BigInteger unscaled = Decimals.fit(value, type).unscaledValue();
+    setWide(row, unscaled.shiftRight(64).longValue(), unscaled.longValue());
+  }
+
+  public void appendNull() {
+    if (text) {
+      appendUtf8(bytes, 0, 0);
+    } else {
+      appendLong(0);
+    }
+    setNull(size - 1);
+  }
+
+  /** Appends an element of {@link #longs}, unchecked. */
+  public void appendLong(long value) {
+    reserve(size + 1);
+    setLong(size++, value);
+  }
+
+  public void appendDouble(double value) {
+    appendLong(Double.doubleToLongBits(value));
+  }
+
+  /** Appends a decimal, or throws {@link ArithmeticException} if it would lose digits. */
+  public void appendDecimal(BigDecimal value) {
+    appendLong(0);
+    setDecimal(size - 1, value);
+  }
+
+  /** Appends valid UTF-8, unchecked. */
+  public void appendUtf8(byte[] source, int offset, int length) {
+    reserve(size + 1);
+    int start = offsets[size];
+    int end = Math.addExact(start, length);
+    reserveBytes(end);
+    System.arraycopy(source, offset, bytes, start, length);
+    offsets[++size] = end;
+  }
+
+  public void appendString(String value) {
+    byte[] utf8 = value.getBytes(UTF_8);
+    appendUtf8(utf8, 0, utf8.length);
+  }
+
+  /** Appends a row of a vector of the same type. */
+  public void appendFrom(Vector source, int row) {
+    if (source.isNull(row)) {
+      appendNull();
+    } else if (text) {
+      appendUtf8(source.bytes, source.offsets[row], source.offsets[row + 1] - source.offsets[row]);
+    } else {
+      appendLong(source.longs[row]);
+      if (source.highs != null) {
+        setWide(size - 1, source.highs[row], source.longs[row]);
+      }
+    }
+  }
+
+  /** Appends the rows {@code rows[from..to)} of another vector of the same type. */
+  public void appendRows(Vector source, int[] rows, int from, int to) {
+    int at = size;
+    reserve(at + to - from);
+    if (text || source.nulls != null || source.highs != null || highs != null) {
+      for (int index = from; index < to; index++) {
+        appendFrom(source, rows[index]);
+      }
+      return;
+    }
+    long[] in = source.longs;
+    long[] out = longs;
+    for (int index = from; index < to; index++) {
+      out[at++] = in[rows[index]];
+    }
+    size = at;
+  }
+
+  /** Appends the rows {@code [from, to)} of another vector of the same type. */
+  public void appendRange(Vector source, int from, int to) {
+    reserve(size + to - from);
+    if (text || source.nulls != null || source.highs != null || highs != null) {
+      for (int row = from; row < to; row++) {
+        appendFrom(source, row);
+      }
+      return;
+    }
+    System.arraycopy(source.longs, from, longs, size, to - from);
+    size += to - from;
+  }
+
+  /**
+   * Appends a value of a class that {@link Row} lists. An Integer also serves as a BIGINT, and
+   * either as a DECIMAL. A timestamp loses what is finer than a microsecond.
+   *
+   * @throws IllegalArgumentException if its class does not suit the type
+   * @throws ArithmeticException if it does not fit the type
+   */
+  public void append(@Nullable Object value) {
+    Type.Kind kind = type.kind();
+    if (value == null) {
+      appendNull();
+    } else if (value instanceof String string && text) {
+      appendString(string);
+    } else if ((value instanceof Long || value instanceof Integer) && type.isExact()) {
+      appendWhole(((Number) value).longValue());
+    } else if (value instanceof Double number && kind == Type.Kind.DOUBLE) {
+      appendDouble(number);
+    } else if (value instanceof BigDecimal decimal && kind == Type.Kind.DECIMAL) {
+      appendDecimal(decimal);
+    } else if (value instanceof Boolean flag && kind == Type.Kind.BOOLEAN) {
+      appendLong(flag ? 1 : 0);
+    } else if (value instanceof LocalDate date && kind == Type.Kind.DATE) {
+      appendLong(date.toEpochDay());
+    } else if (value instanceof LocalDateTime time && kind == Type.Kind.TIMESTAMP) {
+      long micros = Math.multiplyExact(time.toEpochSecond(ZoneOffset.UTC), MICROS_PER_SECOND);
+      appendLong(Math.addExact(micros, time.toLocalTime().toNanoOfDay() / 1000 % 1_000_000));
+    } else {
+      throw new IllegalArgumentException(
+          "Expected " + type + " but got the " + value.getClass().getSimpleName() + " " + value);
+    }
+  }
+
+  private void appendWhole(long value) {
+    if (type.kind() == Type.Kind.DECIMAL) {
+      appendDecimal(BigDecimal.valueOf(value));
+    } else if (type.kind() == Type.Kind.INTEGER && value != (int) value) {
+      throw new ArithmeticException(value + " does not fit in INTEGER");
+    } else {
+      appendLong(value);
+    }
+  }
+
+  public boolean isNull(int row) {
+    return nulls != null && nulls[row];
+  }
+
+  public long getLong(int row) {
+    return longs[row];
+  }
+
+  /** The upper 64 bits of an integer or an unscaled decimal. */
+  public long getHigh(int row) {
+    return highs == null ? longs[row] >> 63 : highs[row];
+  }
+
+  public double getDouble(int row) {
+    return Double.longBitsToDouble(longs[row]);
+  }
+
+  /** Reads a DECIMAL, an INTEGER or a BIGINT. */
+  public BigDecimal getDecimal(int row) {
+    long high = getHigh(row);
+    return high == longs[row] >> 63
+        ? BigDecimal.valueOf(longs[row], type.scale())
+        : new BigDecimal(Decimals.join(high, longs[row]), type.scale());
+  }
+
+  public String getString(int row) {
+    return new String(bytes, offsets[row], offsets[row + 1] - offsets[row], UTF_8);
+  }
+
+  /** Reads a value as the class that {@link Row} lists for the type. */
+  public @Nullable Object get(int row) {
+    if (isNull(row)) {
+      return null;
+    }
+    return switch (type.kind()) {
+      case BOOLEAN -> Boolean.valueOf(longs[row] != 0);
+      case INTEGER -> Integer.valueOf((int) longs[row]);
+      case BIGINT -> Long.valueOf(longs[row]);
+      case DOUBLE -> Double.valueOf(getDouble(row));
+      case DECIMAL -> getDecimal(row);
+      case VARCHAR -> getString(row);
+      case DATE -> LocalDate.ofEpochDay(longs[row]);
+      case TIMESTAMP ->
+          LocalDateTime.ofEpochSecond(
+              Math.floorDiv(longs[row], MICROS_PER_SECOND),
+              (int) Math.floorMod(longs[row], MICROS_PER_SECOND) * 1000,
+              ZoneOffset.UTC);
+    };
+  }
+}

@@ -1,0 +1,60 @@
+package dev.mayfly.api.plan;
+
+import dev.mayfly.api.data.Type;
+import java.io.Serializable;
+
+/**
+ * One aggregate of a group. Nulls are skipped; with no values a count is 0 and the rest are null.
+ * {@code count(*)} counts a literal. Sums are exact, so only a final result can overflow.
+ *
+ * @param type BIGINT for a count and the argument's for MIN and MAX. A SUM or AVG of doubles is
+ *     DOUBLE, and one of exact numbers is any numeric type, rounded half up (an integral AVG,
+ *     towards zero).
+ */
+public record Aggregation(Function function, Expr argument, Type type) implements Serializable {
+  /** The aggregate functions. */
+  public enum Function {
+    COUNT,
+    SUM,
+    MIN,
+    MAX,
+    AVG
+  }
+
+  public Aggregation {
+    Type input = argument.type();
+    boolean valid =
+        switch (function) {
+          case COUNT -> type.equals(Type.BIGINT);
+          case MIN, MAX -> type.equals(input);
+          case SUM, AVG ->
+              input.isExact() ? type.isNumeric() : input.isNumeric() && type.equals(input);
+        };
+    Checks.require(valid, "Cannot take the %s of %s as %s", function, input, type);
+  }
+
+  /** An aggregate with the usual result type. */
+  public static Aggregation of(Function function, Expr argument) {
+    Type input = argument.type();
+    boolean decimal = input.kind() == Type.Kind.DECIMAL;
+    Type type =
+        switch (function) {
+          case COUNT -> Type.BIGINT;
+          case MIN, MAX -> input;
+          case SUM ->
+              decimal
+                  ? Type.decimal(Type.MAX_PRECISION, input.scale())
+                  : input.isIntegral() ? Type.BIGINT : input;
+          case AVG ->
+              decimal
+                  ? Type.decimal(Type.MAX_PRECISION, Math.max(Exprs.QUOTIENT_SCALE, input.scale()))
+                  : Type.DOUBLE;
+        };
+    return new Aggregation(function, argument, type);
+  }
+
+  /** The same aggregate of another argument. */
+  public Aggregation withArgument(Expr other) {
+    return new Aggregation(function, other, type);
+  }
+}

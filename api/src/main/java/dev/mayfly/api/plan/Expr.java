@@ -1,0 +1,155 @@
+package dev.mayfly.api.plan;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import java.io.Serializable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A typed, deterministic scalar expression with SQL's nulls. Nothing is converted implicitly here:
+ * {@link Exprs} builds expressions with the casts that they need.
+ */
+public sealed interface Expr extends Serializable {
+  Type type();
+
+  /** A column of the input. */
+  record Column(int index, Type type) implements Expr {}
+
+  /** A constant, of a class that {@link Vector#append} takes for the type. */
+  record Literal(@Nullable Object value, Type type) implements Expr {
+    public Literal {
+      Vector checked = new Vector(type);
+      checked.append(value);
+      value = checked.get(0);
+    }
+  }
+
+  /** The operators of {@link Arithmetic}. */
+  enum Operator {
+    ADD,
+    SUBTRACT,
+    MULTIPLY,
+    DIVIDE,
+    MODULO
+  }
+
+  /**
+   * Arithmetic. A DOUBLE result has DOUBLE operands, and an integral one has integral operands and
+   * divides towards zero. A DECIMAL result has integral or DECIMAL operands of any scale, and is
+   * rounded half up to its own. Exact overflow and every division by zero fail the job.
+   */
+  record Arithmetic(Operator operator, Expr left, Expr right, Type type) implements Expr {
+    public Arithmetic {
+      for (Type operand : List.of(left.type(), right.type())) {
+        Checks.require(
+            type.kind() == Type.Kind.DECIMAL
+                ? operand.isExact()
+                : type.isIntegral()
+                    ? operand.isIntegral()
+                    : type.isNumeric() && operand.equals(type),
+            "Cannot %s %s and %s into %s",
+            operator,
+            left.type(),
+            right.type(),
+            type);
+      }
+    }
+  }
+
+  /** The operators of {@link Compare}. NOT_DISTINCT is an equality that is never null. */
+  enum Comparison {
+    EQUAL,
+    NOT_EQUAL,
+    LESS,
+    LESS_OR_EQUAL,
+    GREATER,
+    GREATER_OR_EQUAL,
+    NOT_DISTINCT
+  }
+
+  /**
+   * Compares values of one type, or exact numbers of any types. Strings compare by code point. The
+   * two zeros of DOUBLE are equal, and NaN equals itself and exceeds all else.
+   */
+  record Compare(Comparison comparison, Expr left, Expr right) implements Expr {
+    public Compare {
+      Checks.require(
+          left.type().equals(right.type()) || (left.type().isExact() && right.type().isExact()),
+          "Cannot compare %s with %s",
+          left.type(),
+          right.type());
+    }
+
+    @Override
+    public Type type() {
+      return Type.BOOLEAN;
+    }
+  }
+
+  /** The operators of {@link Logic}. */
+  enum Connective {
+    AND,
+    OR
+  }
+
+  /** Three-valued AND or OR. An operand cannot fail on a row that an earlier one has decided. */
+  record Logic(Connective connective, List<Expr> operands) implements Expr {
+    public Logic {
+      operands = List.copyOf(operands);
+      operands.forEach(Checks::requireCondition);
+    }
+
+    @Override
+    public Type type() {
+      return Type.BOOLEAN;
+    }
+  }
+
+  /** Three-valued negation. */
+  record Not(Expr operand) implements Expr {
+    public Not {
+      Checks.requireCondition(operand);
+    }
+
+    @Override
+    public Type type() {
+      return Type.BOOLEAN;
+    }
+  }
+
+  /** Whether a value is null. */
+  record IsNull(Expr operand) implements Expr {
+    @Override
+    public Type type() {
+      return Type.BOOLEAN;
+    }
+  }
+
+  /** {@code then} where the condition is true, else {@code otherwise}; only that one is run. */
+  record Case(Expr condition, Expr then, Expr otherwise) implements Expr {
+    public Case {
+      Checks.requireCondition(condition);
+      Checks.require(
+          then.type().equals(otherwise.type()),
+          "The branches of a CASE are %s and %s",
+          then.type(),
+          otherwise.type());
+    }
+
+    @Override
+    public Type type() {
+      return then.type();
+    }
+  }
+
+  /** A conversion. Numbers are rounded half up, and one that does not fit fails the job. */
+  record Cast(Expr operand, Type type) implements Expr {}
+
+  /** A call of one of the engine's scalar functions, by its lower-case name. */
+  record Call(String name, List<Expr> arguments, Type type) implements Expr {
+    public Call {
+      arguments = List.copyOf(arguments);
+    }
+  }
+}

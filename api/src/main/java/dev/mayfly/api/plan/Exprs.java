@@ -1,0 +1,182 @@
+package dev.mayfly.api.plan;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Builds expressions with implicit conversions and inferred types, and takes them apart. */
+public final class Exprs {
+  public static final Expr TRUE = new Expr.Literal(true, Type.BOOLEAN);
+
+  /** The least digits after the point in a quotient or an average of decimals. */
+  static final int QUOTIENT_SCALE = 6;
+
+  private Exprs() {}
+
+  public static Expr column(Schema schema, int index) {
+    return new Expr.Column(index, schema.type(index));
+  }
+
+  /** A constant whose type follows from its class. */
+  public static Expr literal(Object value) {
+    Type type =
+        switch (value) {
+          case Boolean _ -> Type.BOOLEAN;
+          case Integer _ -> Type.INTEGER;
+          case Long _ -> Type.BIGINT;
+          case Double _ -> Type.DOUBLE;
+          case String _ -> Type.VARCHAR;
+          case LocalDate _ -> Type.DATE;
+          case LocalDateTime _ -> Type.TIMESTAMP;
+          case BigDecimal decimal -> {
+            int scale = Math.max(0, decimal.scale());
+            yield Type.decimal(Math.max(decimal.setScale(scale).precision(), scale), scale);
+          }
+          default -> throw new IllegalArgumentException("No type holds a " + value.getClass());
+        };
+    return new Expr.Literal(value, type);
+  }
+
+  /** Converts, unless the type is already right. */
+  public static Expr cast(Expr operand, Type type) {
+    return operand.type().equals(type) ? operand : new Expr.Cast(operand, type);
+  }
+
+  /** The type that values of both types are converted to when they meet. */
+  public static Type commonType(Type left, Type right) {
+    if (left.equals(right)) {
+      return left;
+    }
+    if (List.of(left, right).containsAll(List.of(Type.DATE, Type.TIMESTAMP))) {
+      return Type.TIMESTAMP;
+    }
+    Checks.require(left.isNumeric() && right.isNumeric(), "Cannot mix %s with %s", left, right);
+    if (!left.isExact() || !right.isExact()) {
+      return Type.DOUBLE;
+    }
+    if (left.isIntegral() && right.isIntegral()) {
+      return Type.BIGINT;
+    }
+    return decimal(
+        Math.max(wholeDigits(left), wholeDigits(right)), Math.max(left.scale(), right.scale()));
+  }
+
+  /** Arithmetic whose result is wide enough to be exact, up to 38 digits. */
+  public static Expr arithmetic(Expr.Operator operator, Expr left, Expr right) {
+    Type first = left.type();
+    Type second = right.type();
+    Type common = commonType(first, second);
+    if (common.kind() != Type.Kind.DECIMAL) {
+      return common.isIntegral()
+          ? new Expr.Arithmetic(operator, left, right, common)
+          : new Expr.Arithmetic(operator, cast(left, common), cast(right, common), common);
+    }
+    Type type =
+        switch (operator) {
+          case ADD, SUBTRACT -> decimal(wholeDigits(common) + 1, common.scale());
+          case MULTIPLY ->
+              decimal(wholeDigits(first) + wholeDigits(second), first.scale() + second.scale());
+          case DIVIDE ->
+              decimal(
+                  wholeDigits(first) + second.scale(), Math.max(QUOTIENT_SCALE, common.scale()));
+          case MODULO -> common;
+        };
+    return new Expr.Arithmetic(operator, left, right, type);
+  }
+
+  public static Expr compare(Expr.Comparison comparison, Expr left, Expr right) {
+    Type common = commonType(left.type(), right.type());
+    return common.isExact()
+        ? new Expr.Compare(comparison, left, right)
+        : new Expr.Compare(comparison, cast(left, common), cast(right, common));
+  }
+
+  /** The conjunction of any number of conditions. */
+  public static Expr and(List<Expr> conditions) {
+    return switch (conditions.size()) {
+      case 0 -> TRUE;
+      case 1 -> conditions.getFirst();
+      default -> new Expr.Logic(Expr.Connective.AND, conditions);
+    };
+  }
+
+  /** The conditions whose conjunction this is, in order; none for TRUE. */
+  public static List<Expr> conjuncts(Expr condition) {
+    List<Expr> conjuncts = new ArrayList<>();
+    if (condition instanceof Expr.Logic logic && logic.connective() == Expr.Connective.AND) {
+      logic.operands().forEach(operand -> conjuncts.addAll(conjuncts(operand)));
+    } else if (!condition.equals(TRUE)) {
+      conjuncts.add(condition);
+    }
+    return conjuncts;
+  }
+
+  /** The direct operands. */
+  public static List<Expr> children(Expr expr) {
+    return switch (expr) {
+      case Expr.Column _, Expr.Literal _ -> List.of();
+      case Expr.Arithmetic e -> List.of(e.left(), e.right());
+      case Expr.Compare e -> List.of(e.left(), e.right());
+      case Expr.Logic e -> e.operands();
+      case Expr.Not e -> List.of(e.operand());
+      case Expr.IsNull e -> List.of(e.operand());
+      case Expr.Case e -> List.of(e.condition(), e.then(), e.otherwise());
+      case Expr.Cast e -> List.of(e.operand());
+      case Expr.Call e -> e.arguments();
+    };
+  }
+
+  /** Replaces each direct operand. */
+  public static Expr mapChildren(Expr expr, UnaryOperator<Expr> change) {
+    List<Expr> to = children(expr).stream().map(change).toList();
+    return switch (expr) {
+      case Expr.Column _, Expr.Literal _ -> expr;
+      case Expr.Arithmetic e -> new Expr.Arithmetic(e.operator(), to.get(0), to.get(1), e.type());
+      case Expr.Compare e -> new Expr.Compare(e.comparison(), to.get(0), to.get(1));
+      case Expr.Logic e -> new Expr.Logic(e.connective(), to);
+      case Expr.Not _ -> new Expr.Not(to.get(0));
+      case Expr.IsNull _ -> new Expr.IsNull(to.get(0));
+      case Expr.Case _ -> new Expr.Case(to.get(0), to.get(1), to.get(2));
+      case Expr.Cast e -> new Expr.Cast(to.get(0), e.type());
+      case Expr.Call e -> new Expr.Call(e.name(), to, e.type());
+    };
+  }
+
+  /** Replaces every column. */
+  public static Expr mapColumns(Expr expr, Function<Expr.Column, Expr> change) {
+    return expr instanceof Expr.Column column
+        ? change.apply(column)
+        : mapChildren(expr, child -> mapColumns(child, change));
+  }
+
+  /** The indexes of the columns that the expressions read. */
+  public static BitSet columns(List<Expr> exprs) {
+    BitSet columns = new BitSet();
+    for (Expr expr : exprs) {
+      if (expr instanceof Expr.Column column) {
+        columns.set(column.index());
+      }
+      columns.or(columns(children(expr)));
+    }
+    return columns;
+  }
+
+  private static int wholeDigits(Type type) {
+    return switch (type.kind()) {
+      case INTEGER -> 10;
+      case BIGINT -> 19;
+      default -> type.precision() - type.scale();
+    };
+  }
+
+  private static Type decimal(int wholeDigits, int scale) {
+    return Type.decimal(Math.clamp((long) wholeDigits + scale, 1, Type.MAX_PRECISION), scale);
+  }
+}

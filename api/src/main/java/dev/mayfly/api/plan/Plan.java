@@ -1,0 +1,217 @@
+package dev.mayfly.api.plan;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** A relational plan. It lives on the client, where the planner turns it into stages. */
+public sealed interface Plan {
+  Schema schema();
+
+  /**
+   * Reads a table's files.
+   *
+   * @param options the table's options, such as {@code header}
+   * @param columns which columns of {@code table} it yields; the planner narrows them
+   */
+  record Scan(String location, Schema table, Map<String, String> options, List<Integer> columns)
+      implements Plan {
+    public Scan {
+      options = Map.copyOf(options);
+      columns = List.copyOf(columns);
+    }
+
+    public Scan(String location, Schema table, Map<String, String> options) {
+      this(location, table, options, IntStream.range(0, table.size()).boxed().toList());
+    }
+
+    @Override
+    public Schema schema() {
+      return table.select(columns);
+    }
+  }
+
+  /** A few constant rows. */
+  record Values(Schema schema, List<Row> rows) implements Plan {
+    public Values {
+      rows = List.copyOf(rows);
+    }
+  }
+
+  /** Keeps the rows for which the condition is true. */
+  record Filter(Plan input, Expr condition) implements Plan {
+    public Filter {
+      Checks.requireCondition(condition);
+      Checks.requireColumns(condition, input.schema());
+    }
+
+    @Override
+    public Schema schema() {
+      return input.schema();
+    }
+  }
+
+  /** Computes new columns from each row. */
+  record Project(Plan input, List<Expr> exprs, List<String> names) implements Plan {
+    public Project {
+      exprs = List.copyOf(exprs);
+      names = List.copyOf(names);
+      Schema from = input.schema();
+      exprs.forEach(expr -> Checks.requireColumns(expr, from));
+      Checks.require(exprs.size() == names.size(), "%s columns named %s", exprs.size(), names);
+    }
+
+    @Override
+    public Schema schema() {
+      return named(names, exprs.stream().map(Expr::type).toList());
+    }
+  }
+
+  /** Calls a user's function on each row. A map and a filter with a lambda are special cases. */
+  record FlatMap(Plan input, RowFunction function, Schema schema) implements Plan {}
+
+  /** INNER and LEFT yield the left and then the right columns; SEMI and ANTI only the left. */
+  enum JoinKind {
+    INNER,
+    LEFT,
+    SEMI,
+    ANTI;
+
+    public boolean yieldsRight() {
+      return this == INNER || this == LEFT;
+    }
+  }
+
+  /** How matching rows meet. BROADCAST sends the right side to every task of the left. */
+  enum JoinStrategy {
+    AUTO,
+    BROADCAST,
+    PARTITIONED
+  }
+
+  /**
+   * An equality of an expression over the left row and one of the same type over the right row.
+   *
+   * @param nullSafe whether null matches null
+   */
+  record JoinKey(Expr left, Expr right, boolean nullSafe) {
+    public JoinKey {
+      Checks.require(
+          left.type().equals(right.type()), "Cannot join %s with %s", left.type(), right.type());
+    }
+  }
+
+  /**
+   * Rows match if all keys do (there may be none) and the condition is true.
+   *
+   * @param condition over the left and then the right columns; {@link Exprs#TRUE} for none
+   */
+  record Join(
+      Plan left,
+      Plan right,
+      JoinKind kind,
+      List<JoinKey> keys,
+      Expr condition,
+      JoinStrategy strategy)
+      implements Plan {
+    public Join {
+      keys = List.copyOf(keys);
+      Schema first = left.schema();
+      Schema second = right.schema();
+      for (JoinKey key : keys) {
+        Checks.requireColumns(key.left(), first);
+        Checks.requireColumns(key.right(), second);
+      }
+      Checks.requireCondition(condition);
+      Checks.requireColumns(condition, first.concat(second));
+    }
+
+    @Override
+    public Schema schema() {
+      return kind.yieldsRight() ? left.schema().concat(right.schema()) : left.schema();
+    }
+  }
+
+  /**
+   * Yields the keys and then the aggregates of each group. Nulls form one group. With no keys there
+   * is exactly one row, and with no aggregates this is DISTINCT.
+   */
+  record Aggregate(Plan input, List<Expr> keys, List<Aggregation> aggregations, List<String> names)
+      implements Plan {
+    public Aggregate {
+      keys = List.copyOf(keys);
+      aggregations = List.copyOf(aggregations);
+      names = List.copyOf(names);
+      Schema from = input.schema();
+      keys.forEach(key -> Checks.requireColumns(key, from));
+      aggregations.forEach(aggregation -> Checks.requireColumns(aggregation.argument(), from));
+      int width = keys.size() + aggregations.size();
+      Checks.require(width == names.size(), "%s columns named %s", width, names);
+    }
+
+    @Override
+    public Schema schema() {
+      List<Type> types = new ArrayList<>();
+      keys.forEach(key -> types.add(key.type()));
+      aggregations.forEach(aggregation -> types.add(aggregation.type()));
+      return named(names, types);
+    }
+  }
+
+  /** All rows of inputs with the same types, under the first one's names. */
+  record UnionAll(List<Plan> inputs) implements Plan {
+    public UnionAll {
+      inputs = List.copyOf(inputs);
+      Schema first = inputs.getFirst().schema();
+      for (Plan input : inputs) {
+        Schema other = input.schema();
+        Checks.require(
+            other.types().equals(first.types()), "Cannot unite (%s) with (%s)", first, other);
+      }
+    }
+
+    @Override
+    public Schema schema() {
+      return inputs.getFirst().schema();
+    }
+  }
+
+  /**
+   * Orders rows, skips {@code offset} and keeps {@code limit}. Ties are broken by the other
+   * columns, so the result is always the same. The order reaches the output if only projections,
+   * filters and maps follow.
+   */
+  record Sort(Plan input, List<SortKey> keys, long offset, long limit) implements Plan {
+    public static final long NO_LIMIT = Long.MAX_VALUE;
+
+    public Sort {
+      keys = List.copyOf(keys);
+      Checks.require(offset >= 0 && limit >= 0, "An offset or a limit cannot be negative");
+    }
+
+    @Override
+    public Schema schema() {
+      return input.schema();
+    }
+  }
+
+  /** Gives a folder the rows of each key in order. Ties are broken by the other columns. */
+  record Fold(Plan input, List<Integer> keys, List<SortKey> order, Folder<?> folder, Schema schema)
+      implements Plan {
+    public Fold {
+      keys = List.copyOf(keys);
+      order = List.copyOf(order);
+    }
+  }
+
+  private static Schema named(List<String> names, List<Type> types) {
+    return new Schema(
+        IntStream.range(0, names.size())
+            .mapToObj(index -> new Schema.Column(names.get(index), types.get(index)))
+            .toList());
+  }
+}
