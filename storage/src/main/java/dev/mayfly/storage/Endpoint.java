@@ -1,0 +1,79 @@
+package dev.mayfly.storage;
+
+import java.net.URI;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/** One server of the store: its idle connections, and how long to avoid it. Thread-safe. */
+final class Endpoint {
+  private static final int MAX_IDLE_CONNECTIONS = 64;
+
+  /** Short, because servers and NAT gateways drop idle connections, some of them silently. */
+  private static final long MAX_IDLE_NANOS = 15_000_000_000L;
+
+  private static final long AVOID_AFTER_ERROR_NANOS = 500_000_000L;
+
+  /** Finding out that a paused server is still paused costs a request its whole stall deadline. */
+  private static final long AVOID_AFTER_STALL_NANOS = 30_000_000_000L;
+
+  private static final int MAX_DOUBLINGS = 3;
+
+  final URI uri;
+  private final Deque<HttpConnection> idle = new ArrayDeque<>();
+  private long avoidUntilNanos = System.nanoTime();
+  private int failures;
+  private boolean closed;
+
+  Endpoint(URI uri) {
+    this.uri = uri;
+  }
+
+  boolean isSecure() {
+    return uri.getScheme().equals("https");
+  }
+
+  int port() {
+    return uri.getPort() >= 0 ? uri.getPort() : isSecure() ? 443 : 80;
+  }
+
+  synchronized @Nullable HttpConnection takeIdle() {
+    long now = System.nanoTime();
+    while (!idle.isEmpty() && now - idle.getLast().idleSinceNanos > MAX_IDLE_NANOS) {
+      idle.removeLast().close();
+    }
+    return idle.pollFirst();
+  }
+
+  synchronized void release(HttpConnection connection) {
+    if (closed || idle.size() >= MAX_IDLE_CONNECTIONS) {
+      connection.close();
+    } else {
+      connection.idleSinceNanos = System.nanoTime();
+      idle.addFirst(connection);
+    }
+  }
+
+  /** How much longer to prefer other endpoints; zero if this one is in good standing. */
+  synchronized long avoidForNanos() {
+    return Math.max(0, avoidUntilNanos - System.nanoTime());
+  }
+
+  synchronized void succeeded() {
+    failures = 0;
+    avoidUntilNanos = System.nanoTime();
+  }
+
+  synchronized void failed(boolean stalled) {
+    long base = stalled ? AVOID_AFTER_STALL_NANOS : AVOID_AFTER_ERROR_NANOS;
+    avoidUntilNanos = System.nanoTime() + (base << failures);
+    failures = Math.min(failures + 1, MAX_DOUBLINGS);
+  }
+
+  synchronized void close() {
+    closed = true;
+    while (!idle.isEmpty()) {
+      idle.removeFirst().close();
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package dev.mayfly.storage;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A range of one version of an object. After a cut or a stall it asks for the rest, and each byte
+ * of progress renews its budget of retries. Used by one thread.
+ */
+final class ResumingRead extends InputStream {
+  /** As a length: the whole object, however long the first reply says it is. */
+  static final long WHOLE = -1;
+
+  private final S3Transport transport;
+  private final String key;
+  private final byte[] single = new byte[1];
+  private @Nullable String etag;
+  private long position;
+  private long remaining;
+  private @Nullable Reply reply;
+  private boolean closed;
+
+  /** Sends the first request, so that a missing or changed object is reported at once. */
+  ResumingRead(S3Transport transport, String key, long offset, long length, @Nullable String etag)
+      throws IOException {
+    this.transport = transport;
+    this.key = key;
+    this.position = offset;
+    this.remaining = length;
+    this.etag = etag;
+    this.reply = open(transport.newRetries());
+  }
+
+  long remaining() {
+    return remaining;
+  }
+
+  @Override
+  public int read() throws IOException {
+    return read(single, 0, 1) < 0 ? -1 : single[0] & 0xFF;
+  }
+
+  @Override
+  public int read(byte[] bytes, int offset, int length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    if (closed) {
+      throw new IOException("the read of " + key + " is closed");
+    } else if (length == 0 || remaining == 0) {
+      return length == 0 ? 0 : -1;
+    }
+    Retries retries = null;
+    while (true) {
+      Reply source = reply;
+      if (source == null) {
+        retries = retries == null ? transport.newRetries() : retries;
+        source = open(retries);
+        reply = source;
+      }
+      try {
+        return advance(source.read(bytes, offset, (int) Math.min(length, remaining)));
+      } catch (IOException e) {
+        release();
+        retries = retries == null ? transport.newRetries() : retries;
+        retries.afterFailure(source.endpoint, e);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    release();
+  }
+
+  private int advance(int count) throws EOFException {
+    if (count < 0) {
+      throw new EOFException("the reply ended early");
+    }
+    position += count;
+    remaining -= count;
+    if (remaining == 0) {
+      release();
+    }
+    return count;
+  }
+
+  private void release() {
+    if (reply != null) {
+      reply.close();
+      reply = null;
+    }
+  }
+
+  private Reply open(Retries retries) throws IOException {
+    S3Request request = new S3Request("GET", key);
+    if (remaining != WHOLE) {
+      request.header("range", "bytes=" + position + "-" + (position + remaining - 1));
+    }
+    if (etag != null) {
+      request.header("if-match", etag);
+    }
+    Reply opened;
+    try {
+      opened = transport.stream(request, retries);
+    } catch (S3Exception e) {
+      if (e.is("NoSuchKey")) {
+        throw new NoSuchObjectException(key);
+      }
+      throw e.status() == 412 || e.status() == 416 ? new ObjectChangedException(key) : e;
+    }
+    try {
+      check(opened);
+    } catch (IOException e) {
+      opened.close();
+      throw e;
+    }
+    return opened;
+  }
+
+  /** Trusts no server to honour Range or If-Match: the wrong bytes would be a wrong answer. */
+  private void check(Reply opened) throws IOException {
+    boolean placed =
+        opened.status == 206
+            ? opened.header("content-range").startsWith("bytes " + position + "-")
+            : position == 0;
+    if (!placed) {
+      throw new IOException(
+          opened.endpoint.uri + " sent another range of " + key + " than was asked");
+    }
+    String version = opened.header("etag");
+    if ((etag != null && !etag.equals(version)) || opened.contentLength() < remaining) {
+      throw new ObjectChangedException(key);
+    }
+    etag = version;
+    remaining = remaining == WHOLE ? opened.contentLength() : remaining;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.mayfly.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.zip.CRC32C;
+
+/** A request that can be signed and sent any number of times. One thread builds and sends it. */
+final class S3Request {
+  final String method;
+
+  /** Empty for a request about the bucket. */
+  final String key;
+
+  final Map<String, String> headers = new HashMap<>();
+  String query = "";
+  byte[] body = new byte[0];
+  int bodyLength;
+  String payloadHash = SigV4.UNSIGNED_PAYLOAD;
+
+  /** The time that the store may need, beyond the stall deadline, before it starts to answer. */
+  long workMillis;
+
+  S3Request(String method, String key) {
+    this.method = method;
+    this.key = key;
+  }
+
+  S3Request parameter(String name, String value) {
+    query += (query.isEmpty() ? "" : "&") + name + "=" + UrlText.encode(value);
+    return this;
+  }
+
+  S3Request header(String name, String value) {
+    headers.put(name, value);
+    return this;
+  }
+
+  /**
+   * Sets bulk bytes. The signature covers their CRC32C, which is far cheaper than their SHA-256.
+   */
+  S3Request data(byte[] bytes, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, 0, length);
+    body = bytes;
+    bodyLength = length;
+    // Socket buffers hide the last megabytes of a slow upload, so allow 1 MB/s for them.
+    workMillis = Math.min(length, 4 << 20) / 1_000;
+    byte[] checksum = ByteBuffer.allocate(4).putInt((int) crc.getValue()).array();
+    return header("x-amz-checksum-crc32c", Base64.getEncoder().encodeToString(checksum));
+  }
+
+  S3Request xml(String root, CharSequence content) {
+    String namespace = " xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\"";
+    body = ("<" + root + namespace + ">" + content + "</" + root + ">").getBytes(UTF_8);
+    bodyLength = body.length;
+    payloadHash = SigV4.sha256Hex(body);
+    byte[] md5 = SigV4.digest("MD5").digest(body);
+    return header("content-md5", Base64.getEncoder().encodeToString(md5));
+  }
+}

@@ -1,0 +1,222 @@
+package dev.mayfly.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A bucket on any S3 server, addressed by path. Making one opens no connection. */
+public final class S3Store implements ObjectStore, AutoCloseable {
+  private static final int MAX_DELETE_BATCH = 1_000;
+  private static final int MAX_GET_BYTES = Integer.MAX_VALUE - 8;
+
+  private final StorageSettings settings;
+  private final S3Transport transport;
+
+  public S3Store(StorageSettings settings) {
+    this(settings, Patience.DEFAULT);
+  }
+
+  public S3Store(StorageSettings settings, Patience patience) {
+    this.settings = settings;
+    this.transport = new S3Transport(settings, patience);
+  }
+
+  /** The store that this process's environment describes. */
+  public static S3Store fromEnvironment() {
+    return new S3Store(StorageSettings.fromEnvironment(System.getenv()));
+  }
+
+  /** Creates the bucket unless it exists, waiting for a store that is still starting. */
+  public void ensureBucket() throws IOException {
+    try {
+      transport.call(listing("").parameter("max-keys", "1"));
+      return;
+    } catch (S3Exception e) {
+      if (!e.is("NoSuchBucket")) {
+        throw e;
+      }
+    }
+    S3Request create = new S3Request("PUT", "");
+    if (!settings.region().equals(StorageSettings.DEFAULT_REGION)) {
+      create.xml("CreateBucketConfiguration", Xml.element("LocationConstraint", settings.region()));
+    }
+    try {
+      transport.call(create);
+    } catch (S3Exception e) {
+      if (!e.is("BucketAlreadyOwnedByYou")) {
+        throw e;
+      }
+    }
+  }
+
+  /** The requests sent since this store was made. */
+  public RequestCounts requests() {
+    return transport.requests();
+  }
+
+  @Override
+  public void put(String key, byte[] bytes) throws IOException {
+    transport.call(new S3Request("PUT", Keys.check(key)).data(bytes, bytes.length));
+  }
+
+  @Override
+  public Upload upload(String key) throws IOException {
+    return new S3Upload(transport, Keys.check(key));
+  }
+
+  @Override
+  public InputStream read(String key, long offset, long length, @Nullable String etag)
+      throws IOException {
+    if (offset < 0 || length < 0 || offset + length < 0) {
+      throw new IllegalArgumentException(length + " bytes at " + offset + " is not a range");
+    }
+    if (length > 0) {
+      return new ResumingRead(transport, Keys.check(key), offset, length, etag);
+    }
+    // HTTP has no way to ask for an empty range.
+    ObjectInfo info = head(key).orElseThrow(() -> new NoSuchObjectException(key));
+    if (info.size() < offset || (etag != null && !etag.equals(info.etag()))) {
+      throw new ObjectChangedException(key);
+    }
+    return InputStream.nullInputStream();
+  }
+
+  @Override
+  public byte[] get(String key) throws IOException {
+    try (var in = new ResumingRead(transport, Keys.check(key), 0, ResumingRead.WHOLE, null)) {
+      if (in.remaining() > MAX_GET_BYTES) {
+        throw new IOException(key + " has " + in.remaining() + " bytes, too many to hold at once");
+      }
+      byte[] bytes = new byte[(int) in.remaining()];
+      in.readNBytes(bytes, 0, bytes.length);
+      return bytes;
+    }
+  }
+
+  @Override
+  public Optional<ObjectInfo> head(String key) throws IOException {
+    try {
+      return describe(key, transport.call(new S3Request("HEAD", Keys.check(key))).reply());
+    } catch (S3Exception unexplained) {
+      // The answer to a HEAD has no body to say whether the key, the bucket or a right is missing.
+      try (Reply reply = transport.stream(new S3Request("GET", key), transport.newRetries())) {
+        return describe(key, reply);
+      } catch (S3Exception e) {
+        if (e.is("NoSuchKey")) {
+          return Optional.empty();
+        }
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public List<ObjectInfo> list(String prefix) throws IOException {
+    List<ObjectInfo> objects = new ArrayList<>();
+    for (S3Request request = listing(prefix); ; ) {
+      String page = transport.call(request).text();
+      boolean encoded = isUrlEncoded(page);
+      for (String entry : Xml.all(page, "Contents")) {
+        long size = Reply.number(Xml.required(entry, "Size"), 10);
+        objects.add(new ObjectInfo(key(entry, "Key", encoded), size, Xml.text(entry, "ETag")));
+      }
+      if (!isTruncated(page)) {
+        objects.sort((left, right) -> Keys.compare(left.key(), right.key()));
+        return objects;
+      }
+      request =
+          listing(prefix)
+              .parameter("continuation-token", Xml.required(page, "NextContinuationToken"));
+    }
+  }
+
+  @Override
+  public void delete(List<String> keys) throws IOException {
+    List<String> batch = new ArrayList<>();
+    for (String key : keys) {
+      if (Xml.canHold(Keys.check(key))) {
+        batch.add(key);
+      } else {
+        deleteOne(key);
+      }
+    }
+    for (int start = 0; start < batch.size(); start += MAX_DELETE_BATCH) {
+      deleteBatch(batch.subList(start, Math.min(batch.size(), start + MAX_DELETE_BATCH)));
+    }
+  }
+
+  @Override
+  public void abortUploads(String prefix) throws IOException {
+    for (S3Request request = uploads(prefix); ; ) {
+      String page = transport.call(request).text();
+      boolean encoded = isUrlEncoded(page);
+      for (String upload : Xml.all(page, "Upload")) {
+        String key = key(upload, "Key", encoded);
+        if (key.startsWith(prefix)) {
+          S3Upload.abort(transport, key, Xml.required(upload, "UploadId"));
+        }
+      }
+      if (!isTruncated(page)) {
+        return;
+      }
+      request = uploads(prefix).parameter("key-marker", key(page, "NextKeyMarker", encoded));
+      request.parameter("upload-id-marker", Xml.required(page, "NextUploadIdMarker"));
+    }
+  }
+
+  /** Closes idle connections. Requests under way still finish. */
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private void deleteOne(String key) throws IOException {
+    transport.call(new S3Request("DELETE", key));
+  }
+
+  private void deleteBatch(List<String> keys) throws IOException {
+    StringBuilder objects = new StringBuilder(Xml.element("Quiet", true));
+    for (String key : keys) {
+      objects.append("<Object>").append(Xml.element("Key", key)).append("</Object>");
+    }
+    S3Request request = new S3Request("POST", "").parameter("delete", "").xml("Delete", objects);
+    request.workMillis = 10L * keys.size();
+    // A batch answers 200 even if some of its keys failed. Those get requests, and retries, of
+    // their own.
+    for (String error : Xml.all(transport.call(request).text(), "Error")) {
+      deleteOne(Xml.required(error, "Key"));
+    }
+  }
+
+  private static Optional<ObjectInfo> describe(String key, Reply reply) throws IOException {
+    return Optional.of(new ObjectInfo(key, reply.contentLength(), reply.header("etag")));
+  }
+
+  private static S3Request listing(String prefix) {
+    return underPrefix(prefix).parameter("list-type", "2");
+  }
+
+  private static S3Request uploads(String prefix) {
+    return underPrefix(prefix).parameter("uploads", "");
+  }
+
+  private static S3Request underPrefix(String prefix) {
+    return new S3Request("GET", "").parameter("encoding-type", "url").parameter("prefix", prefix);
+  }
+
+  private static boolean isTruncated(String page) throws IOException {
+    return Xml.required(page, "IsTruncated").equals("true");
+  }
+
+  private static boolean isUrlEncoded(String page) {
+    return Xml.text(page, "EncodingType").equals("url");
+  }
+
+  private static String key(String xml, String element, boolean encoded) throws IOException {
+    String key = Xml.required(xml, element);
+    return encoded ? UrlText.decode(key) : key;
+  }
+}

@@ -1,0 +1,162 @@
+package dev.mayfly.storage;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Buffers one part at a time. An object that fits in one is a single PUT. Used by one thread. */
+final class S3Upload extends ObjectStore.Upload {
+  static final int PART_BYTES = 16 << 20;
+  private static final int MAX_PARTS = 10_000;
+
+  /** Parts grow by {@link #PART_BYTES} this often, so an object may have 468 GiB. */
+  private static final int PARTS_PER_SIZE = 2_000;
+
+  /** Completion copies the parts on some stores. This allows 50 MB/s. */
+  private static final long COMPLETION_BYTES_PER_MILLI = 50_000;
+
+  /** Marks the object as this upload's, for when the reply to the completion is lost. */
+  private static final String MARK_HEADER = "x-amz-meta-mayfly-upload";
+
+  private final S3Transport transport;
+  private final String key;
+  private final String mark = Long.toHexString(ThreadLocalRandom.current().nextLong());
+  private final StringBuilder partList = new StringBuilder();
+  private byte[] buffer = new byte[8 << 10];
+  private int buffered;
+  private int parts;
+  private long sentBytes;
+  private @Nullable String uploadId;
+
+  /** Also set while a part is in flight, so that an upload with a hole can never be committed. */
+  private boolean ended;
+
+  S3Upload(S3Transport transport, String key) {
+    this.transport = transport;
+    this.key = key;
+  }
+
+  @Override
+  public void write(int b) throws IOException {
+    makeRoom(1);
+    buffer[buffered++] = (byte) b;
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, bytes.length);
+    for (int done = 0, count; done < length; done += count) {
+      makeRoom(length - done);
+      count = Math.min(length - done, buffer.length - buffered);
+      System.arraycopy(bytes, offset + done, buffer, buffered, count);
+      buffered += count;
+    }
+  }
+
+  @Override
+  public void commit() throws IOException {
+    checkOpen();
+    ended = true;
+    if (uploadId == null) {
+      transport.call(new S3Request("PUT", key).data(buffer, buffered));
+    } else {
+      complete(sendPart());
+      uploadId = null;
+    }
+    close();
+  }
+
+  @Override
+  public void close() throws IOException {
+    ended = true;
+    buffer = new byte[0];
+    String unfinished = uploadId;
+    uploadId = null;
+    if (unfinished != null) {
+      abort(transport, key, unfinished);
+    }
+  }
+
+  static void abort(S3Transport transport, String key, String uploadId) throws IOException {
+    try {
+      transport.call(new S3Request("DELETE", key).parameter("uploadId", uploadId));
+    } catch (S3Exception e) {
+      if (!e.is("NoSuchUpload")) {
+        throw e;
+      }
+    }
+  }
+
+  private void checkOpen() throws IOException {
+    if (ended) {
+      throw new IOException("the upload of " + key + " has ended");
+    }
+  }
+
+  private void makeRoom(int wanted) throws IOException {
+    checkOpen();
+    if (buffered < buffer.length) {
+      return;
+    }
+    int partBytes = PART_BYTES * (1 + parts / PARTS_PER_SIZE);
+    if (buffered < partBytes) {
+      long size = Math.max(2L * buffered, (long) buffered + wanted);
+      buffer = Arrays.copyOf(buffer, (int) Math.min(partBytes, size));
+    } else {
+      ended = true;
+      sendPart();
+      ended = false;
+    }
+  }
+
+  /** Sends the buffer as the next part, and returns the upload's id. */
+  private String sendPart() throws IOException {
+    if (parts == MAX_PARTS) {
+      throw new IOException(
+          key + " is larger than " + sentBytes + " bytes, the most for an object");
+    }
+    String id = uploadId;
+    if (id == null) {
+      S3Request create = new S3Request("POST", key).parameter("uploads", "");
+      create.header("x-amz-checksum-algorithm", "CRC32C").header(MARK_HEADER, mark);
+      id = Xml.required(transport.call(create).text(), "UploadId");
+      uploadId = id;
+    }
+    S3Request part = new S3Request("PUT", key).data(buffer, buffered);
+    part.parameter("partNumber", Integer.toString(++parts)).parameter("uploadId", id);
+    String etag = transport.call(part).reply().header("etag");
+    partList
+        .append("<Part>")
+        .append(Xml.element("PartNumber", parts))
+        .append(Xml.element("ETag", etag));
+    partList.append(
+        Xml.element("ChecksumCRC32C", part.headers.getOrDefault("x-amz-checksum-crc32c", "")));
+    partList.append("</Part>");
+    sentBytes += buffered;
+    buffered = 0;
+    return id;
+  }
+
+  private void complete(String id) throws IOException {
+    S3Request complete = new S3Request("POST", key).parameter("uploadId", id);
+    complete.xml("CompleteMultipartUpload", partList).workMillis =
+        sentBytes / COMPLETION_BYTES_PER_MILLI;
+    try {
+      transport.call(complete);
+    } catch (S3Exception e) {
+      if (!e.is("NoSuchUpload") || !isStored()) {
+        throw e;
+      }
+    }
+  }
+
+  private boolean isStored() throws IOException {
+    try {
+      return transport.call(new S3Request("HEAD", key)).reply().header(MARK_HEADER).equals(mark);
+    } catch (S3Exception refused) {
+      return false;
+    }
+  }
+}
