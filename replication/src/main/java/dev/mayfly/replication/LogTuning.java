@@ -13,5 +13,5 @@ import java.time.Duration;
 public record LogTuning(
     Duration electionTimeout, long snapshotEntries, long snapshotBytes, long reserveBytes) {
   public static final LogTuning DEFAULT =
-      new LogTuning(Duration.ofMillis(500), 50_000, 64L << 20, 512L << 20);
+      new LogTuning(Duration.ofMillis(750), 50_000, 64L << 20, 512L << 20);
 }

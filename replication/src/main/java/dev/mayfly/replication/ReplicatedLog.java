@@ -18,7 +18,7 @@ public interface ReplicatedLog extends AutoCloseable {
    * @throws IOException with a one-line cause, such as a busy port or a folder in use
    */
   static ReplicatedLog open(LogSettings settings, LogListener listener) throws IOException {
-    throw new IOException("the log is not built yet");
+    return RatisLog.open(settings, listener);
   }
 
   /**
@@ -55,8 +55,9 @@ public interface ReplicatedLog extends AutoCloseable {
   void overrideWait();
 
   /**
-   * Gives one of the other members a new address. Call it on the leader, then start that member
-   * there, with its disk or an empty one. It fails with an {@link IOException} that says why.
+   * Gives one of the other members a new address. Call it on either member that stays, then start
+   * that member there, with its disk or an empty one. It fails with an {@link IOException} that
+   * says why.
    */
   CompletableFuture<Void> replaceMember(Member replacement);
 

@@ -1,0 +1,216 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A leader's threads for one follower. One sends whatever the follower lacks, a batch at a time.
+ * Unlike Ratis's own, it believes a follower whose log has gone backwards. The other sends
+ * heartbeats on a second connection, so that a large entry or a slow disk causes no election.
+ */
+final class FollowerFeed extends LogAppenderBase {
+  private static final Logger FEED_LOG = LoggerFactory.getLogger(FollowerFeed.class);
+  private static final Duration PULSE = Duration.ofMillis(100);
+  private static final Duration RETRY = Duration.ofMillis(50);
+  private static final int BATCH_BYTES = 4 << 20;
+
+  private final Semaphore signals = new Semaphore(0);
+  private final PeerTransport transport;
+  private final Link entryLink;
+  private final Link pulseLink;
+
+  FollowerFeed(
+      RaftServer.Division server,
+      LeaderState state,
+      FollowerInfo follower,
+      PeerTransport transport) {
+    super(server, state, follower);
+    this.transport = transport;
+    entryLink = transport.link(follower.getId().toString());
+    pulseLink = transport.link(follower.getId().toString());
+  }
+
+  /** Returns the index up to which the follower has the leader's log, if it accepts this. */
+  static long lastIndexOf(AppendEntriesRequestProto request) {
+    long previous = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
+    return previous + request.getEntriesCount();
+  }
+
+  @Override
+  public void run() throws InterruptedException {
+    Thread.ofPlatform().name("log-pulse").daemon().start(this::pulse);
+    boolean reachable = true;
+    while (isRunning()) {
+      try {
+        sendNext();
+        if (!reachable) {
+          FEED_LOG.info("{} is taking entries again", getFollowerId());
+        }
+        reachable = true;
+        awaitEntries();
+      } catch (IOException | RuntimeException e) {
+        // Ratis throws unchecked exceptions when the term ends or the log is purged under a read.
+        if (reachable && isRunning()) {
+          FEED_LOG.warn("Cannot send entries to {}: {}", getFollowerId(), e.toString());
+        }
+        reachable = false;
+        Thread.sleep(RETRY);
+      }
+    }
+  }
+
+  /** Ratis's own signal is lost if it comes just before the wait, which would stall a commit. */
+  @Override
+  public void notifyLogAppender() {
+    signals.release();
+  }
+
+  /** Returns after a pulse at the latest, so that followers learn what has been committed. */
+  private void awaitEntries() throws InterruptedException {
+    signals.drainPermits();
+    while (!hasAppendEntries() && signals.tryAcquire(PULSE.toMillis(), TimeUnit.MILLISECONDS)) {
+      signals.drainPermits();
+    }
+  }
+
+  private void sendNext() throws IOException {
+    long next = getFollower().getNextIndex();
+    TermIndex previous = getPrevious(next);
+    if (previous == null && (next > 0 || getRaftLog().getStartIndex() != 0)) {
+      sendSnapshot(Objects.requireNonNull(getServer().getStateMachine().getLatestSnapshot()));
+      return;
+    }
+    AppendEntriesRequestProto request = request(batchFrom(next), previous);
+    AppendEntriesReplyProto reply = send(entryLink, request, Link.SLOW);
+    if (reply.getResult() == AppendResult.SUCCESS) {
+      getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
+      getFollower().updateNextIndex(lastIndexOf(request) + 1);
+      if (getFollower().updateMatchIndex(lastIndexOf(request))) {
+        getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+      }
+    } else {
+      if (reply.getNextIndex() <= getFollower().getMatchIndex()) {
+        FEED_LOG.warn(
+            "{} has lost its entries from {} on; sending them again",
+            getFollowerId(),
+            reply.getNextIndex());
+        // The only method that lowers the match index.
+        getFollower().setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
+      }
+      getFollower().setNextIndex(reply.getNextIndex());
+    }
+  }
+
+  private List<LogEntryProto> batchFrom(long first) throws IOException {
+    List<LogEntryProto> batch = new ArrayList<>();
+    long end = getRaftLog().getNextIndex();
+    long bytes = 0;
+    for (long index = first; index < end && bytes < BATCH_BYTES; index++) {
+      LogEntryProto entry = getRaftLog().get(index);
+      if (entry == null) {
+        throw new IOException("entry " + index + " has just been purged");
+      }
+      batch.add(entry);
+      bytes += entry.getSerializedSize();
+    }
+    return batch;
+  }
+
+  private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
+    FEED_LOG.info("Sending {} the snapshot at entry {}", getFollowerId(), snapshot.getIndex());
+    for (InstallSnapshotRequestProto chunk :
+        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      InstallSnapshotReplyProto reply =
+          InstallSnapshotReplyProto.parseFrom(
+              entryLink.call(Call.SNAPSHOT, chunk.toByteArray(), Link.SLOW));
+      if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+        break;
+      }
+      if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
+        onFollowerTerm(reply.getTerm());
+        throw new IOException("it refused the snapshot: " + reply.getResult());
+      }
+    }
+    getFollower().setSnapshotIndex(snapshot.getIndex());
+  }
+
+  private void pulse() {
+    while (isRunning()) {
+      try {
+        send(pulseLink, request(List.of(), null), Link.QUICK);
+      } catch (IOException | RuntimeException e) {
+        FEED_LOG.debug("No heartbeat to {}", getFollowerId(), e);
+        // A connection that was cut silently would hold the entries up for its whole limit.
+        entryLink.hangUp();
+      }
+      LockSupport.parkNanos(PULSE.toNanos());
+    }
+  }
+
+  /** Call it after reading the entries: it throws if this member's term has changed. */
+  private AppendEntriesRequestProto request(
+      List<LogEntryProto> entries, @Nullable TermIndex previous) {
+    return getLeaderState()
+        .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getAndIncrement());
+  }
+
+  private AppendEntriesReplyProto send(Link link, AppendEntriesRequestProto request, Duration limit)
+      throws IOException {
+    getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(link.call(Call.APPEND, request.toByteArray(), limit));
+    if (reply.getResult() == AppendResult.NOT_LEADER) {
+      onFollowerTerm(reply.getTerm());
+      throw new IOException("it has moved on to term " + reply.getTerm());
+    }
+    getFollower().updateLastRpcResponseTime();
+    transport.noteFollowed();
+    return reply;
+  }
+
+  @Override
+  public CompletableFuture<LifeCycle.State> stopAsync() {
+    CompletableFuture<LifeCycle.State> stopped = super.stopAsync();
+    entryLink.close();
+    pulseLink.close();
+    return stopped;
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+}

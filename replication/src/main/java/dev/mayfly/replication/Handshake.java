@@ -1,0 +1,124 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.security.SecureRandom;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import javax.net.ssl.KeyManager;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens a connection: TLS if configured, then each side proves that it has the cluster secret with
+ * an HMAC over both sides' nonces and names. Thread-safe.
+ */
+final class Handshake {
+  private static final int VERSION = 1;
+  private static final int NONCE_BYTES = 32;
+  private static final int MAX_BYTES = 1024;
+  private static final String HMAC = "HmacSHA256";
+
+  /** A connection from a member that has proved itself. */
+  record Caller(Member member, Wire wire) {}
+
+  private final SecureRandom random = new SecureRandom();
+  private final Member self;
+  private final SecretKeySpec key;
+  private final @Nullable SSLContext tls;
+
+  Handshake(LogSettings settings) throws IOException {
+    self = settings.self();
+    key = new SecretKeySpec(settings.secret().getBytes(StandardCharsets.UTF_8), HMAC);
+    LogTls stores = settings.tls();
+    tls = stores == null ? null : context(stores);
+  }
+
+  Wire dial(Socket socket, Member target) throws IOException {
+    socket.connect(new InetSocketAddress(target.host(), target.port()));
+    Wire wire = new Wire(tls == null ? socket : asClient(tls, socket, target));
+    byte[] myNonce = nonce();
+    byte[] me = AddressBook.format(self).getBytes(StandardCharsets.UTF_8);
+    wire.send(VERSION, myNonce);
+    byte[] theirNonce = wire.receive(MAX_BYTES).body();
+    wire.send(0, me);
+    wire.send(0, proof("caller", target, myNonce, theirNonce, me));
+    check(wire.receive(MAX_BYTES).body(), proof("callee", target, myNonce, theirNonce, me));
+    return wire;
+  }
+
+  Caller accept(Socket socket) throws IOException {
+    Wire wire =
+        new Wire(tls == null ? socket : tls.getSocketFactory().createSocket(socket, null, true));
+    try {
+      Wire.Frame hello = wire.receive(MAX_BYTES);
+      if (hello.kind() != VERSION) {
+        throw new IOException("this member speaks version " + VERSION + ", not " + hello.kind());
+      }
+      byte[] myNonce = nonce();
+      wire.send(0, myNonce);
+      byte[] caller = wire.receive(MAX_BYTES).body();
+      check(wire.receive(MAX_BYTES).body(), proof("caller", self, hello.body(), myNonce, caller));
+      wire.send(0, proof("callee", self, hello.body(), myNonce, caller));
+      return new Caller(AddressBook.parse(new String(caller, StandardCharsets.UTF_8)), wire);
+    } catch (IOException e) {
+      wire.sendFailure(String.valueOf(e.getMessage()));
+      throw e;
+    }
+  }
+
+  private static void check(byte[] given, byte[] expected) throws IOException {
+    if (!MessageDigest.isEqual(given, expected)) {
+      throw new IOException("the cluster secrets differ, or another member has that address");
+    }
+  }
+
+  private byte[] proof(String side, Member callee, byte[]... parts) throws IOException {
+    try {
+      Mac mac = Mac.getInstance(HMAC);
+      mac.init(key);
+      mac.update(
+          ("mayfly log " + side + " " + callee.name() + "\n").getBytes(StandardCharsets.UTF_8));
+      for (byte[] part : parts) {
+        mac.update(ByteBuffer.allocate(Integer.BYTES).putInt(part.length).array());
+        mac.update(part);
+      }
+      return mac.doFinal();
+    } catch (GeneralSecurityException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private byte[] nonce() {
+    byte[] nonce = new byte[NONCE_BYTES];
+    random.nextBytes(nonce);
+    return nonce;
+  }
+
+  private static Socket asClient(SSLContext tls, Socket socket, Member target) throws IOException {
+    SSLSocket secured =
+        (SSLSocket) tls.getSocketFactory().createSocket(socket, target.host(), target.port(), true);
+    SSLParameters parameters = secured.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    secured.setSSLParameters(parameters);
+    return secured;
+  }
+
+  private static SSLContext context(LogTls stores) throws IOException {
+    try {
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(new KeyManager[] {stores.keys()}, new TrustManager[] {stores.trust()}, null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot set up TLS for the log: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ExitUtils;
+import org.apache.ratis.util.ProtoUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** This process's Ratis server, and the few things that the log asks of it. Thread-safe. */
+final class LocalRaft implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalRaft.class);
+  private static final RaftGroupId GROUP =
+      RaftGroupId.valueOf(UUID.fromString("6d617966-6c79-4000-8000-000000000001"));
+
+  private final ClientId client = ClientId.valueOf(UUID.randomUUID());
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final LogMachine machine;
+
+  private LocalRaft(RaftServer server, LogMachine machine) throws IOException {
+    this.server = server;
+    this.division = server.getDivision(GROUP);
+    this.machine = machine;
+  }
+
+  static LocalRaft start(LogSettings settings, LogMachine machine, PeerTransport transport)
+      throws IOException {
+    // Otherwise Ratis ends the process on some disk errors, without a word to the listener.
+    ExitUtils.disableSystemExit();
+    List<RaftPeer> peers =
+        settings.members().stream()
+            .map(m -> RaftPeer.newBuilder().setId(m.name()).build())
+            .toList();
+    RaftServer server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(settings.name()))
+            .setGroup(RaftGroup.valueOf(GROUP, peers))
+            .setStateMachine(machine)
+            .setProperties(RatisOptions.of(settings))
+            .setParameters(transport.asParameters())
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+    try {
+      server.start();
+      return new LocalRaft(server, machine);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  RaftServer server() {
+    return server;
+  }
+
+  LogMachine machine() {
+    return machine;
+  }
+
+  DivisionInfo info() {
+    return division.getInfo();
+  }
+
+  long term() {
+    return info().getCurrentTerm();
+  }
+
+  boolean leads(long term) {
+    return info().isLeader() && term() == term && info().isAlive();
+  }
+
+  @Nullable String leader() {
+    return Objects.toString(info().getLeaderId(), null);
+  }
+
+  long commitIndex() {
+    return division.getRaftLog().getLastCommittedIndex();
+  }
+
+  Position last() {
+    Position inLog = Position.of(division.getRaftLog().getLastEntryTermIndex());
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    return snapshot == null ? inLog : inLog.max(Position.of(snapshot.getTermIndex()));
+  }
+
+  /** Nearly always returns at once. */
+  void awaitSynced(long index) throws IOException {
+    long deadline = System.nanoTime() + Link.SLOW.toNanos();
+    RaftLog log = division.getRaftLog();
+    while (Math.max(log.getFlushIndex(), log.getSnapshotIndex()) < index) {
+      if (System.nanoTime() - deadline > 0 || !info().isAlive()) {
+        throw new IOException("its disk has not synced entry " + index);
+      }
+      LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+    }
+  }
+
+  /** When this returns, the entry is in the log or the future is complete. It may block. */
+  CompletableFuture<RaftClientReply> submit(ByteString entry) {
+    try {
+      return server.submitClientRequestAsync(
+          RaftClientRequest.newBuilder()
+              .setClientId(client)
+              .setServerId(server.getId())
+              .setGroupId(GROUP)
+              .setCallId(CallId.getAndIncrement())
+              .setMessage(Message.valueOf(entry))
+              .setType(RaftClientRequest.writeRequestType())
+              .build());
+    } catch (IOException | RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  boolean standForElection(Position last) throws IOException {
+    // Ratis takes this request only from the current leader, if it knows one.
+    RaftPeerId from = Objects.requireNonNullElse(info().getLeaderId(), server.getId());
+    return server
+        .startLeaderElection(
+            StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(
+                    RaftRpcRequestProto.newBuilder()
+                        .setRequestorId(from.toByteString())
+                        .setReplyId(server.getId().toByteString())
+                        .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(GROUP)))
+                .setLeaderLastEntry(
+                    TermIndexProto.newBuilder()
+                        .setTerm(last.term())
+                        .setIndex(Math.max(0, last.index())))
+                .build())
+        .getServerReply()
+        .getSuccess();
+  }
+
+  void resign() {
+    try {
+      server.transferLeadership(
+          new TransferLeadershipRequest(
+              client,
+              server.getId(),
+              GROUP,
+              CallId.getAndIncrement(),
+              null,
+              Link.QUICK.toMillis()));
+    } catch (IOException e) {
+      LOG.warn("Could not step down: {}", e.toString());
+    }
+  }
+
+  /** Returns once the snapshot is written. Ratis then purges the log before it. */
+  void snapshot() throws IOException {
+    server.snapshotManagement(
+        SnapshotManagementRequest.newCreate(
+            client, server.getId(), GROUP, CallId.getAndIncrement(), Link.SLOW.toMillis(), 1));
+  }
+
+  @Override
+  public void close() {
+    Wire.close(server);
+  }
+}

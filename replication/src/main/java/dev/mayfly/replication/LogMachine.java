@@ -1,0 +1,215 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ratis's state machine: unwraps committed entries for the listener and keeps its snapshots.
+ *
+ * <p>Each entry starts with the term in which it was decided. One that Ratis logged in a later
+ * term, because the leader was deposed and elected again in between, is skipped by every member.
+ */
+final class LogMachine extends BaseStateMachine {
+  private static final Message SKIPPED = Message.valueOf("skipped");
+
+  private final SnapshotStore snapshots = new SnapshotStore();
+  private final Delivery delivery;
+  private final LogTuning tuning;
+  private final Runnable wakeUpkeep;
+  private final NavigableMap<Long, CompletableFuture<Boolean>> readers = new TreeMap<>();
+  private final AtomicLong entriesSinceSnapshot = new AtomicLong();
+  private final AtomicLong bytesSinceSnapshot = new AtomicLong();
+  private volatile long snapshotBytes;
+  private volatile long configurationTerm;
+  private volatile boolean paused;
+  private volatile @Nullable Throwable failure;
+
+  LogMachine(Delivery delivery, LogTuning tuning, Runnable wakeUpkeep) {
+    this.delivery = delivery;
+    this.tuning = tuning;
+    this.wakeUpkeep = wakeUpkeep;
+  }
+
+  static ByteString wrap(long term, byte[] entry) {
+    return UnsafeByteOperations.unsafeWrap(
+        ByteBuffer.allocate(Long.BYTES + entry.length).putLong(term).put(entry).array());
+  }
+
+  static boolean wasApplied(RaftClientReply reply) {
+    return reply.isSuccess() && reply.getMessage().getContent().isEmpty();
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    snapshots.init(storage);
+    restore();
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    ByteString data = entry.getStateMachineLogEntry().getLogData();
+    boolean current =
+        data.substring(0, Long.BYTES).asReadOnlyByteBuffer().getLong() == entry.getTerm();
+    if (current) {
+      try {
+        delivery.apply(entry.getTerm(), entry.getIndex(), data.substring(Long.BYTES).toByteArray());
+      } catch (IOException | RuntimeException e) {
+        if (delivery.isStopped()) {
+          return CompletableFuture.completedFuture(SKIPPED);
+        }
+        throw stopping(e);
+      }
+    }
+    entriesSinceSnapshot.incrementAndGet();
+    bytesSinceSnapshot.addAndGet(data.size());
+    notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(current ? Message.EMPTY : SKIPPED);
+  }
+
+  @Override
+  public void notifyTermIndexUpdated(long term, long index) {
+    super.notifyTermIndexUpdated(term, index);
+    List<CompletableFuture<Boolean>> due;
+    synchronized (readers) {
+      Map<Long, CompletableFuture<Boolean>> reached = readers.headMap(index, true);
+      due = List.copyOf(reached.values());
+      reached.clear();
+    }
+    due.forEach(reader -> reader.complete(true));
+  }
+
+  long appliedIndex() {
+    return Position.of(getLastAppliedTermIndex()).index();
+  }
+
+  CompletableFuture<Boolean> whenApplied(long index) {
+    synchronized (readers) {
+      return appliedIndex() >= index
+          ? CompletableFuture.completedFuture(true)
+          : readers.computeIfAbsent(index, _ -> new CompletableFuture<>());
+    }
+  }
+
+  /** Large state waits for as many bytes of entries, so snapshots at most double the writes. */
+  boolean wantsSnapshot() {
+    return entriesSinceSnapshot.get() >= tuning.snapshotEntries()
+        || bytesSinceSnapshot.get() >= Math.max(tuning.snapshotBytes(), snapshotBytes);
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex at = getLastAppliedTermIndex();
+    // Reset first, so that a snapshot that finds no room is not tried again at once.
+    entriesSinceSnapshot.set(0);
+    bytesSinceSnapshot.set(0);
+    byte[] state = delivery.takeSnapshot();
+    snapshotBytes = state.length;
+    snapshots.write(at, state);
+    return at.getIndex();
+  }
+
+  @Override
+  public void pause() {
+    try {
+      snapshots.beginInstall();
+    } catch (IOException e) {
+      throw stopping(e);
+    }
+    paused = true;
+  }
+
+  @Override
+  public void reinitialize() {
+    try {
+      snapshots.endInstall();
+      restore();
+    } catch (IOException | RuntimeException e) {
+      throw stopping(e);
+    }
+    paused = false;
+  }
+
+  private void restore() throws IOException {
+    SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
+    if (snapshot != null) {
+      delivery.restore(SnapshotStore.read(snapshot));
+      entriesSinceSnapshot.set(0);
+      bytesSinceSnapshot.set(0);
+      notifyTermIndexUpdated(snapshot.getTerm(), snapshot.getIndex());
+    }
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return paused ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  /** A leader opens its term with a configuration entry, and is ready when that is applied. */
+  @Override
+  public void notifyConfigurationChanged(long term, long index, RaftConfigurationProto unused) {
+    configurationTerm = term;
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    delivery.beginLeadership(configurationTerm);
+  }
+
+  @Override
+  public void notifyNotLeader(Collection<TransactionContext> pending) {
+    wakeUpkeep.run();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    noteFailure(cause);
+  }
+
+  /** Returns the first error after which this member cannot go on. */
+  @Nullable Throwable failure() {
+    return failure;
+  }
+
+  private IllegalStateException stopping(Exception cause) {
+    noteFailure(cause);
+    return new IllegalStateException(cause);
+  }
+
+  private synchronized void noteFailure(Throwable cause) {
+    if (failure == null) {
+      failure = cause;
+    }
+    wakeUpkeep.run();
+  }
+}

@@ -1,0 +1,103 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.util.LifeCycle;
+
+/** Answers the other members: passes their calls to Ratis as far as the vote floor allows. */
+final class PeerRequests implements PeerServer.Handler {
+  private final LocalRaft raft;
+  private final VoteFloor floor;
+  private final AddressBook addresses;
+  private final Succession succession;
+
+  PeerRequests(LocalRaft raft, VoteFloor floor, AddressBook addresses, Succession succession) {
+    this.raft = raft;
+    this.floor = floor;
+    this.addresses = addresses;
+    this.succession = succession;
+  }
+
+  @Override
+  public byte[] answer(Member caller, Call call, byte[] request) throws IOException {
+    addresses.checkCurrent(caller);
+    return switch (call) {
+      case REPORT -> report().encode();
+      case VOTE -> vote(RequestVoteRequestProto.parseFrom(request)).toByteArray();
+      case APPEND -> append(AppendEntriesRequestProto.parseFrom(request)).toByteArray();
+      case SNAPSHOT -> install(InstallSnapshotRequestProto.parseFrom(request)).toByteArray();
+      case MOVE -> {
+        addresses.move(AddressBook.parse(new String(request, StandardCharsets.UTF_8)));
+        yield new byte[0];
+      }
+    };
+  }
+
+  @Override
+  public void hungUp(Member caller) {
+    if (caller.name().equals(raft.leader())) {
+      succession.suspectVacancy();
+    }
+  }
+
+  private Report report() {
+    boolean gated = !floor.isKnown();
+    Position last = raft.last();
+    return new Report(Math.max(raft.term(), floor.term()), last, gated, raft.info().isLeader());
+  }
+
+  private RequestVoteReplyProto vote(RequestVoteRequestProto request) throws IOException {
+    Optional<RequestVoteReplyProto> refusal = floor.refusal(request);
+    if (refusal.isPresent()) {
+      return refusal.get();
+    }
+    // Ratis ignores the vote of a member whose reply shows an empty log. The floor has made that
+    // vote safe, and without it one full member and one emptied member could elect nobody.
+    return raft.server().requestVote(request).toBuilder().clearLastEntry().build();
+  }
+
+  private AppendEntriesReplyProto append(AppendEntriesRequestProto request) throws IOException {
+    if (!follows(request.getLeaderTerm())) {
+      return AppendEntriesReplyProto.newBuilder()
+          .setResult(AppendResult.NOT_LEADER)
+          .setTerm(floor.term())
+          .build();
+    }
+    AppendEntriesReplyProto reply = raft.server().appendEntries(request);
+    if (reply.getResult() == AppendResult.SUCCESS) {
+      // Success must mean "synced" also for entries that an abandoned earlier call brought.
+      raft.awaitSynced(FollowerFeed.lastIndexOf(request));
+    }
+    return reply;
+  }
+
+  private InstallSnapshotReplyProto install(InstallSnapshotRequestProto request)
+      throws IOException {
+    if (!follows(request.getLeaderTerm())) {
+      return InstallSnapshotReplyProto.newBuilder()
+          .setResult(InstallSnapshotResult.NOT_LEADER)
+          .setTerm(floor.term())
+          .build();
+    }
+    if (raft.machine().getLifeCycleState() == LifeCycle.State.PAUSED) {
+      throw new IOException("it is still loading the last snapshot");
+    }
+    return raft.server().installSnapshot(request);
+  }
+
+  private boolean follows(long leaderTerm) throws IOException {
+    if (!floor.isKnown()) {
+      throw new IOException("it is waiting to hear from both other members");
+    }
+    return floor.allowsLeader(leaderTerm);
+  }
+}

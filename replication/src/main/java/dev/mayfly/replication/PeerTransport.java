@@ -1,0 +1,141 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Optional;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+
+/**
+ * Ratis's way out to the other members. It stands in for Ratis's gRPC transport, which has no hook
+ * on outgoing calls, and so can neither send credentials nor hold back a candidate's own vote.
+ */
+final class PeerTransport implements ServerFactory, RaftServerRpc {
+  private static final String PARAMETER = "mayfly.transport";
+
+  /** Ratis creates this from its class name. */
+  public static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public RpcFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(PARAMETER, PeerTransport.class);
+    }
+  }
+
+  private final AddressBook addresses;
+  private final Handshake handshake;
+  private final VoteFloor floor;
+  private volatile long lastFollowedNanos = System.nanoTime();
+
+  PeerTransport(AddressBook addresses, Handshake handshake, VoteFloor floor) {
+    this.addresses = addresses;
+    this.handshake = handshake;
+    this.floor = floor;
+  }
+
+  Parameters asParameters() {
+    Parameters parameters = new Parameters();
+    parameters.put(PARAMETER, this, PeerTransport.class);
+    return parameters;
+  }
+
+  Link link(String name) {
+    return new Link(name, addresses, handshake);
+  }
+
+  void noteFollowed() {
+    lastFollowedNanos = System.nanoTime();
+  }
+
+  /** Returns how long ago another member last took this one for its leader. */
+  Duration sinceFollowed() {
+    return Duration.ofNanos(System.nanoTime() - lastFollowedNanos);
+  }
+
+  /** A candidate whose own floor refuses it asks nobody, so its vote for itself never counts. */
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    Optional<RequestVoteReplyProto> refusal = floor.refusal(request);
+    if (refusal.isPresent()) {
+      return refusal.get();
+    }
+    try (Link link = link(request.getServerRequest().getReplyId().toStringUtf8())) {
+      return RequestVoteReplyProto.parseFrom(
+          link.call(Call.VOTE, request.toByteArray(), Link.SLOW));
+    }
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+    return new FollowerFeed(server, state, follower, this);
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return InetSocketAddress.createUnresolved(addresses.self().host(), addresses.self().port());
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) {
+    throw new UnsupportedOperationException("FollowerFeed sends entries");
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request) {
+    throw new UnsupportedOperationException("FollowerFeed sends snapshots");
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(
+      StartLeaderElectionRequestProto request) {
+    throw new UnsupportedOperationException("a leader resigns without naming a successor");
+  }
+
+  // Links belong to their users and find addresses in the book, so there is nothing to manage.
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception cause, boolean reconnect) {}
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,278 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Puts the parts of one member together, and watches over them. */
+final class RatisLog implements ReplicatedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+  private static final Duration STEP = Duration.ofMillis(25);
+  private static final Duration READ_LIMIT = Duration.ofSeconds(3);
+
+  /** Election timeouts without a follower after which a leader steps down. */
+  private static final int LONELY_TIMEOUTS = 3;
+
+  private final Threads.Loop upkeep = new Threads.Loop();
+  private final Threads.Loop elections = new Threads.Loop();
+  private final Threads.Loop compaction = new Threads.Loop();
+  private final VoteFloor floor = new VoteFloor();
+  private final LogSettings settings;
+  private final LogFolder folder;
+  private final PeerServer port;
+  private final AddressBook addresses;
+  private final PeerTransport transport;
+  private final Delivery delivery;
+  private final LocalRaft raft;
+  private final Appends appends;
+  private final List<Prober> probers;
+  private final FloorSearch floorSearch;
+  private boolean closed;
+
+  private RatisLog(
+      LogSettings settings,
+      LogListener listener,
+      LogFolder folder,
+      PeerServer port,
+      Handshake handshake)
+      throws IOException {
+    this.settings = settings;
+    this.folder = folder;
+    this.port = port;
+    addresses = new AddressBook(settings);
+    transport = new PeerTransport(addresses, handshake, floor);
+    delivery = new Delivery(listener);
+    raft =
+        LocalRaft.start(
+            settings, new LogMachine(delivery, settings.tuning(), upkeep::wake), transport);
+    appends = new Appends(raft, delivery);
+    probers =
+        addresses.otherNames().stream()
+            .map(name -> new Prober(name, transport.link(name)))
+            .toList();
+    floorSearch = new FloorSearch(floor, raft, probers);
+  }
+
+  static RatisLog open(LogSettings settings, LogListener listener) throws IOException {
+    Handshake handshake = new Handshake(settings);
+    PeerServer port = new PeerServer(settings, handshake);
+    LogFolder folder = null;
+    try {
+      folder = new LogFolder(settings);
+      RatisLog log = new RatisLog(settings, listener, folder, port, handshake);
+      log.start();
+      return log;
+    } catch (IOException | RuntimeException e) {
+      port.close();
+      if (folder != null) {
+        folder.close();
+      }
+      throw new IOException("cannot open the log in " + settings.dir() + ": " + rootCause(e), e);
+    }
+  }
+
+  private void start() {
+    if (probers.isEmpty()) {
+      floor.learn(List.of());
+    }
+    Succession succession = new Succession(settings.name(), raft, floor, probers, elections::wake);
+    port.start(new PeerRequests(raft, floor, addresses, succession));
+    elections.start(
+        "log-elections",
+        STEP,
+        () -> {
+          floorSearch.step();
+          succession.step();
+        });
+    upkeep.start("log-upkeep", STEP.multipliedBy(2), this::watch);
+    compaction.start("log-compaction", STEP.multipliedBy(2), this::compact);
+  }
+
+  private void watch() {
+    try {
+      folder.measure();
+    } catch (IOException e) {
+      fail(rootCause(e));
+      return;
+    }
+    Throwable failure = raft.machine().failure();
+    if (failure != null || !raft.info().isAlive()) {
+      fail(failure == null ? "Ratis closed after the error logged above" : rootCause(failure));
+      return;
+    }
+    long term = raft.term();
+    long believed = delivery.leadingTerm();
+    if (believed != 0 && !raft.leads(believed)) {
+      delivery.endLeadership(believed);
+    }
+    // Ratis checks for followers only while no appends arrive.
+    Duration patience = settings.tuning().electionTimeout().multipliedBy(LONELY_TIMEOUTS);
+    boolean lonely =
+        believed == term && !probers.isEmpty() && transport.sinceFollowed().compareTo(patience) > 0;
+    if (raft.leads(term) && (lonely || appends.isAbandoned(term))) {
+      raft.resign();
+    }
+  }
+
+  private void compact() {
+    try {
+      if (raft.machine().wantsSnapshot()) {
+        raft.snapshot();
+      }
+    } catch (IOException e) {
+      LOG.warn("Could not take a snapshot: {}", rootCause(e));
+    }
+  }
+
+  private void fail(String cause) {
+    delivery.fail("the log in " + settings.dir() + " has stopped: " + cause);
+    close();
+  }
+
+  private static String rootCause(Throwable error) {
+    Throwable root = error;
+    while (root.getCause() != null) {
+      root = root.getCause();
+    }
+    String text = root.getClass() == IOException.class ? root.getMessage() : root.toString();
+    return String.valueOf(text).lines().findFirst().orElse("");
+  }
+
+  @Override
+  public CompletableFuture<AppendOutcome> append(long term, byte[] entry) {
+    return appends.append(term, entry);
+  }
+
+  /**
+   * Ratis's linearizable read skips its quorum check while the commit index stands still, which is
+   * just the state of a deposed leader. So this asks the others itself. If one of them and this
+   * member are both still in the term, no later leader existed when the call began.
+   */
+  @Override
+  public CompletableFuture<Boolean> readBarrier() {
+    long term = delivery.leadingTerm();
+    if (term == 0) {
+      return CompletableFuture.completedFuture(false);
+    }
+    long committed = raft.commitIndex();
+    return confirmed(term)
+        .thenCompose(
+            yes ->
+                yes && raft.leads(term)
+                    ? raft.machine().whenApplied(committed)
+                    : CompletableFuture.completedFuture(false))
+        .completeOnTimeout(false, READ_LIMIT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private CompletableFuture<Boolean> confirmed(long term) {
+    if (probers.isEmpty()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    CompletableFuture<Boolean> first = confirmedBy(probers.getFirst(), term);
+    CompletableFuture<Boolean> second = confirmedBy(probers.getLast(), term);
+    CompletableFuture<Boolean> either = first.thenCombine(second, Boolean::logicalOr);
+    return first
+        .applyToEither(second, yes -> yes)
+        .thenCompose(yes -> yes ? CompletableFuture.completedFuture(true) : either);
+  }
+
+  private static CompletableFuture<Boolean> confirmedBy(Prober prober, long term) {
+    return prober
+        .ask()
+        .thenApply(
+            answer ->
+                answer.report() != null
+                    && !answer.report().gated()
+                    && answer.report().term() <= term);
+  }
+
+  @Override
+  public LogStatus status() {
+    LogStatus.Role role = role();
+    boolean stopped = role == LogStatus.Role.STOPPED;
+    return new LogStatus(
+        role,
+        stopped ? null : raft.leader(),
+        raft.term(),
+        raft.machine().appliedIndex(),
+        stopped ? null : floorSearch.gatedBecause(),
+        addresses.members());
+  }
+
+  private LogStatus.Role role() {
+    if (delivery.isStopped()) {
+      return LogStatus.Role.STOPPED;
+    } else if (!floor.isKnown()) {
+      return LogStatus.Role.GATED;
+    } else if (delivery.leadingTerm() != 0) {
+      return LogStatus.Role.LEADER;
+    }
+    return raft.info().isFollower() ? LogStatus.Role.FOLLOWER : LogStatus.Role.CANDIDATE;
+  }
+
+  @Override
+  public Optional<String> diskShortage() {
+    return folder.shortage();
+  }
+
+  @Override
+  public void overrideWait() {
+    floorSearch.override();
+  }
+
+  @Override
+  public CompletableFuture<Void> replaceMember(Member replacement) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Thread.ofVirtual()
+        .start(
+            () -> {
+              try {
+                move(replacement);
+                done.complete(null);
+              } catch (IOException e) {
+                done.completeExceptionally(e);
+              }
+            });
+    return done;
+  }
+
+  private void move(Member replacement) throws IOException {
+    addresses.move(replacement);
+    for (String name : addresses.otherNames()) {
+      if (!name.equals(replacement.name())) {
+        try (Link link = transport.link(name)) {
+          link.call(
+              Call.MOVE,
+              AddressBook.format(replacement).getBytes(StandardCharsets.UTF_8),
+              Link.SLOW);
+        } catch (IOException e) {
+          throw new IOException(
+              "%s has stored the new address, but %s has not (%s); repeat this when it is up"
+                  .formatted(settings.name(), name, e.getMessage()),
+              e);
+        }
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    delivery.stop();
+    List.of(upkeep, elections, compaction).forEach(Threads.Loop::close);
+    port.close();
+    probers.forEach(Prober::close);
+    appends.close();
+    raft.close();
+    folder.close();
+  }
+}

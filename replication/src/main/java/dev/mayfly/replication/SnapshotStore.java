@@ -1,0 +1,139 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest snapshot, as one file: a header of magic number, version and CRC-32C, then the
+ * listener's bytes. Thread-safe.
+ */
+final class SnapshotStore implements StateMachineStorage {
+  private static final Pattern NAME = Pattern.compile("snapshot\\.(\\d+)_(\\d+)");
+  private static final int MAGIC = 0x4d46534e;
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+  private @Nullable RaftStorage storage;
+  private volatile @Nullable SingleFileSnapshotInfo latest;
+  private volatile boolean installing;
+
+  @Override
+  public void init(RaftStorage storage) throws IOException {
+    this.storage = storage;
+    Files.createDirectories(folder());
+    // What an interrupted transfer left.
+    for (Path path : SyncedFiles.tree(incoming()).reversed()) {
+      Files.delete(path);
+    }
+    scan();
+  }
+
+  /** Ratis is about to move a received snapshot into place and purge the log, without a sync. */
+  void beginInstall() throws IOException {
+    SyncedFiles.syncTree(incoming());
+    installing = true;
+  }
+
+  void endInstall() throws IOException {
+    SyncedFiles.sync(folder().resolveSibling(""));
+    scan();
+    installing = false;
+  }
+
+  @Override
+  public @Nullable SingleFileSnapshotInfo getLatestSnapshot() {
+    if (installing) {
+      // The log may be purged already, and this member must not seem to have less than it has.
+      scan();
+    }
+    return latest;
+  }
+
+  private synchronized void scan() {
+    for (String name : names()) {
+      Matcher parts = NAME.matcher(name);
+      SingleFileSnapshotInfo best = latest;
+      if (parts.matches() && (best == null || Long.parseLong(parts.group(2)) > best.getIndex())) {
+        latest =
+            new SingleFileSnapshotInfo(
+                new FileInfo(folder().resolve(name), null),
+                Long.parseLong(parts.group(1)),
+                Long.parseLong(parts.group(2)));
+      }
+    }
+  }
+
+  void write(TermIndex at, byte[] state) throws IOException {
+    Path file = folder().resolve("snapshot." + at.getTerm() + "_" + at.getIndex());
+    SyncedFiles.replace(file, header(state), state);
+    scan();
+  }
+
+  static byte[] read(SingleFileSnapshotInfo snapshot) throws IOException {
+    Path file = snapshot.getFile().getPath();
+    try (InputStream in = Files.newInputStream(file)) {
+      byte[] header = in.readNBytes(HEADER_BYTES);
+      byte[] state = in.readAllBytes();
+      if (!Arrays.equals(header, header(state))) {
+        throw new IOException(file + " is damaged, or not a snapshot of version " + VERSION);
+      }
+      return state;
+    }
+  }
+
+  private static byte[] header(byte[] state) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(state);
+    return ByteBuffer.allocate(HEADER_BYTES)
+        .putInt(MAGIC)
+        .putInt(VERSION)
+        .putInt((int) checksum.getValue())
+        .array();
+  }
+
+  /** Keeps only the latest: the log that would follow an older one is purged. */
+  @Override
+  public synchronized void cleanupOldSnapshots(SnapshotRetentionPolicy ignored) throws IOException {
+    List<String> names = names();
+    scan();
+    SingleFileSnapshotInfo keep = latest;
+    for (String name : names) {
+      Path file = folder().resolve(name);
+      if (keep != null && !file.equals(keep.getFile().getPath())) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+
+  @Override
+  public void format() {}
+
+  private List<String> names() {
+    String[] names = folder().toFile().list();
+    return names == null ? List.of() : List.of(names);
+  }
+
+  private Path folder() {
+    return Objects.requireNonNull(storage).getStorageDir().getStateMachineDir().toPath();
+  }
+
+  private Path incoming() {
+    return Objects.requireNonNull(storage).getStorageDir().getTmpDir().toPath();
+  }
+}

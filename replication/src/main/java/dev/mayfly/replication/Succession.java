@@ -1,0 +1,77 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Calls an election at once when there is plainly no leader: after a start, or when the leader's
+ * port refuses connections. Only the member with the best log stands, so the vote doesn't split.
+ * This only saves time. A leader that is merely silent is left to Ratis's election timeout.
+ */
+final class Succession {
+  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+
+  private final String self;
+  private final LocalRaft raft;
+  private final VoteFloor floor;
+  private final List<Prober> probers;
+  private final Runnable wake;
+  private final AtomicBoolean suspected = new AtomicBoolean(true);
+
+  Succession(String self, LocalRaft raft, VoteFloor floor, List<Prober> probers, Runnable wake) {
+    this.self = self;
+    this.raft = raft;
+    this.floor = floor;
+    this.probers = probers;
+    this.wake = wake;
+  }
+
+  void suspectVacancy() {
+    suspected.set(true);
+    wake.run();
+  }
+
+  /** Called over and over by one thread. */
+  void step() {
+    if (floor.isKnown() && suspected.getAndSet(false) && !settle()) {
+      suspected.set(true);
+    }
+  }
+
+  /** Returns false if it is worth looking again. */
+  private boolean settle() {
+    long term = raft.term();
+    Position mine = raft.last();
+    boolean hasVoter = false;
+    boolean best = floor.allowsVote(term + 1, mine, false);
+    for (Prober.Answer answer : Prober.askAll(probers)) {
+      Report report = answer.report();
+      if (report == null) {
+        best &= answer.isDown();
+      } else if (report.leading()) {
+        return true;
+      } else {
+        int order = mine.compareTo(report.last());
+        best &=
+            report.term() <= term && (order != 0 ? order > 0 : self.compareTo(answer.name()) < 0);
+        hasVoter |= !report.gated();
+      }
+    }
+    if (raft.info().isLeader()) {
+      return true;
+    }
+    // A last entry of an earlier term means that an election has been tried since.
+    if (!best || !hasVoter || mine.term() != term || !raft.info().isFollower()) {
+      return false;
+    }
+    try {
+      return raft.standForElection(mine);
+    } catch (IOException e) {
+      LOG.debug("Could not stand for election", e);
+      return false;
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** File operations that survive a power cut once they return. */
+final class SyncedFiles {
+  private SyncedFiles() {}
+
+  /** Gives {@code file} these contents, all or nothing. */
+  static void replace(Path file, byte[]... parts) throws IOException {
+    Path partial = file.resolveSibling(file.getFileName() + ".partial");
+    try {
+      try (OutputStream out = Files.newOutputStream(partial)) {
+        for (byte[] part : parts) {
+          out.write(part);
+        }
+      }
+      sync(partial);
+      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(partial);
+    }
+    sync(file.resolveSibling(""));
+  }
+
+  static void sync(Path fileOrFolder) throws IOException {
+    try (FileChannel channel = FileChannel.open(fileOrFolder)) {
+      channel.force(true);
+    }
+  }
+
+  /** Returns {@code folder} and everything in it, or nothing if there is no such folder. */
+  static List<Path> tree(Path folder) throws IOException {
+    if (!Files.exists(folder)) {
+      return List.of();
+    }
+    try (Stream<Path> paths = Files.walk(folder)) {
+      return paths.toList();
+    }
+  }
+
+  static void syncTree(Path folder) throws IOException {
+    for (Path path : tree(folder)) {
+      sync(path);
+    }
+  }
+}

@@ -1,0 +1,50 @@
+package dev.mayfly.replication;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A listener whose state is the list of entries so far, as text. */
+final class Ledger implements LogListener {
+  private final List<String> entries = new ArrayList<>();
+  volatile long leadingTerm;
+  volatile boolean restored;
+  volatile String failure;
+
+  synchronized List<String> entries() {
+    return List.copyOf(entries);
+  }
+
+  @Override
+  public synchronized void apply(long index, byte[] entry) {
+    // Padding is not kept, so that the state can stay small while the log grows.
+    entries.add(new String(entry, StandardCharsets.UTF_8).trim());
+  }
+
+  @Override
+  public synchronized byte[] takeSnapshot() {
+    return String.join("\n", entries).getBytes(StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public synchronized void restore(byte[] snapshot) {
+    entries.clear();
+    entries.addAll(new String(snapshot, StandardCharsets.UTF_8).lines().toList());
+    restored = true;
+  }
+
+  @Override
+  public void becameLeader(long term) {
+    leadingTerm = term;
+  }
+
+  @Override
+  public void lostLeadership() {
+    leadingTerm = 0;
+  }
+
+  @Override
+  public void failed(String cause) {
+    failure = cause;
+  }
+}

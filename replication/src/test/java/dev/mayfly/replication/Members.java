@@ -1,0 +1,174 @@
+package dev.mayfly.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+
+/** Real members in this process, on real sockets and disks. */
+final class Members implements AutoCloseable {
+  static final LogTuning TUNING = new LogTuning(Duration.ofMillis(400), 100_000, 256 << 10, 0);
+
+  /** A running member. */
+  record Node(String name, ReplicatedLog log, Ledger ledger) {}
+
+  final List<Member> addresses = new ArrayList<>();
+  final List<String> acknowledged = new ArrayList<>();
+  LogTuning tuning = TUNING;
+  LogTls tls;
+  private final Path root;
+  private final Map<String, Node> running = new TreeMap<>();
+
+  Members(Path root, String... names) throws IOException {
+    this.root = root;
+    for (String name : names) {
+      addresses.add(new Member(name, "127.0.0.1", freePort()));
+    }
+  }
+
+  /** Below the ephemeral range, so that no outgoing connection takes it while a member is down. */
+  static int freePort() throws IOException {
+    IOException last = null;
+    for (int port : new Random().ints(100, 10_000, 30_000).toArray()) {
+      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+        return socket.getLocalPort();
+      } catch (IOException e) {
+        last = e;
+      }
+    }
+    throw last;
+  }
+
+  LogSettings settings(String name) {
+    return new LogSettings(name, addresses, dir(name), "127.0.0.1", "secret", tls, tuning);
+  }
+
+  Path dir(String name) {
+    return root.resolve(name);
+  }
+
+  Node start(LogSettings settings) throws IOException {
+    Ledger ledger = new Ledger();
+    Node node = new Node(settings.name(), ReplicatedLog.open(settings, ledger), ledger);
+    running.put(node.name(), node);
+    return node;
+  }
+
+  Node start(String name) throws IOException {
+    return start(settings(name));
+  }
+
+  void startAll() throws IOException {
+    for (Member member : addresses) {
+      start(member.name());
+    }
+    awaitAgreement();
+  }
+
+  void stop(String name) {
+    running.remove(name).log().close();
+  }
+
+  Node node(String name) {
+    return running.get(name);
+  }
+
+  Optional<Node> currentLeader() {
+    return running.values().stream()
+        .filter(node -> node.ledger().leadingTerm != 0)
+        .max(Comparator.comparingLong(node -> node.ledger().leadingTerm));
+  }
+
+  Node leader() {
+    await("a leader", () -> currentLeader().isPresent());
+    return currentLeader().orElseThrow();
+  }
+
+  List<String> followers() {
+    String leader = leader().name();
+    return running.keySet().stream().filter(name -> !name.equals(leader)).toList();
+  }
+
+  /** Appends entries of {@code size} bytes without waiting in between, and expects them done. */
+  void commit(int count, int size) {
+    Node leader = leader();
+    List<CompletableFuture<AppendOutcome>> outcomes = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      String text = "entry-" + acknowledged.size();
+      byte[] entry = Arrays.copyOf(text.getBytes(StandardCharsets.UTF_8), size);
+      outcomes.add(leader.log().append(leader.ledger().leadingTerm, entry));
+      acknowledged.add(text);
+    }
+    assertThat(outcomes.stream().map(CompletableFuture::join)).containsOnly(AppendOutcome.DONE);
+  }
+
+  void commit(int count) {
+    commit(count, 20);
+  }
+
+  /** Waits until every running member follows a leader and holds just what was acknowledged. */
+  void awaitAgreement() {
+    leader();
+    for (Node node : running.values()) {
+      await(
+          node.name() + " to hold " + acknowledged.size() + " entries",
+          () ->
+              node.ledger().entries().equals(acknowledged)
+                  && node.log().status().gatedBecause() == null
+                  && node.log().status().appliedIndex() >= 0);
+    }
+  }
+
+  static void await(String what, BooleanSupplier condition) {
+    long deadline = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadline).as("waiting for " + what).isNegative();
+      LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+    }
+  }
+
+  List<Path> files(String name, String prefix) throws IOException {
+    return SyncedFiles.tree(dir(name)).stream()
+        .filter(path -> path.getFileName().toString().startsWith(prefix))
+        .toList();
+  }
+
+  void backUp(String name) throws IOException {
+    Path backup = dir(name + ".backup");
+    for (Path path : SyncedFiles.tree(dir(name))) {
+      Files.copy(path, backup.resolve(dir(name).relativize(path)));
+    }
+  }
+
+  void wipe(String name) throws IOException {
+    for (Path path : SyncedFiles.tree(dir(name)).reversed()) {
+      Files.delete(path);
+    }
+  }
+
+  void rollBack(String name) throws IOException {
+    wipe(name);
+    Files.move(dir(name + ".backup"), dir(name));
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(running.keySet()).forEach(this::stop);
+  }
+}
