@@ -10,6 +10,7 @@ public final class Planner {
   private Planner() {}
 
   /** Pins the inputs, rewrites the plan and sizes its tasks. */
+  @SuppressWarnings("DoNotCallSuggester")
   public static TaskGraph plan(Output output, Catalog catalog) throws IOException {
     throw new UnsupportedOperationException("The planner has no operators yet");
   }
