@@ -9,6 +9,7 @@ final class Ledger implements LogListener {
   private final List<String> entries = new ArrayList<>();
   volatile long leadingTerm;
   volatile boolean restored;
+  volatile boolean snapshotted;
   volatile String failure;
 
   synchronized List<String> entries() {
@@ -23,6 +24,7 @@ final class Ledger implements LogListener {
 
   @Override
   public synchronized byte[] takeSnapshot() {
+    snapshotted = true;
     return String.join("\n", entries).getBytes(StandardCharsets.UTF_8);
   }
 

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,8 @@ final class Members implements AutoCloseable {
   final List<String> acknowledged = new ArrayList<>();
   LogTuning tuning = TUNING;
   LogTls tls;
+  String secret = "secret";
+  private final Map<List<String>, Relay> relays = new HashMap<>();
   private final Path root;
   private final Map<String, Node> running = new TreeMap<>();
 
@@ -56,7 +59,47 @@ final class Members implements AutoCloseable {
   }
 
   LogSettings settings(String name) {
-    return new LogSettings(name, addresses, dir(name), "127.0.0.1", "secret", tls, tuning);
+    List<Member> seen = new ArrayList<>();
+    for (Member member : addresses) {
+      Relay relay = relays.get(List.of(name, member.name()));
+      seen.add(relay == null ? member : new Member(member.name(), member.host(), relay.port()));
+    }
+    return new LogSettings(name, seen, dir(name), "127.0.0.1", secret, tls, tuning);
+  }
+
+  /** Puts a relay on each member's calls to each other one. Call it before they start. */
+  void useRelays() throws IOException {
+    for (Member from : addresses) {
+      for (Member to : addresses) {
+        if (!from.equals(to)) {
+          relays.put(List.of(from.name(), to.name()), new Relay(to.port()));
+        }
+      }
+    }
+  }
+
+  /** Silently drops the calls that {@code from} makes of {@code to}. */
+  void cut(String from, String to) {
+    relays.get(List.of(from, to)).cut();
+  }
+
+  void isolate(String name) {
+    relays.keySet().stream()
+        .filter(ends -> ends.contains(name))
+        .forEach(ends -> relays.get(ends).cut());
+  }
+
+  void heal() {
+    relays.values().forEach(Relay::heal);
+  }
+
+  /** Watches for several election timeouts. */
+  void assertNobodyLeads() throws InterruptedException {
+    long end = System.nanoTime() + tuning.electionTimeout().multipliedBy(6).toNanos();
+    while (System.nanoTime() - end < 0) {
+      assertThat(currentLeader().map(Node::name)).as("the leader").isEmpty();
+      Thread.sleep(10);
+    }
   }
 
   Path dir(String name) {
@@ -169,6 +212,16 @@ final class Members implements AutoCloseable {
 
   @Override
   public void close() {
-    List.copyOf(running.keySet()).forEach(this::stop);
+    stopAll();
+    relays.values().forEach(Relay::close);
+  }
+
+  /** Together, since closing takes Ratis up to a second. */
+  void stopAll() {
+    running.values().stream()
+        .map(node -> CompletableFuture.runAsync(node.log()::close, Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+    running.clear();
   }
 }

@@ -61,7 +61,7 @@ class ReplicatedLogTest {
       ReplicatedLog log = members.leader().log();
       assertThatThrownBy(() -> log.append(1, new byte[ReplicatedLog.MAX_ENTRY_BYTES + 1]))
           .hasMessageContaining("over the limit");
-      members.close();
+      members.stopAll();
       members.startAll();
     }
   }

@@ -1,0 +1,92 @@
+package dev.mayfly.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Members that come back with an old or empty disk. */
+@Timeout(90)
+class OldDiskTest {
+  @TempDir Path root;
+
+  @Test
+  void aRolledBackFollowerIsRefilledOnAnIdleCluster() throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.startAll();
+      members.commit(10);
+      members.awaitAgreement();
+      String follower = members.followers().getFirst();
+      members.backUp(follower);
+      members.commit(10);
+      members.awaitAgreement();
+      members.stop(follower);
+      members.rollBack(follower);
+      members.start(follower);
+      members.awaitAgreement();
+      assertThat(members.node(follower).ledger().restored).isFalse();
+    }
+  }
+
+  @Test
+  void oldAndEmptyDisksCatchUpBySnapshot() throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.startAll();
+      members.commit(10);
+      members.awaitAgreement();
+      List<String> followers = members.followers();
+      members.backUp(followers.getFirst());
+      members.commit(100, 20_000);
+      members.awaitAgreement();
+      Path leaderDir = members.dir(members.leader().name());
+      Members.await("the start of the log to be purged", () -> !hasFirstSegment(leaderDir));
+
+      members.stop(followers.getFirst());
+      members.rollBack(followers.getFirst());
+      members.start(followers.getFirst());
+      members.awaitAgreement();
+      members.stop(followers.getLast());
+      members.wipe(followers.getLast());
+      members.start(followers.getLast());
+      members.awaitAgreement();
+      assertThat(followers).allMatch(name -> members.node(name).ledger().restored);
+
+      // What was installed must be a good basis for later entries and for a restart.
+      members.commit(10);
+      members.stopAll();
+      members.startAll();
+    }
+  }
+
+  private static boolean hasFirstSegment(Path dir) {
+    try {
+      return SyncedFiles.tree(dir).stream()
+          .anyMatch(path -> path.getFileName().toString().startsWith("log_0-"));
+    } catch (IOException | UncheckedIOException e) {
+      // Files are being purged under the listing.
+      return true;
+    }
+  }
+
+  @Test
+  void allThreeRestartTogetherWithUnequalLogs() throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.startAll();
+      members.commit(10);
+      members.awaitAgreement();
+      members.backUp("a");
+      members.commit(10);
+      members.awaitAgreement();
+      members.stopAll();
+      members.rollBack("a");
+      members.wipe("b");
+      members.startAll();
+      assertThat(members.leader().ledger().entries()).hasSize(20);
+    }
+  }
+}

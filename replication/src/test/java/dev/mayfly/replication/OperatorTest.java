@@ -1,0 +1,67 @@
+package dev.mayfly.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(90)
+class OperatorTest {
+  @TempDir Path root;
+
+  @Test
+  void anOverrideLetsTwoMembersRunWithoutTheThird() throws Exception {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.startAll();
+      members.commit(100, 20_000);
+      members.awaitAgreement();
+      members.stopAll();
+      members.wipe("a");
+      List<Members.Node> started = List.of(members.start("a"), members.start("b"));
+      members.assertNobodyLeads();
+      assertThat(members.node("b").log().status().role()).isEqualTo(LogStatus.Role.GATED);
+      assertThat(members.node("b").log().status().gatedBecause())
+          .startsWith("waiting to hear from c");
+
+      started.forEach(node -> node.log().overrideWait());
+      members.commit(1);
+      members.awaitAgreement();
+    }
+  }
+
+  @Test
+  void aMemberIsReplacedAtANewAddressAndTheOldOneIsKeptOut() throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.startAll();
+      members.commit(10);
+      members.awaitAgreement();
+      List<LogSettings> before = Stream.of("a", "b", "c").map(members::settings).toList();
+      members.stop("c");
+      Member replacement = new Member("c", "127.0.0.1", Members.freePort());
+      members.node("a").log().replaceMember(replacement).join();
+      assertThatThrownBy(
+              members.node("a").log().replaceMember(new Member("d", "127.0.0.1", 1))::join)
+          .hasMessageContaining("d is not among the other members");
+
+      // The two that stay remember the move, though their settings still name the old address.
+      members.stopAll();
+      members.start(before.get(0));
+      members.start(before.get(1));
+      ReplicatedLog old = members.start(before.get(2)).log();
+      Members.await("a refusal", () -> old.status().gatedBecause().contains("has been replaced"));
+      members.stop("c");
+
+      members.wipe("c");
+      members.addresses.set(2, replacement);
+      members.start("c");
+      members.commit(10);
+      members.awaitAgreement();
+    }
+  }
+}

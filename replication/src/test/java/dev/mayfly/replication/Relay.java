@@ -1,0 +1,81 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Forwards connections to a local port, and can swallow their bytes as a cut cable does. */
+final class Relay implements AutoCloseable {
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private volatile boolean cut;
+
+  Relay(int target) throws IOException {
+    Thread.startVirtualThread(() -> acceptAll(target));
+  }
+
+  int port() {
+    return listener.getLocalPort();
+  }
+
+  void cut() {
+    cut = true;
+  }
+
+  void heal() {
+    if (cut) {
+      // They have lost bytes.
+      sockets.forEach(Wire::close);
+      cut = false;
+    }
+  }
+
+  private void acceptAll(int target) {
+    while (!listener.isClosed()) {
+      try {
+        join(listener.accept(), target);
+      } catch (IOException e) {
+        // The target is down, or the relay is closed.
+      }
+    }
+  }
+
+  private void join(Socket caller, int target) throws IOException {
+    try {
+      Socket callee = new Socket(InetAddress.getLoopbackAddress(), target);
+      Thread.startVirtualThread(() -> pump(caller, callee));
+      Thread.startVirtualThread(() -> pump(callee, caller));
+    } catch (IOException e) {
+      caller.close();
+    }
+  }
+
+  private void pump(Socket from, Socket to) {
+    sockets.add(from);
+    byte[] buffer = new byte[1 << 16];
+    try (from;
+        to) {
+      to.setTcpNoDelay(true);
+      boolean lostBytes = false;
+      for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
+        lostBytes |= cut;
+        if (!lostBytes) {
+          to.getOutputStream().write(buffer, 0, count);
+        }
+      }
+    } catch (IOException e) {
+      // Either side hung up.
+    } finally {
+      sockets.remove(from);
+    }
+  }
+
+  @Override
+  public void close() {
+    Wire.close(listener);
+    sockets.forEach(Wire::close);
+  }
+}
