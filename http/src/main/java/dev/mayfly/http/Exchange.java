@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,10 @@ public final class Exchange {
     return request.headers().get(name);
   }
 
+  public Set<String> headerNames() {
+    return request.headers().names();
+  }
+
   List<String> headers(String name) {
     return request.headers().getAll(name);
   }
@@ -105,6 +110,11 @@ public final class Exchange {
     if (answered.compareAndSet(false, true)) {
       connection.close();
     }
+  }
+
+  /** Closes the connection even if a response is under way. */
+  public void disconnect() {
+    connection.close();
   }
 
   /** Whether the client left before it was answered. */

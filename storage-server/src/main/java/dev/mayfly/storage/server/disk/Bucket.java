@@ -1,0 +1,112 @@
+package dev.mayfly.storage.server.disk;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.storage.Keys;
+import dev.mayfly.storage.SigV4;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bucket's objects. Each is a file named by the SHA-256 of its key, so no key can collide with a
+ * folder or escape this one. A sorted index, rebuilt at start-up, serves listings. A key enters the
+ * index only when its file is durable. Thread-safe.
+ */
+public final class Bucket {
+  /** Creating a file locks its folder, so objects are spread over several. */
+  private static final String SHARDS = "0123456789abcdef";
+
+  private final Path objects;
+  private final Uploads uploads;
+  private final NavigableMap<String, Description> index =
+      new ConcurrentSkipListMap<>(Keys::compare);
+  private final List<Object> keyLocks = Stream.generate(Object::new).limit(1024).toList();
+
+  Bucket(Path folder) throws IOException {
+    objects = folder.resolve("objects");
+    for (int i = 0; i < SHARDS.length(); i++) {
+      for (Path file :
+          Folders.recover(Folders.create(objects.resolve(SHARDS.substring(i, i + 1))))) {
+        Description description = Description.read(file);
+        index.put(description.key(), description);
+      }
+    }
+    uploads = new Uploads(Folders.create(folder.resolve("uploads")));
+  }
+
+  public Uploads uploads() {
+    return uploads;
+  }
+
+  /** A live view of the objects, in key order. */
+  public NavigableMap<String, Description> index() {
+    return Collections.unmodifiableNavigableMap(index);
+  }
+
+  public @Nullable OpenObject open(String key) throws IOException {
+    String name = fileName(key);
+    return index.containsKey(key) ? OpenObject.at(shard(name).resolve(name)) : null;
+  }
+
+  public StagedFile stage(String key) {
+    String name = fileName(key);
+    return new StagedFile(shard(name), name);
+  }
+
+  /**
+   * Durably stores a staged object, unless the condition is false.
+   *
+   * @param condition sees the key's present ETag, or "" if there is no object
+   */
+  public boolean store(StagedFile staged, Description description, Predicate<String> condition)
+      throws IOException {
+    staged.seal(description);
+    synchronized (lock(description.key())) {
+      Description present = index.get(description.key());
+      if (!condition.test(present == null ? "" : present.etag())) {
+        return false;
+      }
+      staged.publish();
+      index.put(description.key(), description);
+      return true;
+    }
+  }
+
+  /** Durably deletes objects, syncing each folder once. */
+  public void delete(List<String> keys) throws IOException {
+    Set<Path> changed = new HashSet<>();
+    for (String key : keys) {
+      String name = fileName(key);
+      synchronized (lock(key)) {
+        Files.deleteIfExists(shard(name).resolve(name));
+        index.remove(key);
+      }
+      changed.add(shard(name));
+    }
+    for (Path folder : changed) {
+      Folders.sync(folder);
+    }
+  }
+
+  private Object lock(String key) {
+    return keyLocks.get(Math.floorMod(key.hashCode(), keyLocks.size()));
+  }
+
+  private Path shard(String fileName) {
+    return objects.resolve(fileName.substring(0, 1));
+  }
+
+  private static String fileName(String key) {
+    return SigV4.sha256Hex(key.getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,2 @@
+/** Buckets, objects and uploads as files. It knows nothing of HTTP. */
+package dev.mayfly.storage.server.disk;

@@ -1,0 +1,119 @@
+package dev.mayfly.storage.server.faults;
+
+import dev.mayfly.http.Exchange;
+import dev.mayfly.http.Response;
+import java.time.Duration;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides each request's fate from the seed and the request's number. Thread-safe. */
+public final class FaultInjector {
+  private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+
+  /** Lets the first half of a body leave before its connection is cut. */
+  private static final Duration CUT_AFTER = Duration.ofMillis(10);
+
+  private final FaultProfile profile;
+  private final long seed;
+  private final AtomicLong requests = new AtomicLong();
+  private final Map<String, Long> fired = new ConcurrentHashMap<>();
+
+  /** An operation that has not begun. Exactly one of its two actions is taken. */
+  public interface Pending {
+    /** Whether it adds data. */
+    boolean isWrite();
+
+    void run(Consumer<Response> reply);
+
+    /** Gives the operation up, and returns the 503 that says so. */
+    Response refuse();
+  }
+
+  public FaultInjector(FaultProfile profile, long seed) {
+    this.profile = profile;
+    this.seed = new SplittableRandom(seed).nextLong();
+  }
+
+  /** How often each fault has fired. */
+  public Map<String, Long> fired() {
+    return new TreeMap<>(fired);
+  }
+
+  /** Runs the operation and answers the exchange, or fails to. */
+  public void serve(Exchange exchange, Pending operation) {
+    long number = requests.incrementAndGet();
+    SplittableRandom random = new SplittableRandom(seed + number);
+    Fault fault = draw(random.nextDouble(), operation.isWrite());
+    if (fault != null) {
+      fired.merge(fault.label(), 1L, Long::sum);
+      LOG.info(
+          "fault {} on request {}: {} {}",
+          fault.label(),
+          number,
+          exchange.method(),
+          exchange.rawPath());
+    }
+    Duration delay = profile.latency().plusNanos(random.nextLong(profile.jitter().toNanos() + 1));
+    if (delay.isZero()) {
+      apply(fault, exchange, operation);
+    } else {
+      exchange.after(delay, () -> apply(fault, exchange, operation));
+    }
+  }
+
+  private @Nullable Fault draw(double lot, boolean write) {
+    double threshold = 0;
+    for (Fault fault : Fault.values()) {
+      threshold += profile.rates().getOrDefault(fault, 0.0);
+      if (lot < threshold) {
+        return fault == Fault.LATE_WRITE && !write ? null : fault;
+      }
+    }
+    return null;
+  }
+
+  private void apply(@Nullable Fault fault, Exchange exchange, Pending operation) {
+    switch (fault) {
+      case null -> operation.run(exchange::respond);
+      case SLOW_DOWN -> exchange.respond(operation.refuse());
+      case STALL -> operation.run(response -> stall(exchange, response));
+      case LOST_REPLY -> operation.run(response -> lose(exchange, response));
+      case LATE_WRITE -> {
+        exchange.drop();
+        exchange.after(profile.lateBy(), () -> operation.run(exchange::respond));
+      }
+    }
+  }
+
+  private void stall(Exchange exchange, Response response) {
+    if (!sendHalf(exchange, response, profile.stallFor())) {
+      exchange.after(profile.stallFor(), () -> exchange.respond(response));
+    }
+  }
+
+  private static void lose(Exchange exchange, Response response) {
+    if (!sendHalf(exchange, response, CUT_AFTER)) {
+      exchange.drop();
+    }
+  }
+
+  /** If the response carries an object's data, sends half of it and cuts after a silence. */
+  private static boolean sendHalf(Exchange exchange, Response response, Duration silence) {
+    if (!(response.body() instanceof Response.FileRange range)) {
+      return false;
+    }
+    var half = new Response.FileRange(range.file(), range.offset(), range.length() / 2);
+    exchange.respond(
+        new Response(
+            response.status(), response.headers(), new Response.Partial(range.length(), half)));
+    exchange.after(silence, exchange::disconnect);
+    return true;
+  }
+}

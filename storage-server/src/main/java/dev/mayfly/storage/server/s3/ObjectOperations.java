@@ -1,0 +1,115 @@
+package dev.mayfly.storage.server.s3;
+
+import dev.mayfly.http.Response;
+import dev.mayfly.storage.server.disk.Description;
+import dev.mayfly.storage.server.disk.OpenObject;
+import dev.mayfly.storage.server.disk.StagedFile;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Put, get, head and delete. */
+final class ObjectOperations {
+  private static final int MAX_DELETE_BATCH = 1_000;
+  private static final Pattern RANGE =
+      Pattern.compile("bytes=(?:(\\d{1,18})-(\\d{1,18})?|-(\\d{1,18}))");
+  private static final DateTimeFormatter HTTP_DATE =
+      DateTimeFormatter.ofPattern("EEE, dd MMM uuuu HH:mm:ss 'GMT'", Locale.US)
+          .withZone(ZoneOffset.UTC);
+
+  private ObjectOperations() {}
+
+  static Operation put(Call call) throws S3Error {
+    Map<String, String> metadata = call.metadata();
+    StagedFile staged = call.bucket().stage(call.key());
+    return new Operation(
+        "put",
+        Operation.Kind.WRITE,
+        staged,
+        body -> {
+          store(call, staged, body.etag(), metadata);
+          return Response.empty(200).withHeader("ETag", body.etag());
+        });
+  }
+
+  static void store(Call call, StagedFile staged, String etag, Map<String, String> metadata)
+      throws IOException {
+    var description = new Description(call.key(), staged.size(), etag, Instant.now(), metadata);
+    if (!call.bucket().store(staged, description, call::mayReplace)) {
+      throw call.bucket().index().containsKey(call.key())
+          ? S3Error.preconditionFailed()
+          : S3Error.noSuchKey();
+    }
+  }
+
+  static Response get(Call call) throws IOException {
+    OpenObject object = call.bucket().open(call.key());
+    if (object == null) {
+      throw S3Error.noSuchKey();
+    }
+    Response response = null;
+    try {
+      response = answer(call, object);
+      return response;
+    } finally {
+      if (response == null || !(response.body() instanceof Response.FileRange)) {
+        object.close();
+      }
+    }
+  }
+
+  static Response delete(Call call) throws IOException {
+    call.bucket().delete(List.of(call.key()));
+    return Response.empty(204);
+  }
+
+  static Response deleteBatch(Call call, Payload body) throws IOException {
+    XmlRequest request = XmlRequest.parse(body.bytes());
+    List<String> keys =
+        request.all("Object", MAX_DELETE_BATCH).stream().map(object -> object.text("Key")).toList();
+    call.bucket().delete(keys);
+    XmlReply reply = new XmlReply("DeleteResult");
+    if (!request.text("Quiet").equals("true")) {
+      keys.forEach(key -> reply.add(new XmlReply("Deleted").add("Key", key)));
+    }
+    return reply.ok();
+  }
+
+  private static Response answer(Call call, OpenObject object) throws S3Error {
+    Description description = object.description();
+    if (!call.passesIfMatch(description.etag())) {
+      throw S3Error.preconditionFailed();
+    }
+    if (call.matches("if-none-match", description.etag())) {
+      return Response.empty(304).withHeader("ETag", description.etag());
+    }
+    Map<String, String> headers = new HashMap<>(description.headers());
+    headers.putIfAbsent("content-type", "application/octet-stream");
+    headers.put("ETag", description.etag());
+    headers.put("Last-Modified", HTTP_DATE.format(description.modified()));
+    headers.put("Accept-Ranges", "bytes");
+    long size = description.size();
+    // HTTP has a server ignore a range that it does not understand.
+    Matcher range = RANGE.matcher(String.valueOf(call.exchange().header("range")));
+    if (!range.matches()) {
+      return new Response(200, headers, new Response.FileRange(object.file(), 0, size));
+    }
+    long first =
+        range.group(1) != null
+            ? Long.parseLong(range.group(1))
+            : Math.max(0, size - Long.parseLong(range.group(3)));
+    long end = range.group(2) == null ? size : Math.min(size, Long.parseLong(range.group(2)) + 1);
+    if (first >= end) {
+      throw new S3Error(416, "InvalidRange", "The object has " + size + " bytes.");
+    }
+    headers.put("Content-Range", "bytes " + first + "-" + (end - 1) + "/" + size);
+    return new Response(206, headers, new Response.FileRange(object.file(), first, end - first));
+  }
+}
