@@ -1,0 +1,56 @@
+package dev.mayfly.formats;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A task's payload: its files, each key stored as what differs from the one before. */
+final class FileList {
+  private static final int VERSION = 1;
+
+  private FileList() {}
+
+  static byte[] encode(List<InputFile> files) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (DataOutputStream out = new DataOutputStream(bytes)) {
+      out.writeByte(VERSION);
+      out.writeInt(files.size());
+      char[] previous = {};
+      for (InputFile file : files) {
+        char[] key = file.key().toCharArray();
+        int shared = Math.max(0, Arrays.mismatch(previous, key));
+        out.writeShort(shared);
+        out.writeUTF(file.key().substring(shared));
+        out.writeLong(file.size());
+        out.writeUTF(file.etag());
+        previous = key;
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Bytes after the list are ignored, so a payload may be padded. */
+  static List<InputFile> decode(byte[] payload) throws IOException {
+    DataInputStream in = new DataInputStream(new ByteArrayInputStream(payload));
+    if (in.readByte() != VERSION) {
+      throw new BadInputException("This job was planned by another version of Mayfly.");
+    }
+    List<InputFile> files = new ArrayList<>();
+    String key = "";
+    for (int left = in.readInt(); left > 0; left--) {
+      key = key.substring(0, in.readUnsignedShort()).concat(in.readUTF());
+      files.add(new InputFile(key, in.readLong(), in.readUTF()));
+    }
+    return files;
+  }
+}

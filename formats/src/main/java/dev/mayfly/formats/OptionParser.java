@@ -1,0 +1,131 @@
+package dev.mayfly.formats;
+
+import dev.mayfly.api.task.BadInputException;
+import java.nio.charset.Charset;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a table's options. Each is removed as it is read, so what remains is unknown. */
+final class OptionParser {
+  private final Map<String, String> unread = new TreeMap<>();
+  private final List<String> known = new ArrayList<>();
+
+  OptionParser(Map<String, String> options) {
+    for (Map.Entry<String, String> option : options.entrySet()) {
+      String name = option.getKey().toLowerCase(Locale.ROOT);
+      if (unread.put(name, option.getValue()) != null) {
+        throw new BadInputException("The table option " + name + " is given twice.");
+      }
+    }
+  }
+
+  TableOptions parse() {
+    TableOptions options =
+        new TableOptions(
+            !differs("header", "true", "false"),
+            character("separator", null),
+            character("quote", '"'),
+            number("skip_rows", 0, 1_000_000),
+            take("null_text"),
+            encoding(),
+            pattern("date_format"),
+            pattern("timestamp_format"),
+            differs("decimal_separator", ".", ",") ? ',' : '.',
+            character("thousands_separator", null),
+            differs("excess_digits", "error", "round"),
+            differs("missing_columns", "error", "null"),
+            differs("blank_lines", "auto", "skip"),
+            number("max_quoted_size", 64 << 10, TableOptions.MAX_RECORD_SIZE / 2));
+    if (!unread.isEmpty()) {
+      throw new BadInputException(
+          "Unknown table option %s. The options are %s."
+              .formatted(String.join(", ", unread.keySet()), String.join(", ", known)));
+    }
+    Character quote = options.quote();
+    if (quote != null && (quote.equals(options.separator()) || quote == ',' || quote <= ' ')) {
+      throw refusal("quote", quote.toString(), "neither a separator nor a space");
+    }
+    Character thousands = options.thousandsSeparator();
+    if (thousands != null && thousands == options.decimalSeparator()) {
+      throw refusal("thousands_separator", thousands.toString(), "other than decimal_separator");
+    }
+    return options;
+  }
+
+  private @Nullable String take(String name) {
+    known.add(name);
+    return unread.remove(name);
+  }
+
+  private boolean differs(String name, String usual, String other) {
+    String value = take(name);
+    if (value != null && !value.equalsIgnoreCase(usual) && !value.equalsIgnoreCase(other)) {
+      throw refusal(name, value, "'" + usual + "' or '" + other + "'");
+    }
+    return other.equalsIgnoreCase(value);
+  }
+
+  private @Nullable Character character(String name, @Nullable Character usual) {
+    String value = take(name);
+    if (value == null) {
+      return usual;
+    }
+    if (value.equals("\\t") || value.equalsIgnoreCase("tab")) {
+      return '\t';
+    }
+    if (name.equals("quote") && (value.isEmpty() || value.equalsIgnoreCase("none"))) {
+      return null;
+    }
+    if (value.length() != 1 || value.charAt(0) > 126 || "\r\n".contains(value)) {
+      throw refusal(name, value, "one ASCII character other than a line break");
+    }
+    return value.charAt(0);
+  }
+
+  private int number(String name, int usual, int most) {
+    String value = take(name);
+    if (value == null) {
+      return usual;
+    }
+    if (!value.matches("[0-9]{1,9}") || Integer.parseInt(value) > most) {
+      throw refusal(name, value, "a whole number from 0 to " + most);
+    }
+    return Integer.parseInt(value);
+  }
+
+  private String encoding() {
+    String value = take("encoding");
+    try {
+      return value == null ? "UTF-8" : Charset.forName(value).name();
+    } catch (IllegalArgumentException e) {
+      throw refusal("encoding", value, "a charset such as UTF-8, UTF-16 or windows-1252");
+    }
+  }
+
+  private @Nullable String pattern(String name) {
+    String value = take(name);
+    if (value == null) {
+      return null;
+    }
+    String expected = "a java.time pattern such as 'dd/MM/yyyy' or 'M/d/yyyy HH:mm:ss'";
+    if (value.contains("%")) {
+      throw refusal(name, value, expected);
+    }
+    try {
+      var _ = DateTimeFormatter.ofPattern(value, Locale.ENGLISH);
+    } catch (IllegalArgumentException e) {
+      throw refusal(name, value, expected + " (" + e.getMessage() + ")");
+    }
+    return value;
+  }
+
+  private static BadInputException refusal(String name, @Nullable String value, String expected) {
+    return new BadInputException(
+        "The table option %s is '%s', but must be %s.".formatted(name, value, expected));
+  }
+}

@@ -1,0 +1,156 @@
+package dev.mayfly.formats;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.csv.CsvReader;
+import dev.mayfly.formats.file.FileKind;
+import dev.mayfly.formats.file.FileRange;
+import dev.mayfly.formats.file.RowReader;
+import dev.mayfly.formats.json.JsonLinesReader;
+import dev.mayfly.formats.parquet.ParquetReader;
+import java.io.Closeable;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the records, row groups and whole compressed files that start in one task's range. One
+ * thread uses it.
+ *
+ * <p>The position is never before the start of anything that the scan has begun, and nothing that
+ * it has yet to begin is lost by passing it, because the saved state says where to go on. So the
+ * range can be cut anywhere after the position: the scan finishes what it began, even past the cut,
+ * and the new task skips that.
+ */
+public final class Scan implements Closeable {
+  private static final int STATE_VERSION = 1;
+
+  private final TableFormat format;
+  private final List<InputFile> files = new ArrayList<>();
+  private final Prefetcher prefetcher;
+  private final Batch batch;
+  private final long end;
+  private long position;
+
+  // The current file, the position of its first byte, and its reader's cursor.
+  private int index;
+  private long base;
+  private long cursor = FileRange.UNKNOWN;
+  private @Nullable RowReader reader;
+
+  Scan(
+      TableFormat format,
+      FileSource source,
+      List<InputFile> planned,
+      long position,
+      long end,
+      @Nullable DataInput state)
+      throws IOException {
+    this.format = format;
+    this.batch = format.newBatch();
+    this.position = position;
+    this.end = end;
+    long start = 0;
+    for (InputFile file : planned) {
+      if (start < end) {
+        files.add(file);
+      }
+      start += file.size();
+    }
+    this.prefetcher = new Prefetcher(source, files);
+    int savedIndex = 0;
+    if (state != null) {
+      if (state.readByte() != STATE_VERSION) {
+        throw new BadInputException("This checkpoint was saved by another version of Mayfly.");
+      }
+      savedIndex = state.readInt();
+      cursor = state.readLong();
+    }
+    while (index < files.size()
+        && (state == null ? base + files.get(index).size() <= position : index < savedIndex)) {
+      base += files.get(index++).size();
+    }
+  }
+
+  /**
+   * Does a bounded step, and returns its rows: the needed columns, in their order. The batch may be
+   * empty, and the next call overwrites it.
+   *
+   * @return null once the range is covered
+   * @throws BadInputException if the data is bad
+   */
+  public @Nullable Batch next(int maxRows) throws IOException {
+    batch.clear();
+    if (position >= end || index >= files.size()) {
+      position = end;
+      return null;
+    }
+    try {
+      RowReader current = reader == null ? open(files.get(index)) : reader;
+      reader = current;
+      if (current.read(batch, maxRows)) {
+        cursor = current.cursor();
+        if (cursor != FileRange.UNKNOWN) {
+          advance(base + current.progress());
+        }
+      } else {
+        current.close();
+        reader = null;
+        cursor = FileRange.UNKNOWN;
+        base += files.get(index++).size();
+        advance(base);
+      }
+      return batch;
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  // The position reaches the end only when nothing is left.
+  private void advance(long reached) {
+    position = Math.max(position, Math.min(reached, end - 1));
+  }
+
+  private RowReader open(InputFile file) throws IOException {
+    long from = Math.max(0, position - base);
+    long to = Math.min(file.size(), end - base);
+    FileRange range = new FileRange(prefetcher.sourceOf(index), file, from, to, cursor);
+    return switch (FileKind.of(file.key()).syntax()) {
+      case CSV, TSV -> CsvReader.open(range, format);
+      case JSON_LINES -> JsonLinesReader.open(range, format);
+      case PARQUET -> ParquetReader.open(range, format);
+    };
+  }
+
+  /** How far the scan has come. It equals the range's end once {@link #next} has returned null. */
+  public long position() {
+    return position;
+  }
+
+  /** Writes the 13 bytes that resume the scan after the last batch. */
+  public void save(DataOutput state) throws IOException {
+    state.writeByte(STATE_VERSION);
+    state.writeInt(index);
+    state.writeLong(cursor);
+  }
+
+  /** Names a row of the last batch for an error, such as {@code a.csv line 12}. It can be slow. */
+  public String place(int row) {
+    return reader == null || row < 0 || row >= batch.size()
+        ? "input position " + position
+        : reader.place(row);
+  }
+
+  @Override
+  public void close() throws IOException {
+    prefetcher.close();
+    if (reader != null) {
+      reader.close();
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package dev.mayfly.formats;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.TaskGraph.Task;
+import dev.mayfly.formats.file.FileKind;
+import dev.mayfly.formats.file.FileKind.Compression;
+import dev.mayfly.formats.file.FileKind.Syntax;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A table's data files, and their division into tasks. A task's positions count the bytes of its
+ * files laid end to end. Any position is a valid place to cut.
+ */
+public final class TableFiles {
+  /** The narrowest range that is worth a task of its own. */
+  public static final long MIN_SPLIT = 64 << 10;
+
+  /** What a request for one more file costs, in bytes that could have been read instead. */
+  private static final long COST_OF_OPENING = 32 << 10;
+
+  private static final int MOST_FILES_IN_A_TASK = 2000;
+
+  /** Planning reads no footers, and narrower pieces would mostly hold no row group's start. */
+  private static final long NARROWEST_PARQUET_PIECE = 16 << 20;
+
+  private static final int COMPRESSED_TEXT_EXPANSION = 5;
+  private static final int PARQUET_EXPANSION = 3;
+
+  private final List<InputFile> files;
+
+  private TableFiles(List<InputFile> files) {
+    this.files = List.copyOf(files);
+  }
+
+  /**
+   * Takes the files at a table's location, less markers, hidden files and empty ones.
+   *
+   * @throws BadInputException if a file's name gives no format, or all files are markers
+   */
+  public static TableFiles of(List<InputFile> listed) {
+    List<InputFile> files = new ArrayList<>();
+    int root = commonFolder(listed);
+    boolean onlyHidden = !listed.isEmpty();
+    for (InputFile file : listed) {
+      if (isHidden(file.key().substring(root))) {
+        continue;
+      }
+      onlyHidden = false;
+      FileKind kind = FileKind.of(file.key());
+      if (file.size() > 0) {
+        files.add(file);
+      } else if (kind.syntax() == Syntax.PARQUET || kind.compression() != Compression.NONE) {
+        throw new BadInputException(
+            file.key() + ": has no bytes, which a complete file of its format never does.");
+      }
+    }
+    if (onlyHidden) {
+      throw new BadInputException(
+          "The table has only markers and hidden files, such as %s. Names that start with _ or . are not data."
+              .formatted(listed.getFirst().key()));
+    }
+    return new TableFiles(files);
+  }
+
+  /** The length of the folder that holds every file. Its own name hides nothing. */
+  private static int commonFolder(List<InputFile> files) {
+    String folder = files.isEmpty() ? "" : parent(files.getFirst().key());
+    for (InputFile file : files) {
+      while (!file.key().startsWith(folder)) {
+        folder = parent(folder.substring(0, folder.length() - 1));
+      }
+    }
+    return folder.length();
+  }
+
+  private static String parent(String key) {
+    return key.substring(0, key.lastIndexOf('/') + 1);
+  }
+
+  private static boolean isHidden(String path) {
+    if (path.isEmpty() || path.endsWith("/") || path.endsWith("_$folder$")) {
+      return true;
+    }
+    for (String name : path.split("/", -1)) {
+      // A folder such as _day=3 is a partition, and holds data.
+      if (name.startsWith(".") || (name.startsWith("_") && !name.contains("="))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The files that hold data, in order. */
+  public List<InputFile> files() {
+    return files;
+  }
+
+  /** A rough size of the table as plain text. */
+  public long estimatedBytes() {
+    return files.stream().mapToLong(TableFiles::estimatedBytes).sum();
+  }
+
+  private static long estimatedBytes(InputFile file) {
+    FileKind kind = FileKind.of(file.key());
+    if (kind.syntax() == Syntax.PARQUET) {
+      return file.size() * PARQUET_EXPANSION;
+    }
+    return file.size() * (kind.compression() == Compression.NONE ? 1 : COMPRESSED_TEXT_EXPANSION);
+  }
+
+  /** One task that reads the whole table. */
+  public Task whole() {
+    return pack(files);
+  }
+
+  /** One task for each file. There is always at least one. */
+  public List<Task> taskPerFile() {
+    return files.isEmpty()
+        ? List.of(whole())
+        : files.stream().map(file -> pack(List.of(file))).toList();
+  }
+
+  /**
+   * Divides the table into tasks of about {@code targetBytes} of {@link #estimatedBytes}, in the
+   * order of its rows. There is always at least one.
+   */
+  public List<Task> tasks(long targetBytes) {
+    List<Task> tasks = new ArrayList<>();
+    List<InputFile> packed = new ArrayList<>();
+    long packedWeight = 0;
+    for (InputFile file : files) {
+      long pieces = pieces(file, Math.max(1, targetBytes));
+      boolean full =
+          packedWeight + weight(file) / 2 > targetBytes || packed.size() == MOST_FILES_IN_A_TASK;
+      if (!packed.isEmpty() && (full || pieces > 1)) {
+        tasks.add(pack(packed));
+        packed.clear();
+        packedWeight = 0;
+      }
+      if (pieces > 1) {
+        split(file, pieces, tasks);
+      } else {
+        packed.add(file);
+        packedWeight += weight(file);
+      }
+    }
+    if (!packed.isEmpty() || tasks.isEmpty()) {
+      tasks.add(pack(packed));
+    }
+    return tasks;
+  }
+
+  private static long weight(InputFile file) {
+    return Math.max(COST_OF_OPENING, estimatedBytes(file));
+  }
+
+  private static long pieces(InputFile file, long targetBytes) {
+    FileKind kind = FileKind.of(file.key());
+    long wanted = Math.round((double) estimatedBytes(file) / targetBytes);
+    if (kind.syntax() == Syntax.PARQUET) {
+      return Math.min(wanted, file.size() / NARROWEST_PARQUET_PIECE);
+    }
+    return kind.compression() == Compression.NONE ? wanted : 1;
+  }
+
+  private static void split(InputFile file, long pieces, List<Task> tasks) {
+    byte[] payload = FileList.encode(List.of(file));
+    long width = Math.ceilDiv(file.size(), pieces);
+    long weight = Math.ceilDiv(estimatedBytes(file), pieces);
+    for (long start = 0; start < file.size(); start += width) {
+      tasks.add(new Task(start, Math.min(file.size(), start + width), weight, payload));
+    }
+  }
+
+  private static Task pack(List<InputFile> files) {
+    long size = files.stream().mapToLong(InputFile::size).sum();
+    long weight = files.stream().mapToLong(TableFiles::weight).sum();
+    return new Task(0, Math.max(1, size), weight, FileList.encode(files));
+  }
+}

@@ -1,0 +1,83 @@
+package dev.mayfly.formats.file;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.formats.TableFormat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Matches a table's columns to the names in a file, whatever their order and letter case. */
+public final class ColumnNames {
+  /** Stands for a column that the file lacks. */
+  public static final int MISSING = -1;
+
+  private static final int MOST_NAMES_SHOWN = 20;
+
+  private ColumnNames() {}
+
+  /**
+   * Returns the index in {@code names} of each needed column, or {@link #MISSING}.
+   *
+   * @param advice other likely causes of a missing column
+   * @param error adds the place to a problem
+   */
+  public static int[] match(
+      List<String> names,
+      TableFormat format,
+      String advice,
+      Function<String, BadInputException> error) {
+    Schema declared = format.declared();
+    int[] found = new int[declared.size()];
+    List<String> missing = new ArrayList<>();
+    for (int column = 0; column < found.length; column++) {
+      found[column] = find(names, declared.name(column).strip(), error);
+      if (found[column] == MISSING) {
+        missing.add(declared.name(column));
+      }
+    }
+    boolean none = missing.size() == found.length;
+    if (!missing.isEmpty() && (none || !format.options().missingColumnsAreNull())) {
+      throw error.apply(
+          "has no column %s among %s.%s%s"
+              .formatted(
+                  String.join(", ", missing),
+                  show(names),
+                  advice,
+                  none
+                      ? ""
+                      : " To read it as null, set the table option missing_columns = 'null'."));
+    }
+    int[] needed = new int[format.needed().length];
+    for (int column = 0; column < needed.length; column++) {
+      needed[column] = found[format.needed()[column]];
+    }
+    return needed;
+  }
+
+  private static int find(
+      List<String> names, String wanted, Function<String, BadInputException> error) {
+    int found = MISSING;
+    for (int index = 0; index < names.size(); index++) {
+      if (names.get(index).strip().equalsIgnoreCase(wanted)) {
+        if (found != MISSING) {
+          throw error.apply("has more than one column named " + wanted + ". Rename one.");
+        }
+        found = index;
+      }
+    }
+    return found;
+  }
+
+  private static String show(List<String> names) {
+    List<String> shown = names.stream().limit(MOST_NAMES_SHOWN).map(ColumnNames::quote).toList();
+    return String.join(", ", shown) + (names.size() > shown.size() ? ", ..." : "");
+  }
+
+  /** Puts users' text in a message: in quotes, on one line, and cut short if it is long. */
+  public static String quote(String text) {
+    String start = text.length() > 80 ? text.substring(0, 80) + "..." : text;
+    String visible = start.replace("\n", "\\n").replace("\r", "\\r").replace("\t", "\\t");
+    return "'" + visible.replaceAll("\\p{Cc}", "?") + "'";
+  }
+}

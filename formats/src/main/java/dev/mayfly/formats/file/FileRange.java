@@ -1,0 +1,15 @@
+package dev.mayfly.formats.file;
+
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.FileSource;
+
+/**
+ * The part of a file that a task owns: the records, row groups or whole compressed file that start
+ * in {@code [from, to)}.
+ *
+ * @param cursor where an earlier attempt stopped, which overrides {@code from}, or {@link #UNKNOWN}
+ */
+public record FileRange(FileSource source, InputFile file, long from, long to, long cursor) {
+  /** The cursor of a reader that has not yet found its first record. */
+  public static final long UNKNOWN = -1;
+}

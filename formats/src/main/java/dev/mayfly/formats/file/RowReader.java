@@ -1,0 +1,24 @@
+package dev.mayfly.formats.file;
+
+import dev.mayfly.api.data.Batch;
+import java.io.Closeable;
+import java.io.IOException;
+
+/** Reads one {@link FileRange}. */
+public interface RowReader extends Closeable {
+  /**
+   * Does a bounded step, which puts up to {@code maxRows} rows in an empty batch.
+   *
+   * @return false, with no rows, once the range is covered
+   */
+  boolean read(Batch batch, int maxRows) throws IOException;
+
+  /** What {@link FileRange#cursor} must be to go on after the last batch. */
+  long cursor();
+
+  /** An offset in the stored file, at or after the start of everything that has been begun. */
+  long progress();
+
+  /** Names the file and the line or row of a row of the last batch. */
+  String place(int row);
+}

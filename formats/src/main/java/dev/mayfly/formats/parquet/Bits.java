@@ -1,0 +1,68 @@
+package dev.mayfly.formats.parquet;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/** The integer packings that Parquet's encodings are built from. */
+final class Bits {
+  /** Bytes that must follow a page in its array, so that any value can be loaded as a word. */
+  static final int PADDING = 16;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Bits() {}
+
+  /** Returns a buffer's array, in which the buffer's positions are valid indexes. */
+  static byte[] array(ByteBuffer buffer) {
+    if (buffer.arrayOffset() != 0) {
+      throw new IllegalStateException("Pages are wrapped, never sliced");
+    }
+    return buffer.array();
+  }
+
+  /** Returns at least 57 bits, starting at a bit offset. */
+  static long at(byte[] bytes, long bit) {
+    return (long) WORDS.get(bytes, (int) (bit >>> 3)) >>> (bit & 7);
+  }
+
+  /** Returns a value of up to 64 bits. */
+  static long unpack(byte[] bytes, long bit, int width) {
+    long value = (at(bytes, bit) & 0xffffffffL) | (width > 32 ? at(bytes, bit + 32) << 32 : 0);
+    return width == Long.SIZE ? value : value & ((1L << width) - 1);
+  }
+
+  static long varint(ByteBuffer in) {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte b = in.get();
+      value |= (b & 0x7fL) << shift;
+      if (b >= 0) {
+        return value;
+      }
+    }
+    throw new IllegalArgumentException("an integer has more than 64 bits");
+  }
+
+  static long zigzag(ByteBuffer in) {
+    long value = varint(in);
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  /** Moves past some bytes, and returns where they start. */
+  static int skip(ByteBuffer in, long length) {
+    if (length < 0 || length > in.remaining()) {
+      throw new IllegalArgumentException("a value runs past the end of its page");
+    }
+    int start = in.position();
+    in.position(start + (int) length);
+    return start;
+  }
+
+  /** Moves past some bytes, and returns them as a buffer with the same array and indexes. */
+  static ByteBuffer section(ByteBuffer in, int length) {
+    return ByteBuffer.wrap(array(in), skip(in, length), length).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}

@@ -1,0 +1,193 @@
+package dev.mayfly.formats.parquet;
+
+import dev.mayfly.api.data.Schema.Column;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.parquet.Footer.Field;
+import dev.mayfly.formats.parquet.ValueDecoders.Decoder;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DataPageHeaderV2;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one flat column of one row group after another, holding a page and a dictionary. */
+final class ColumnReader {
+  private static final int LARGEST_PAGE = 256 << 20;
+
+  /** Bounds the text that a batch can take from a dictionary, which may be repeated without end. */
+  private static final int MOST_TEXT_IN_A_BATCH = 4 << 20;
+
+  private static final int SKIP_STEP_ROWS = 1 << 16;
+
+  private final Field field;
+  private final boolean optional;
+  private final ChunkStream chunk;
+  private final ValueDecoders decoders;
+  private final Vector dictionary;
+  private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
+  private byte[] page = {};
+  private int[] flags = {};
+  private int longestEntry;
+  private long row;
+  private int leftInPage;
+  private @Nullable RunLengthDecoder definitions;
+  private Decoder values = (_, _) -> {};
+
+  ColumnReader(Field field, Column column, Conversion conversion, ChunkStream chunk) {
+    this.field = field;
+    this.optional = field.element().getRepetition_type() != FieldRepetitionType.REQUIRED;
+    this.chunk = chunk;
+    this.decoders = new ValueDecoders(field.element(), conversion);
+    this.dictionary = new Vector(column.type());
+  }
+
+  void start(RowGroup group) throws IOException {
+    ColumnChunk stored = group.getColumns().get(field.chunk());
+    ColumnMetaData metadata = stored.getMeta_data();
+    if (metadata == null || stored.isSetCrypto_metadata()) {
+      throw new IOException("encrypted columns are not supported");
+    }
+    if (metadata.getNum_values() != group.getNum_rows()) {
+      throw new IOException("a column has another number of rows than its row group");
+    }
+    long data = metadata.getData_page_offset();
+    long entries = metadata.getDictionary_page_offset();
+    chunk.start(
+        entries > 0 && entries < data ? entries : data, metadata.getTotal_compressed_size());
+    codec = metadata.getCodec();
+    dictionary.clear();
+    longestEntry = 1;
+    row = 0;
+    leftInPage = 0;
+  }
+
+  /** Takes a bounded step towards a row of the group, and returns true once it is there. */
+  boolean skipTo(long target) throws IOException {
+    if (row < target && leftInPage == 0) {
+      nextPage(target - row);
+    } else if (row < target) {
+      int count = (int) Math.min(target - row, Math.min(SKIP_STEP_ROWS, available()));
+      read(count, new Vector(dictionary.type()));
+    }
+    return row == target;
+  }
+
+  /** Returns how many rows the next {@link #read} may take, which is at least one. */
+  int available() throws IOException {
+    while (leftInPage == 0) {
+      nextPage(0);
+    }
+    return Math.clamp(MOST_TEXT_IN_A_BATCH / longestEntry, 1, leftInPage);
+  }
+
+  void read(int count, Vector out) {
+    leftInPage -= count;
+    row += count;
+    if (definitions == null || definitions.skipIfAll(1, count)) {
+      values.append(count, out);
+      return;
+    }
+    if (flags.length < count) {
+      flags = new int[count];
+    }
+    definitions.read(flags, count);
+    for (int start = 0; start < count; ) {
+      int stop = start;
+      while (stop < count && flags[stop] == 1) {
+        stop++;
+      }
+      if (stop > start) {
+        values.append(stop - start, out);
+      }
+      if (stop < count) {
+        out.appendNull();
+      }
+      start = stop + 1;
+    }
+  }
+
+  /** Reads a page. One of at most {@code unwanted} rows is passed over without decoding. */
+  private void nextPage(long unwanted) throws IOException {
+    PageHeader header = Util.readPageHeader(chunk);
+    int size = header.getUncompressed_page_size();
+    if (Math.max(size, header.getCompressed_page_size()) > LARGEST_PAGE) {
+      throw new IOException("a page is over the limit of 256 MiB");
+    }
+    ByteBuffer stored = chunk.take(header.getCompressed_page_size());
+    verify(header, stored);
+    DataPageHeader first = header.getData_page_header();
+    DataPageHeaderV2 second = header.getData_page_header_v2();
+    int rows = first != null ? first.getNum_values() : second != null ? second.getNum_values() : 0;
+    if (header.isSetDictionary_page_header()) {
+      readDictionary(
+          expand(codec, stored, 0, size), header.getDictionary_page_header().getNum_values());
+    } else if (rows < 0) {
+      throw new IOException("a page has a negative number of rows");
+    } else if (rows <= unwanted) {
+      row += rows;
+    } else if (first != null) {
+      if (optional && first.getDefinition_level_encoding() != Encoding.RLE) {
+        throw new IOException("only RLE is supported for definition levels");
+      }
+      ByteBuffer in = expand(codec, stored, 0, size);
+      startPage(rows, in, optional ? in.getInt() : 0, first.getEncoding());
+    } else if (second != null) {
+      int repetitions = second.getRepetition_levels_byte_length();
+      int levels = second.getDefinition_levels_byte_length();
+      CompressionCodec used = second.isIs_compressed() ? codec : CompressionCodec.UNCOMPRESSED;
+      ByteBuffer in = expand(used, stored, repetitions + levels, size);
+      startPage(rows, in.position(repetitions), levels, second.getEncoding());
+    }
+  }
+
+  private static void verify(PageHeader header, ByteBuffer stored) throws IOException {
+    if (header.isSetCrc()) {
+      CRC32 crc = new CRC32();
+      crc.update(stored.duplicate());
+      if ((int) crc.getValue() != header.getCrc()) {
+        throw new IOException("a page does not match its checksum");
+      }
+    }
+  }
+
+  /** Decompresses a page whose first {@code plain} bytes are stored as they are. */
+  private ByteBuffer expand(CompressionCodec used, ByteBuffer stored, int plain, int size)
+      throws IOException {
+    if (page.length < size + Bits.PADDING) {
+      page = new byte[size + Bits.PADDING];
+    }
+    stored.get(page, 0, plain);
+    PageCodecs.decompress(used, stored, page, plain, size - plain);
+    return ByteBuffer.wrap(page, 0, size).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private void startPage(int rows, ByteBuffer in, int levelBytes, Encoding encoding)
+      throws IOException {
+    ByteBuffer levels = Bits.section(in, levelBytes);
+    definitions = optional ? new RunLengthDecoder(levels, 1) : null;
+    values = decoders.open(encoding, in, dictionary);
+    leftInPage = rows;
+  }
+
+  private void readDictionary(ByteBuffer in, int entries) throws IOException {
+    if (entries < 0 || entries > 8L * in.remaining()) {
+      throw new IOException("a dictionary has too few values");
+    }
+    dictionary.clear();
+    decoders.plain(in).append(entries, dictionary);
+    int[] offsets = dictionary.offsets();
+    for (int entry = 0; dictionary.isText() && entry < entries; entry++) {
+      longestEntry = Math.max(longestEntry, offsets[entry + 1] - offsets[entry]);
+    }
+  }
+}

@@ -1,0 +1,200 @@
+package dev.mayfly.formats.parquet;
+
+import dev.mayfly.api.data.Decimals;
+import dev.mayfly.api.data.Schema.Column;
+import dev.mayfly.api.data.Vector;
+import io.airlift.compress.snappy.SnappyCompressor;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.DataPageHeader;
+import org.apache.parquet.format.DateType;
+import org.apache.parquet.format.DecimalType;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MicroSeconds;
+import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.StringType;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
+import org.apache.parquet.format.Type;
+import org.apache.parquet.format.Util;
+
+/** Collects one column of a row group as plain, snappy-compressed pages with checksums. */
+final class ColumnWriter {
+  private static final int PAGE_BYTES = 256 << 10;
+  private static final int PAGE_ROWS = 32_768;
+  private static final int WIDE_DECIMAL_BYTES = 16;
+  private static final int LEVELS_OVERHEAD = 8;
+
+  private final SchemaElement element;
+  private final SnappyCompressor snappy;
+  private final BitSet nulls = new BitSet();
+  private ByteArrayOutputStream pages = new ByteArrayOutputStream();
+  private ByteBuffer values = littleEndian(64);
+  private int pageRows;
+  private int flagsInLastByte;
+  private long uncompressedSize;
+
+  ColumnWriter(Column column, SnappyCompressor snappy) {
+    this.element = describe(column).setRepetition_type(FieldRepetitionType.OPTIONAL);
+    this.snappy = snappy;
+  }
+
+  private static SchemaElement describe(Column column) {
+    SchemaElement element = new SchemaElement(column.name());
+    int precision = column.type().precision();
+    int scale = column.type().scale();
+    return switch (column.type().kind()) {
+      case BOOLEAN -> element.setType(Type.BOOLEAN);
+      case INTEGER -> element.setType(Type.INT32);
+      case BIGINT -> element.setType(Type.INT64);
+      case DOUBLE -> element.setType(Type.DOUBLE);
+      case DECIMAL ->
+          (precision <= Decimals.LONG_DIGITS
+                  ? element.setType(precision <= 9 ? Type.INT32 : Type.INT64)
+                  : element.setType(Type.FIXED_LEN_BYTE_ARRAY).setType_length(WIDE_DECIMAL_BYTES))
+              .setConverted_type(ConvertedType.DECIMAL)
+              .setPrecision(precision)
+              .setScale(scale)
+              .setLogicalType(LogicalType.DECIMAL(new DecimalType(scale, precision)));
+      case VARCHAR ->
+          element
+              .setType(Type.BYTE_ARRAY)
+              .setConverted_type(ConvertedType.UTF8)
+              .setLogicalType(LogicalType.STRING(new StringType()));
+      case DATE ->
+          element
+              .setType(Type.INT32)
+              .setConverted_type(ConvertedType.DATE)
+              .setLogicalType(LogicalType.DATE(new DateType()));
+      case TIMESTAMP ->
+          element
+              .setType(Type.INT64)
+              .setLogicalType(
+                  LogicalType.TIMESTAMP(
+                      new TimestampType(false, TimeUnit.MICROS(new MicroSeconds()))));
+    };
+  }
+
+  SchemaElement element() {
+    return element;
+  }
+
+  long bufferedBytes() {
+    return (long) pages.size() + values.position();
+  }
+
+  void write(Vector vector, int rows) throws IOException {
+    for (int row = 0; row < rows; row++) {
+      if (vector.isNull(row)) {
+        nulls.set(pageRows);
+      } else {
+        put(vector, row);
+      }
+      if (++pageRows == PAGE_ROWS || values.position() >= PAGE_BYTES) {
+        endPage();
+      }
+    }
+  }
+
+  private void put(Vector vector, int row) {
+    int length = vector.isText() ? vector.offsets()[row + 1] - vector.offsets()[row] : 0;
+    if (values.remaining() < length + WIDE_DECIMAL_BYTES) {
+      values = littleEndian(2 * values.capacity() + length).put(values.flip());
+    }
+    switch (element.getType()) {
+      case BOOLEAN -> {
+        if (flagsInLastByte == 0) {
+          values.put((byte) 0);
+        }
+        Bits.array(values)[values.position() - 1] |=
+            (byte) (vector.getLong(row) << flagsInLastByte);
+        flagsInLastByte = (flagsInLastByte + 1) % Byte.SIZE;
+      }
+      case INT32 -> values.putInt(Math.toIntExact(vector.getLong(row)));
+      case BYTE_ARRAY -> values.putInt(length).put(vector.bytes(), vector.offsets()[row], length);
+      case FIXED_LEN_BYTE_ARRAY ->
+          values
+              .putLong(Long.reverseBytes(vector.getHigh(row)))
+              .putLong(Long.reverseBytes(vector.getLong(row)));
+      default -> values.putLong(vector.getLong(row));
+    }
+  }
+
+  private void endPage() throws IOException {
+    ByteBuffer page = littleEndian(LEVELS_OVERHEAD + pageRows / 8 + 1 + values.position());
+    putDefinitionLevels(page);
+    int size = page.put(values.flip()).position();
+    byte[] compressed = new byte[snappy.maxCompressedLength(size)];
+    int length = snappy.compress(Bits.array(page), 0, size, compressed, 0, compressed.length);
+    CRC32 crc = new CRC32();
+    crc.update(compressed, 0, length);
+    int before = pages.size();
+    Util.writePageHeader(
+        new PageHeader(PageType.DATA_PAGE, size, length)
+            .setCrc((int) crc.getValue())
+            .setData_page_header(
+                new DataPageHeader(pageRows, Encoding.PLAIN, Encoding.RLE, Encoding.RLE)),
+        pages);
+    uncompressedSize += pages.size() - before + size;
+    pages.write(compressed, 0, length);
+    values = values.capacity() > 4 * PAGE_BYTES ? littleEndian(PAGE_BYTES) : values.clear();
+    nulls.clear();
+    pageRows = 0;
+    flagsInLastByte = 0;
+  }
+
+  /** Writes their length and one run: of ones if nothing is null, and otherwise a bit a row. */
+  private void putDefinitionLevels(ByteBuffer page) {
+    int groups = Math.ceilDiv(pageRows, 8);
+    boolean anyNull = !nulls.isEmpty();
+    page.putInt(0);
+    int header = anyNull ? groups << 1 | 1 : pageRows << 1;
+    for (; header > 0x7f; header >>>= 7) {
+      page.put((byte) (header | 0x80));
+    }
+    page.put((byte) header);
+    nulls.flip(0, pageRows);
+    page.put(anyNull ? Arrays.copyOf(nulls.toByteArray(), groups) : new byte[] {1});
+    page.putInt(0, page.position() - Integer.BYTES);
+  }
+
+  /** Writes the collected rows as a column chunk that starts at an offset of the file. */
+  ColumnChunk endChunk(OutputStream out, long offset, long rows) throws IOException {
+    if (pageRows > 0) {
+      endPage();
+    }
+    pages.writeTo(out);
+    ColumnMetaData metadata =
+        new ColumnMetaData(
+            element.getType(),
+            List.of(Encoding.PLAIN, Encoding.RLE),
+            List.of(element.getName()),
+            CompressionCodec.SNAPPY,
+            rows,
+            uncompressedSize,
+            pages.size(),
+            offset);
+    pages = new ByteArrayOutputStream();
+    uncompressedSize = 0;
+    return new ColumnChunk(0).setMeta_data(metadata);
+  }
+
+  static ByteBuffer littleEndian(int capacity) {
+    return ByteBuffer.allocate(capacity).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}

@@ -1,0 +1,168 @@
+package dev.mayfly.formats.parquet;
+
+import dev.mayfly.api.data.Decimals;
+import dev.mayfly.api.data.Schema.Column;
+import dev.mayfly.api.data.Type.Kind;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.parquet.StoredType.Meaning;
+import dev.mayfly.formats.value.BadValueException;
+import dev.mayfly.formats.value.ExactNumbers;
+import dev.mayfly.formats.value.Times;
+import dev.mayfly.formats.value.ValueParser;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.util.UUID;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
+
+/** Turns a field's stored values into those of the declared column, exactly or not at all. */
+final class Conversion {
+  private static final long JULIAN_DAY_OF_1970 = 2_440_588;
+
+  /** The first whole number that a double can't tell from its neighbour. */
+  private static final double INEXACT_DOUBLES = 0x1p53;
+
+  private final Column column;
+  private final Kind kind;
+  private final StoredType stored;
+  private final boolean narrow;
+  private final boolean round;
+  private final ValueParser parser;
+
+  /** Stored numbers of at most this magnitude are already what a vector holds. None if negative. */
+  private final long largestUnchanged;
+
+  Conversion(SchemaElement element, StoredType stored, Column column, TableOptions options) {
+    this.column = column;
+    this.kind = column.type().kind();
+    this.stored = stored;
+    this.narrow = element.getType() == Type.INT32 || element.getType() == Type.FLOAT;
+    this.round = options.roundExcessDigits();
+    this.parser = ValueParser.of(column, options);
+    this.largestUnchanged =
+        switch (stored.meaning()) {
+          case BOOLEAN -> Long.MAX_VALUE;
+          case EXACT -> stored.scale() == column.type().scale() ? largestExact() : -1;
+          case FLOATING -> kind == Kind.DOUBLE && !narrow ? Long.MAX_VALUE : -1;
+          case DATE -> kind == Kind.DATE ? Long.MAX_VALUE : -1;
+          case TIMESTAMP -> kind == Kind.TIMESTAMP && stored.scale() == 6 ? Long.MAX_VALUE : -1;
+          default -> -1;
+        };
+  }
+
+  private long largestExact() {
+    int precision = column.type().precision();
+    return switch (kind) {
+      case INTEGER -> Integer.MAX_VALUE;
+      case BIGINT -> Long.MAX_VALUE;
+      case DECIMAL -> Decimals.powerOfTen(Math.min(precision, Decimals.LONG_DIGITS)) - 1;
+      default -> -1;
+    };
+  }
+
+  /** Appends integers, flags or the bits of floating-point numbers. */
+  void appendNumbers(long[] values, int count, Vector out) {
+    if (largestUnchanged == Long.MAX_VALUE) {
+      int at = out.size();
+      out.resize(at + count);
+      System.arraycopy(values, 0, out.longs(), at, count);
+      return;
+    }
+    for (int index = 0; index < count; index++) {
+      appendNumber(values[index], out);
+    }
+  }
+
+  private void appendNumber(long value, Vector out) {
+    if (value <= largestUnchanged && value >= -largestUnchanged) {
+      out.appendLong(value);
+      return;
+    }
+    switch (stored.meaning()) {
+      case EXACT -> appendExact(BigDecimal.valueOf(value, stored.scale()), out);
+      case UNSIGNED ->
+          appendExact(new BigDecimal(Decimals.join(0, narrow ? value & 0xffffffffL : value)), out);
+      case FLOATING ->
+          appendFloating(
+              narrow ? Float.intBitsToFloat((int) value) : Double.longBitsToDouble(value), out);
+      case DATE -> appendTime(value, 0, out);
+      case TIMESTAMP -> {
+        long nanosEach = Decimals.powerOfTen(9 - stored.scale());
+        long perDay = Times.NANOS_PER_DAY / nanosEach;
+        appendTime(Math.floorDiv(value, perDay), Math.floorMod(value, perDay) * nanosEach, out);
+      }
+      default -> throw mismatch();
+    }
+  }
+
+  /** Appends text, a wide decimal, a UUID or an INT96 timestamp. */
+  void appendBytes(byte[] bytes, int from, int to, Vector out) {
+    if (stored.meaning() == Meaning.TEXT) {
+      parser.append(bytes, from, to, out);
+      return;
+    }
+    if (stored.meaning() == Meaning.EXACT && to > from && to - from <= Long.BYTES) {
+      long value = bytes[from];
+      for (int index = from + 1; index < to; index++) {
+        value = value << 8 | (bytes[index] & 0xff);
+      }
+      appendNumber(value, out);
+      return;
+    }
+    ByteBuffer in = ByteBuffer.wrap(bytes, from, to - from);
+    switch (stored.meaning()) {
+      case EXACT ->
+          appendExact(new BigDecimal(new BigInteger(bytes, from, to - from), stored.scale()), out);
+      case UUID -> out.appendString(new UUID(in.getLong(), in.getLong()).toString());
+      case TIMESTAMP -> {
+        long nanos = in.order(ByteOrder.LITTLE_ENDIAN).getLong();
+        long day = in.getInt() - JULIAN_DAY_OF_1970 + Math.floorDiv(nanos, Times.NANOS_PER_DAY);
+        appendTime(day, Math.floorMod(nanos, Times.NANOS_PER_DAY), out);
+      }
+      default -> throw mismatch();
+    }
+  }
+
+  private void appendExact(BigDecimal value, Vector out) {
+    if (kind == Kind.DOUBLE) {
+      out.appendDouble(value.doubleValue());
+    } else {
+      ExactNumbers.append(value, column, round, out);
+    }
+  }
+
+  // pandas stores an integer column that has nulls as doubles.
+  private void appendFloating(double value, Vector out) {
+    if (kind == Kind.DOUBLE) {
+      out.appendDouble(value);
+    } else if (Math.abs(value) < (narrow ? 0x1p24 : INEXACT_DOUBLES)) {
+      String digits = narrow ? Float.toString((float) value) : Double.toString(value);
+      appendExact(new BigDecimal(digits), out);
+    } else {
+      throw new BadValueException(
+          column, Double.toString(value), "is not an exact number. Declare the column DOUBLE.");
+    }
+  }
+
+  private void appendTime(long day, long nanoOfDay, Vector out) {
+    if (kind == Kind.TIMESTAMP) {
+      out.appendLong(Times.micros(day, nanoOfDay, column, round));
+    } else if (nanoOfDay == 0) {
+      out.appendLong(day);
+    } else {
+      throw new BadValueException(
+          column,
+          LocalDate.ofEpochDay(day) + " " + LocalTime.ofNanoOfDay(nanoOfDay),
+          "has a time of day. Declare the column TIMESTAMP.");
+    }
+  }
+
+  private IllegalArgumentException mismatch() {
+    return new IllegalArgumentException("the values of " + column.name() + " don't suit its type");
+  }
+}

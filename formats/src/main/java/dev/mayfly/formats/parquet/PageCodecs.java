@@ -1,0 +1,59 @@
+package dev.mayfly.formats.parquet;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdException;
+import dev.mayfly.formats.file.Decompression;
+import dev.mayfly.formats.file.FileKind.Compression;
+import io.airlift.compress.MalformedInputException;
+import io.airlift.compress.lz4.Lz4Decompressor;
+import io.airlift.compress.snappy.SnappyDecompressor;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import org.apache.parquet.format.CompressionCodec;
+
+/** Decompresses pages. */
+final class PageCodecs {
+  private PageCodecs() {}
+
+  /** Fills {@code out[at, at + length)} from all that remains in a heap buffer. */
+  static void decompress(CompressionCodec codec, ByteBuffer in, byte[] out, int at, int length)
+      throws IOException {
+    if (length == 0) {
+      return;
+    }
+    byte[] bytes = Bits.array(in);
+    int from = in.position();
+    int count = in.remaining();
+    long produced;
+    try {
+      produced =
+          switch (codec) {
+            case UNCOMPRESSED -> {
+              in.get(out, at, length);
+              yield count;
+            }
+            case SNAPPY -> new SnappyDecompressor().decompress(bytes, from, count, out, at, length);
+            case LZ4_RAW -> new Lz4Decompressor().decompress(bytes, from, count, out, at, length);
+            case ZSTD -> Zstd.decompressByteArray(out, at, length, bytes, from, count);
+            case GZIP -> gunzip(new ByteArrayInputStream(bytes, from, count), out, at, length);
+            case LZO, BROTLI, LZ4 ->
+                throw new IOException(codec + " is not supported; use snappy, gzip or zstd");
+          };
+    } catch (MalformedInputException | ZstdException e) {
+      throw new IOException("a page can't be decompressed", e);
+    }
+    if (produced != length) {
+      throw new IOException("a page has another size than its header says");
+    }
+  }
+
+  private static int gunzip(InputStream in, byte[] out, int at, int length) throws IOException {
+    try (InputStream plain = Decompression.open(Compression.GZIP, in)) {
+      int count = plain.readNBytes(out, at, length);
+      // Reading to the end checks the checksum.
+      return plain.read() < 0 ? count : -1;
+    }
+  }
+}

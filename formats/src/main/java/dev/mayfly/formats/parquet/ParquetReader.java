@@ -1,0 +1,207 @@
+package dev.mayfly.formats.parquet;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Schema.Column;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.formats.TableFormat;
+import dev.mayfly.formats.file.ColumnNames;
+import dev.mayfly.formats.file.FileRange;
+import dev.mayfly.formats.file.RowReader;
+import dev.mayfly.formats.parquet.Footer.Field;
+import dev.mayfly.formats.parquet.StoredType.Meaning;
+import dev.mayfly.formats.value.BadValueException;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NoSuchElementException;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the row groups that start in a range. The cursor is the number of the next row in the file.
+ *
+ * <p>A group starts at the sum of the sizes of those before it. That is close to its true offset,
+ * and ascends whatever a writer put in the optional offset fields.
+ */
+public final class ParquetReader implements RowReader {
+  private static final int BYTES_IN_FLIGHT = 32 << 20;
+  private static final int SMALLEST_PIECE = 64 << 10;
+  private static final int LARGEST_PIECE = 4 << 20;
+
+  private record Group(RowGroup stored, long start, long size, long firstRow) {
+    long endRow() {
+      return firstRow + stored.getNum_rows();
+    }
+  }
+
+  private final FileRange range;
+  private final TableFormat format;
+  private final List<Group> groups = new ArrayList<>();
+
+  /** Null for a column that the file lacks. */
+  private final List<@Nullable ColumnReader> columns = new ArrayList<>();
+
+  private boolean planned;
+  private int nextGroup;
+  private @Nullable Group group;
+  private long cursor;
+  private long batchStart;
+
+  private ParquetReader(FileRange range, TableFormat format) {
+    this.range = range;
+    this.format = format;
+    this.cursor = range.cursor();
+  }
+
+  public static RowReader open(FileRange range, TableFormat format) {
+    return new ParquetReader(range, format);
+  }
+
+  @Override
+  public boolean read(Batch batch, int maxRows) {
+    try {
+      if (!planned) {
+        plan(Footer.read(range));
+        planned = true;
+      }
+      if (group == null || cursor == group.endRow()) {
+        if (nextGroup == groups.size()) {
+          return false;
+        }
+        group = start(groups.get(nextGroup++));
+      }
+      readRows(group, batch, maxRows);
+      return true;
+    } catch (BadValueException e) {
+      // It came from a dictionary, which doesn't say which rows use it.
+      throw error("at or after row " + (cursor + 1) + ", " + e.getMessage());
+    } catch (IOException
+        | IndexOutOfBoundsException
+        | BufferUnderflowException
+        | IllegalArgumentException
+        | ArithmeticException
+        | NegativeArraySizeException
+        | NoSuchElementException e) {
+      // Storage faults are unchecked here, so all of these come from decoding.
+      String cause = e.getMessage() == null ? e.toString() : e.getMessage();
+      throw new BadInputException(
+          range.file().key() + ": is damaged, or is Parquet that can't be read: " + cause + ".", e);
+    }
+  }
+
+  private void plan(Footer footer) {
+    List<String> names = footer.fields().stream().map(field -> field.element().getName()).toList();
+    int[] found = ColumnNames.match(names, format, "", this::error);
+    int piece = Math.clamp(BYTES_IN_FLIGHT / (found.length + 1), SMALLEST_PIECE, LARGEST_PIECE);
+    for (int index = 0; index < found.length; index++) {
+      Column column = format.declared().columns().get(format.needed()[index]);
+      boolean missing = found[index] == ColumnNames.MISSING;
+      columns.add(missing ? null : reader(footer.fields().get(found[index]), column, piece));
+    }
+    long offset = 0;
+    long row = 0;
+    for (RowGroup stored : footer.rowGroups()) {
+      long start = Math.clamp(offset, 0, range.file().size() - 1);
+      Group next = new Group(stored, start, storedSize(stored), row);
+      boolean unread = cursor == FileRange.UNKNOWN ? start >= range.from() : next.endRow() > cursor;
+      if (unread && start < range.to() && stored.getNum_rows() > 0) {
+        groups.add(next);
+      }
+      offset += next.size();
+      row = next.endRow();
+    }
+  }
+
+  private static long storedSize(RowGroup group) {
+    long size = 0;
+    for (ColumnChunk chunk : group.getColumns()) {
+      size += chunk.isSetMeta_data() ? chunk.getMeta_data().getTotal_compressed_size() : 0;
+    }
+    return size;
+  }
+
+  private ColumnReader reader(Field field, Column column, int piece) {
+    StoredType stored = StoredType.of(field.element());
+    if (stored.meaning() == Meaning.UNSUPPORTED) {
+      throw error(
+          "column %s is nested or has a type that can't be read, such as a list or a time of day. Leave it out of the query."
+              .formatted(column.name()));
+    }
+    if (!stored.canBeReadAs(column.type())) {
+      throw error(
+          "column %s is declared %s, which its stored type can't be read as. Declare it %s."
+              .formatted(column.name(), column.type(), stored.meaning().natural));
+    }
+    Conversion conversion = new Conversion(field.element(), stored, column, format.options());
+    return new ColumnReader(field, column, conversion, new ChunkStream(range, piece));
+  }
+
+  private Group start(Group next) throws IOException {
+    cursor = Math.max(cursor, next.firstRow());
+    for (ColumnReader column : columns) {
+      if (column != null) {
+        column.start(next.stored());
+      }
+    }
+    return next;
+  }
+
+  private void readRows(Group current, Batch batch, int maxRows) throws IOException {
+    int count = (int) Math.min(maxRows, current.endRow() - cursor);
+    for (ColumnReader column : columns) {
+      if (column != null) {
+        if (!column.skipTo(cursor - current.firstRow())) {
+          return;
+        }
+        count = Math.min(count, column.available());
+      }
+    }
+    batchStart = cursor;
+    for (int index = 0; index < columns.size(); index++) {
+      ColumnReader column = columns.get(index);
+      Vector vector = batch.column(index);
+      try {
+        if (column != null) {
+          column.read(count, vector);
+        }
+      } catch (BadValueException e) {
+        throw new BadInputException(
+            place(Math.min(count - 1, vector.size())) + ": " + e.getMessage());
+      }
+      for (int row = 0; column == null && row < count; row++) {
+        vector.appendNull();
+      }
+    }
+    batch.setSize(count);
+    cursor += count;
+  }
+
+  private BadInputException error(String problem) {
+    return new BadInputException(range.file().key() + ": " + problem);
+  }
+
+  @Override
+  public long cursor() {
+    return cursor;
+  }
+
+  @Override
+  public long progress() {
+    if (group == null) {
+      return 0;
+    }
+    double done = (double) (cursor - group.firstRow()) / (double) group.stored().getNum_rows();
+    return Math.min(range.file().size(), group.start() + (long) (done * (double) group.size()));
+  }
+
+  @Override
+  public String place(int row) {
+    return range.file().key() + " row " + (batchStart + row + 1);
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,99 @@
+package dev.mayfly.formats.parquet;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.formats.BatchWriter;
+import io.airlift.compress.snappy.SnappyCompressor;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
+
+/** Writes Parquet, holding one row group in memory. */
+public final class ParquetWriter implements BatchWriter {
+  private static final long GROUP_BYTES = 16 << 20;
+  private static final long GROUP_ROWS = 1 << 20;
+
+  private final OutputStream out;
+  private final List<ColumnWriter> columns = new ArrayList<>();
+  private final List<RowGroup> groups = new ArrayList<>();
+  private long offset = Footer.MAGIC.length();
+  private long rows;
+  private long groupRows;
+
+  private ParquetWriter(Schema schema, OutputStream out) {
+    this.out = out;
+    SnappyCompressor snappy = new SnappyCompressor();
+    for (Schema.Column column : schema.columns()) {
+      columns.add(new ColumnWriter(column, snappy));
+    }
+  }
+
+  public static BatchWriter open(Schema schema, OutputStream out) throws IOException {
+    out.write(Footer.MAGIC.getBytes(US_ASCII));
+    return new ParquetWriter(schema, out);
+  }
+
+  @Override
+  public void write(Batch batch) throws IOException {
+    long buffered = 0;
+    for (int index = 0; index < columns.size(); index++) {
+      columns.get(index).write(batch.column(index), batch.size());
+      buffered += columns.get(index).bufferedBytes();
+    }
+    rows += batch.size();
+    groupRows += batch.size();
+    if (buffered >= GROUP_BYTES || groupRows >= GROUP_ROWS) {
+      endGroup();
+    }
+  }
+
+  private void endGroup() throws IOException {
+    long start = offset;
+    long uncompressed = 0;
+    List<ColumnChunk> chunks = new ArrayList<>();
+    for (ColumnWriter column : columns) {
+      ColumnChunk chunk = column.endChunk(out, offset, groupRows);
+      chunks.add(chunk);
+      offset += chunk.getMeta_data().getTotal_compressed_size();
+      uncompressed += chunk.getMeta_data().getTotal_uncompressed_size();
+    }
+    groups.add(
+        new RowGroup(chunks, uncompressed, groupRows)
+            .setFile_offset(start)
+            .setTotal_compressed_size(offset - start));
+    groupRows = 0;
+  }
+
+  @Override
+  public long rows() {
+    return rows;
+  }
+
+  @Override
+  public void finish() throws IOException {
+    if (groupRows > 0) {
+      endGroup();
+    }
+    List<SchemaElement> schema = new ArrayList<>();
+    schema.add(new SchemaElement("schema").setNum_children(columns.size()));
+    for (ColumnWriter column : columns) {
+      schema.add(column.element());
+    }
+    ByteArrayOutputStream footer = new ByteArrayOutputStream();
+    Util.writeFileMetaData(
+        new FileMetaData(1, schema, rows, groups).setCreated_by("mayfly version 0.1.0 (build 0)"),
+        footer);
+    footer.writeTo(out);
+    out.write(ColumnWriter.littleEndian(Integer.BYTES).putInt(footer.size()).array());
+    out.write(Footer.MAGIC.getBytes(US_ASCII));
+  }
+}

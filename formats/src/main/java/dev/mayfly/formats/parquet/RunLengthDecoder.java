@@ -1,0 +1,70 @@
+package dev.mayfly.formats.parquet;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/** Reads the mix of repeated and bit-packed runs that holds null flags and dictionary indexes. */
+final class RunLengthDecoder {
+  private final ByteBuffer in;
+  private final int width;
+  private long left;
+  private boolean packed;
+  private int repeated;
+  private long bit;
+
+  RunLengthDecoder(ByteBuffer in, int width) {
+    if (width < 0 || width > Integer.SIZE) {
+      throw new IllegalArgumentException("a run is " + width + " bits wide");
+    }
+    this.in = in;
+    this.width = width;
+  }
+
+  /** Skips {@code count} values if one run says that they all equal {@code value}. */
+  boolean skipIfAll(int value, int count) {
+    startRunIfNeeded();
+    boolean all = !packed && repeated == value && left >= count;
+    left -= all ? count : 0;
+    return all;
+  }
+
+  void read(int[] out, int count) {
+    for (int done = 0; done < count; ) {
+      startRunIfNeeded();
+      int taken = (int) Math.min(left, count - done);
+      if (packed) {
+        unpack(out, done, done + taken);
+      } else {
+        Arrays.fill(out, done, done + taken, repeated);
+      }
+      left -= taken;
+      done += taken;
+    }
+  }
+
+  private void unpack(int[] out, int from, int to) {
+    byte[] bytes = Bits.array(in);
+    long mask = (1L << width) - 1;
+    long at = bit;
+    for (int index = from; index < to; index++, at += width) {
+      out[index] = (int) (Bits.at(bytes, at) & mask);
+    }
+    bit = at;
+  }
+
+  private void startRunIfNeeded() {
+    while (left == 0) {
+      long header = Bits.varint(in) & 0xffffffffL;
+      packed = (header & 1) == 1;
+      left = header >>> 1;
+      if (packed) {
+        // Some writers leave out the padding of a page's last group of eight.
+        long length = Math.min(left * width, in.remaining());
+        bit = 8L * Bits.skip(in, length);
+        left = width == 0 ? left * 8 : length * 8 / width;
+      } else {
+        repeated = (int) Bits.unpack(Bits.array(in), 8L * Bits.skip(in, (width + 7) / 8), width);
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.mayfly.formats.parquet;
+
+import dev.mayfly.api.data.Type;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TimeUnit;
+
+/**
+ * What a Parquet field's values mean, from its logical type or the older converted type.
+ *
+ * @param scale the digits after the point of an exact number, or of a timestamp's seconds
+ */
+record StoredType(Meaning meaning, int scale) {
+  enum Meaning {
+    BOOLEAN("BOOLEAN"),
+    EXACT("BIGINT or DECIMAL"),
+    UNSIGNED("BIGINT or DECIMAL"),
+    FLOATING("DOUBLE"),
+    DATE("DATE"),
+    TIMESTAMP("TIMESTAMP"),
+    TEXT("VARCHAR"),
+    UUID("VARCHAR"),
+    ALWAYS_NULL(""),
+    UNSUPPORTED("");
+
+    /** The type to declare for it. */
+    final String natural;
+
+    Meaning(String natural) {
+      this.natural = natural;
+    }
+  }
+
+  private StoredType(Meaning meaning) {
+    this(meaning, 0);
+  }
+
+  static StoredType of(SchemaElement element) {
+    if (!element.isSetType() || element.getRepetition_type() == FieldRepetitionType.REPEATED) {
+      return new StoredType(Meaning.UNSUPPORTED);
+    }
+    if (element.isSetLogicalType()) {
+      return ofLogical(element.getLogicalType());
+    }
+    if (element.isSetConverted_type()) {
+      return switch (element.getConverted_type()) {
+        case UTF8, ENUM, JSON -> new StoredType(Meaning.TEXT);
+        case DECIMAL -> new StoredType(Meaning.EXACT, element.getScale());
+        case INT_8, INT_16, INT_32, INT_64 -> new StoredType(Meaning.EXACT);
+        case UINT_8, UINT_16, UINT_32, UINT_64 -> new StoredType(Meaning.UNSIGNED);
+        case DATE -> new StoredType(Meaning.DATE);
+        case TIMESTAMP_MILLIS -> new StoredType(Meaning.TIMESTAMP, 3);
+        case TIMESTAMP_MICROS -> new StoredType(Meaning.TIMESTAMP, 6);
+        default -> new StoredType(Meaning.UNSUPPORTED);
+      };
+    }
+    return new StoredType(
+        switch (element.getType()) {
+          case BOOLEAN -> Meaning.BOOLEAN;
+          case INT32, INT64 -> Meaning.EXACT;
+          case FLOAT, DOUBLE -> Meaning.FLOATING;
+          case INT96 -> Meaning.TIMESTAMP;
+          case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> Meaning.TEXT;
+        });
+  }
+
+  private static StoredType ofLogical(LogicalType logical) {
+    return switch (logical.getSetField()) {
+      case STRING, ENUM, JSON -> new StoredType(Meaning.TEXT);
+      case UUID -> new StoredType(Meaning.UUID);
+      case DECIMAL -> new StoredType(Meaning.EXACT, logical.getDECIMAL().getScale());
+      case INTEGER ->
+          new StoredType(logical.getINTEGER().isIsSigned() ? Meaning.EXACT : Meaning.UNSIGNED);
+      case DATE -> new StoredType(Meaning.DATE);
+      case TIMESTAMP -> {
+        TimeUnit unit = logical.getTIMESTAMP().getUnit();
+        yield new StoredType(
+            Meaning.TIMESTAMP, unit.isSetMILLIS() ? 3 : unit.isSetMICROS() ? 6 : 9);
+      }
+      case UNKNOWN -> new StoredType(Meaning.ALWAYS_NULL);
+      case null, default -> new StoredType(Meaning.UNSUPPORTED);
+    };
+  }
+
+  /** Whether a column of this type may be declared for it. Each value is still checked. */
+  boolean canBeReadAs(Type declared) {
+    Type.Kind kind = declared.kind();
+    return switch (meaning) {
+      case BOOLEAN -> kind == Type.Kind.BOOLEAN;
+      case EXACT, UNSIGNED, FLOATING -> declared.isNumeric();
+      case DATE, TIMESTAMP -> kind == Type.Kind.DATE || kind == Type.Kind.TIMESTAMP;
+      case UUID -> kind == Type.Kind.VARCHAR;
+      case TEXT, ALWAYS_NULL -> true;
+      case UNSUPPORTED -> false;
+    };
+  }
+}

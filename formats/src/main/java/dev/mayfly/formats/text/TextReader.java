@@ -1,0 +1,175 @@
+package dev.mayfly.formats.text;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.formats.TableFormat;
+import dev.mayfly.formats.file.FileRange;
+import dev.mayfly.formats.file.RowReader;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * What CSV and JSON Lines share: reading a file's head, getting to the range's first record or the
+ * saved one, and stopping at the range's end. The cursor is the next record's offset in the text.
+ */
+public abstract class TextReader implements RowReader {
+  private static final int SKIP_STEP_BYTES = 8 << 20;
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
+
+  private enum Phase {
+    HEAD,
+    FINDING,
+    SKIPPING,
+    ROWS
+  }
+
+  protected final TableFormat format;
+  protected final TextFile file;
+  protected TextWindow window;
+
+  /** Records that start at or after this offset belong to another task. */
+  protected final long end;
+
+  private final FileRange range;
+  private Phase phase = Phase.HEAD;
+  private long cursor;
+  private long firstRecord;
+  private int[] rowStarts = new int[64];
+
+  protected TextReader(FileRange range, TableFormat format) {
+    this.range = range;
+    this.format = format;
+    this.cursor = range.cursor();
+    this.file = new TextFile(range, format.options());
+    this.end = file.seekable() ? range.to() : Long.MAX_VALUE;
+    this.window = file.open(0, range.from() == 0 ? end : 0);
+  }
+
+  /** Moves the window, which is past any byte order mark, to the file's first record. */
+  protected abstract void readHead();
+
+  /**
+   * Takes a bounded step from the start of a line towards the first record at or after it.
+   *
+   * @return true once the window is there
+   */
+  protected abstract boolean findRecord(long firstRecord) throws IOException;
+
+  /** Reads records that are wholly in the window and start before {@link #end}, without filling. */
+  protected abstract void readRows(Batch batch, int maxRows);
+
+  /** Adds to the window, or returns false at the end of the file. */
+  protected boolean refill() {
+    return window.fill();
+  }
+
+  @Override
+  public final boolean read(Batch batch, int maxRows) throws IOException {
+    if (phase == Phase.HEAD && !begin()) {
+      return false;
+    }
+    if (phase == Phase.FINDING && findRecord(firstRecord)) {
+      phase = Phase.ROWS;
+    }
+    if (phase == Phase.SKIPPING && skipToCursor()) {
+      phase = Phase.ROWS;
+    }
+    if (phase != Phase.ROWS) {
+      return true;
+    }
+    cursor = window.offset();
+    readRows(batch, maxRows);
+    if (window.offset() == cursor) {
+      if (cursor >= end || !refill()) {
+        return false;
+      }
+      readRows(batch, maxRows);
+    }
+    cursor = window.offset();
+    return true;
+  }
+
+  /** Returns false if the range surely holds no record. */
+  private boolean begin() throws IOException {
+    boolean resuming = cursor != FileRange.UNKNOWN;
+    if (resuming ? cursor >= end : range.from() > 0 && !file.seekable()) {
+      return false;
+    }
+    skipByteOrderMark();
+    readHead();
+    firstRecord = window.offset();
+    phase = Phase.ROWS;
+    if (resuming && !file.seekable()) {
+      phase = Phase.SKIPPING;
+    } else if (resuming) {
+      reopen(cursor);
+    } else if (range.from() > firstRecord) {
+      // The byte before the range tells whether a line starts exactly at it.
+      reopen(range.from() - 1);
+      phase = Phase.FINDING;
+      return window.skipLine() && window.offset() < end;
+    }
+    return true;
+  }
+
+  private void reopen(long offset) throws IOException {
+    window.close();
+    window = file.open(offset, end);
+  }
+
+  private void skipByteOrderMark() {
+    if (!window.buffer(BYTE_ORDER_MARK.length)) {
+      return;
+    }
+    byte[] bytes = window.bytes();
+    int first = (bytes[0] & 0xff) << 8 | (bytes[1] & 0xff);
+    if (Arrays.equals(bytes, 0, 3, BYTE_ORDER_MARK, 0, 3)) {
+      window.moveTo(BYTE_ORDER_MARK.length);
+    } else if (first == 0xfffe || first == 0xfeff) {
+      throw file.error(0, "the file is UTF-16. Set the table option encoding = 'UTF-16'.");
+    } else if (first == 0x1f8b) {
+      throw file.error(0, "the text is gzip data. Add .gz to the file's name.");
+    }
+  }
+
+  // A compressed stream can only be read from its start.
+  private boolean skipToCursor() {
+    long stop = Math.min(cursor, window.offset() + SKIP_STEP_BYTES);
+    while (window.offsetOf(window.limit()) < stop) {
+      window.moveTo(window.limit());
+      if (!window.fill()) {
+        // Only the line feed that a window adds to an unfinished last line can lie beyond.
+        return true;
+      }
+    }
+    window.moveTo(window.position() + (int) (stop - window.offset()));
+    return stop == cursor;
+  }
+
+  /** Notes where in the window a row of this batch starts. */
+  protected final void noteRow(int row, int index) {
+    if (row == rowStarts.length) {
+      rowStarts = Arrays.copyOf(rowStarts, row * 4);
+    }
+    rowStarts[row] = index;
+  }
+
+  @Override
+  public final String place(int row) {
+    return file.place(window.offsetOf(rowStarts[row]));
+  }
+
+  @Override
+  public final long cursor() {
+    return cursor;
+  }
+
+  @Override
+  public final long progress() {
+    return Math.min(range.file().size(), file.seekable() ? cursor : window.storedOffset());
+  }
+
+  @Override
+  public final void close() throws IOException {
+    window.close();
+  }
+}

@@ -1,0 +1,183 @@
+package dev.mayfly.formats.text;
+
+import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.file.RangeStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A buffer that slides over a text file. The unread bytes are {@code [position, limit)}.
+ *
+ * <p>Two invariants spare scanners their bounds checks. The byte at {@code limit} is always a line
+ * feed that is not part of the file, with room after it to load a whole word. And a file's last
+ * line always ends in a line feed, which is added if it is missing.
+ */
+public final class TextWindow implements Closeable {
+  private static final int PADDING = 16;
+
+  /** A slow stream yields what it has after this long, so that steps stay short. */
+  private static final long PATIENCE_NANOS = Duration.ofMillis(5).toNanos();
+
+  private final TextFile file;
+  private final RangeStream stored;
+  private final long expectedEnd;
+  private @Nullable InputStream decoded;
+  private byte[] bytes;
+  private long base;
+  private int position;
+  private int limit;
+  private boolean ended;
+
+  TextWindow(TextFile file, RangeStream stored, long offset, long expectedEnd, int capacity) {
+    this.file = file;
+    this.stored = stored;
+    this.base = offset;
+    this.expectedEnd = expectedEnd;
+    this.bytes = new byte[capacity + PADDING];
+    bytes[0] = '\n';
+  }
+
+  /** The buffer. A {@link #fill} may replace it and move its contents. */
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int position() {
+    return position;
+  }
+
+  public int limit() {
+    return limit;
+  }
+
+  /** Marks everything before an index as read. */
+  public void moveTo(int index) {
+    position = index;
+  }
+
+  /** The offset in the text of {@link #position}. */
+  public long offset() {
+    return base + position;
+  }
+
+  /** The offset in the text of an index. */
+  public long offsetOf(int index) {
+    return base + index;
+  }
+
+  long storedOffset() {
+    return stored.offset();
+  }
+
+  /** Adds bytes after the unread ones, or returns false at the end of the file. */
+  public boolean fill() {
+    if (ended) {
+      return false;
+    }
+    int unread = limit - position;
+    checkRecordSize(position, limit - 1);
+    System.arraycopy(bytes, position, bytes, 0, unread);
+    base += position;
+    position = 0;
+    limit = unread;
+    // Reading in proportion keeps the rescanning of one long record linear.
+    int wanted = unread + 1 + unread / 4;
+    if (wanted > bytes.length - PADDING) {
+      bytes = Arrays.copyOf(bytes, 2 * wanted + PADDING);
+    }
+    try {
+      read(wanted);
+    } catch (IOException e) {
+      throw file.undecodable(e, stored.offset());
+    }
+    if (ended && limit > 0 && bytes[limit - 1] != '\n') {
+      bytes[limit++] = '\n';
+    }
+    bytes[limit] = '\n';
+    return limit > unread;
+  }
+
+  private void read(int wanted) throws IOException {
+    if (decoded == null) {
+      decoded = file.decode(stored);
+    }
+    int capacity = bytes.length - PADDING;
+    long deadline = System.nanoTime() + PATIENCE_NANOS;
+    while (limit < wanted
+        || (limit < capacity && base + limit < expectedEnd && System.nanoTime() - deadline < 0)) {
+      int count = decoded.read(bytes, limit, capacity - limit);
+      if (count < 0) {
+        ended = true;
+        return;
+      }
+      limit += count;
+    }
+  }
+
+  /** Refuses a record at {@code [start, end)} that is over the limit. */
+  public void checkRecordSize(int start, int end) {
+    if (end - start > TableOptions.MAX_RECORD_SIZE) {
+      throw file.error(offsetOf(start), "the record is longer than the limit of 16 MiB.");
+    }
+  }
+
+  /** Returns the index of the first line break from {@code index} on, which may be the limit. */
+  public int lineEnd(int index) {
+    int end = index;
+    while (bytes[end] != '\n' && bytes[end] != '\r') {
+      end++;
+    }
+    return end;
+  }
+
+  /** Returns the index after the line break at {@code end}, or -1 if more bytes must tell. */
+  public int afterLineBreak(int end) {
+    int after = end + (bytes[end] == '\r' && bytes[end + 1] == '\n' ? 2 : 1);
+    return after > limit ? -1 : after;
+  }
+
+  /** Buffers the rest of this line and returns the index after it, or -1 at the end of the file. */
+  public int bufferLine() {
+    int after;
+    do {
+      after = afterLineBreak(lineEnd(position));
+    } while (after < 0 && fill());
+    return after;
+  }
+
+  /** Moves to the start of the next line, or returns false at the end of the file. */
+  public boolean skipLine() {
+    int after = bufferLine();
+    position = Math.max(position, after);
+    return after >= 0;
+  }
+
+  /** Buffers at least {@code count} unread bytes, or returns false if the file has fewer. */
+  public boolean buffer(int count) {
+    while (limit - position < count) {
+      if (!fill()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether {@code [from, to)} holds only spaces and tabs. */
+  public boolean isBlank(int from, int to) {
+    for (int i = from; i < to; i++) {
+      if (bytes[i] != ' ' && bytes[i] != '\t') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public void close() throws IOException {
+    (decoded == null ? stored : decoded).close();
+  }
+}

@@ -1,0 +1,29 @@
+package dev.mayfly.formats.value;
+
+import dev.mayfly.api.data.Schema.Column;
+import java.time.LocalDate;
+import java.time.LocalTime;
+
+/** Arithmetic on TIMESTAMP's microseconds since 1970. */
+public final class Times {
+  public static final long MICROS_PER_SECOND = 1_000_000;
+  public static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
+  public static final long NANOS_PER_DAY = MICROS_PER_DAY * 1000;
+
+  private Times() {}
+
+  /** Returns a timestamp, or throws {@link BadValueException} if the type can't hold it. */
+  public static long micros(long day, long nanoOfDay, Column column, boolean round) {
+    if (nanoOfDay % 1000 != 0 && !round) {
+      throw new BadValueException(
+          column,
+          LocalDate.ofEpochDay(day) + " " + LocalTime.ofNanoOfDay(nanoOfDay),
+          "is finer than a microsecond. To drop the extra digits, " + ExactNumbers.ROUNDING_ADVICE);
+    }
+    try {
+      return Math.addExact(Math.multiplyExact(day, MICROS_PER_DAY), nanoOfDay / 1000);
+    } catch (ArithmeticException e) {
+      throw new BadValueException(column, day + " days from 1970", "is out of range.");
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package dev.mayfly.formats.value;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.api.data.Schema.Column;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.TableFormat;
+import dev.mayfly.formats.TableOptions;
+import java.util.Locale;
+
+/**
+ * Reads one column's values from text. The usual spelling of each type is read from the bytes, and
+ * every other goes through a string and the JDK.
+ */
+public abstract sealed class ValueParser
+    permits ValueParser.Text, ValueParser.Flag, NumberParser, TimeParser {
+  final Column column;
+
+  ValueParser(Column column) {
+    this.column = column;
+  }
+
+  /** One parser for each needed column. */
+  public static ValueParser[] forNeeded(TableFormat format, TableOptions options) {
+    ValueParser[] parsers = new ValueParser[format.needed().length];
+    for (int index = 0; index < parsers.length; index++) {
+      parsers[index] = of(format.declared().columns().get(format.needed()[index]), options);
+    }
+    return parsers;
+  }
+
+  public static ValueParser of(Column column, TableOptions options) {
+    return switch (column.type().kind()) {
+      case VARCHAR -> new Text(column);
+      case BOOLEAN -> new Flag(column);
+      case INTEGER, BIGINT, DECIMAL, DOUBLE -> new NumberParser(column, options);
+      case DATE, TIMESTAMP -> new TimeParser(column, options);
+    };
+  }
+
+  /**
+   * Appends the value in {@code [from, to)}. Except in text, spaces around it are ignored, and
+   * spaces alone are null.
+   *
+   * @throws BadValueException if it can't be read exactly
+   */
+  public final void append(byte[] bytes, int from, int to, Vector vector) {
+    if (!appendUsual(bytes, from, to, vector)) {
+      String text = new String(bytes, from, to - from, UTF_8).replace('\u00a0', ' ').strip();
+      if (text.isEmpty()) {
+        vector.appendNull();
+      } else {
+        appendOther(text, vector);
+      }
+    }
+  }
+
+  /** Appends a value in the usual spelling, or does nothing and returns false. */
+  abstract boolean appendUsual(byte[] bytes, int from, int to, Vector vector);
+
+  /** Appends a value in any spelling, or throws. */
+  abstract void appendOther(String text, Vector vector);
+
+  final BadValueException refusal(String text, String problem) {
+    return new BadValueException(column, text, problem);
+  }
+
+  /** The refusal of text that looks nothing like the type. */
+  final BadValueException unreadable(String text, String problem) {
+    return refusal(
+        text,
+        text.equalsIgnoreCase(column.name())
+            ? "is the column's name, so this line seems to be a header."
+            : problem + " If it stands for a missing value, set the table option null_text.");
+  }
+
+  static final class Text extends ValueParser {
+    Text(Column column) {
+      super(column);
+    }
+
+    @Override
+    boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
+      boolean valid = Utf8.isValid(bytes, from, to);
+      if (valid) {
+        vector.appendUtf8(bytes, from, to - from);
+      }
+      return valid;
+    }
+
+    @Override
+    void appendOther(String text, Vector vector) {
+      throw refusal(text, "is not UTF-8. Set the table option encoding, such as 'windows-1252'.");
+    }
+  }
+
+  static final class Flag extends ValueParser {
+    Flag(Column column) {
+      super(column);
+    }
+
+    @Override
+    boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
+      return false;
+    }
+
+    @Override
+    void appendOther(String text, Vector vector) {
+      switch (text.toLowerCase(Locale.ROOT)) {
+        case "true", "t", "yes", "y", "1" -> vector.appendLong(1);
+        case "false", "f", "no", "n", "0" -> vector.appendLong(0);
+        default -> throw unreadable(text, "is not true, false, t, f, yes, no, y, n, 1 or 0.");
+      }
+    }
+  }
+}
