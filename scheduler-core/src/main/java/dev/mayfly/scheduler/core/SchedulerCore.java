@@ -1,0 +1,147 @@
+package dev.mayfly.scheduler.core;
+
+import dev.mayfly.proto.LogEntry;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.WorkerStatus;
+import dev.mayfly.scheduler.core.leader.Leader;
+import dev.mayfly.scheduler.core.report.LiveView;
+import dev.mayfly.scheduler.core.report.Reports;
+import dev.mayfly.scheduler.core.report.Timeline;
+import dev.mayfly.scheduler.core.state.Change;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Rules;
+import dev.mayfly.scheduler.core.state.Snapshots;
+import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.Verdict;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of the scheduler. Every member applies the log; the leader also handles events. All
+ * methods must be called from one thread.
+ */
+public final class SchedulerCore {
+  /** The {@code format_version} of the entries that this build writes. */
+  public static final int LOG_FORMAT = 1;
+
+  private final Settings settings;
+  private final RandomGenerator random;
+  private final Consumer<Effect> effects;
+  private final List<Change> changes = new ArrayList<>();
+
+  private State state = new State();
+  private Rules rules = new Rules(state, changes::add);
+  private Timeline timeline = new Timeline();
+  private @Nullable Leader leader;
+  private long lastRecordAtMs;
+
+  /**
+   * Starts with an empty state. Job ids come from {@code random}, so production needs a secure one.
+   */
+  public SchedulerCore(Settings settings, RandomGenerator random, Consumer<Effect> effects) {
+    this.settings = settings;
+    this.random = random;
+    this.effects = effects;
+  }
+
+  /** Applies the next committed entry. The time only serves the leader's reaction to it. */
+  public void apply(LogEntry entry, Instant now) {
+    if (entry.getFormatVersion() != LOG_FORMAT) {
+      throw new IllegalStateException(
+          "the log has an entry of format "
+              + entry.getFormatVersion()
+              + ", from a newer Mayfly; upgrade");
+    }
+    for (LogRecord record : entry.getRecordsList()) {
+      changes.clear();
+      lastRecordAtMs = record.getAtMs();
+      Verdict verdict = rules.apply(record);
+      boolean granted = record.hasGrant() && verdict.outcome() == Outcome.DONE;
+      effects.accept(
+          new Effect.Applied(record, verdict.outcome(), granted ? state.lastToken() : 0));
+      changes.forEach(change -> timeline.note(change, record.getAtMs()));
+      if (record.hasCommit() && verdict.outcome() == Outcome.FENCED) {
+        timeline.fenced(record.getCommit().getCommit().getLease().getToken(), record.getAtMs());
+      }
+      if (leader != null) {
+        Measurements.take(record, verdict.outcome(), changes, effects);
+        leader.applied(record, verdict, changes, now);
+      }
+    }
+    if (leader != null) {
+      leader.entryApplied();
+    }
+  }
+
+  /** Starts to lead. Every entry of earlier terms must have been applied. */
+  public void lead(Instant now) {
+    leader = new Leader(state, timeline, settings, random, effects, now);
+  }
+
+  /** Stops leading. The driver closes workers' connections, and fails requests that still wait. */
+  public void follow() {
+    leader = null;
+  }
+
+  /** Acts on an event if this member leads. */
+  public void handle(Event event, Instant now) {
+    if (leader != null) {
+      leader.handle(event, now);
+    }
+  }
+
+  /** The applied state as bytes. */
+  public byte[] snapshot() {
+    return Snapshots.write(state);
+  }
+
+  /** Replaces the applied state with a {@link #snapshot}, and stops leading. */
+  public void restore(byte[] snapshot) {
+    follow();
+    state = Snapshots.read(snapshot);
+    rules = new Rules(state, changes::add);
+    timeline = new Timeline();
+  }
+
+  /** The applied state, for checkers. */
+  public State state() {
+    return state;
+  }
+
+  public Optional<JobStatus> job(String id) {
+    return Optional.ofNullable(state.job(id)).map(this::report);
+  }
+
+  /** Every job that is remembered, newest first. */
+  public List<JobStatus> jobs() {
+    return state.jobs().stream().map(this::report).toList().reversed();
+  }
+
+  public Optional<List<Attempt>> attempts(String job) {
+    return Optional.ofNullable(state.job(job)).map(_ -> timeline.attempts(job));
+  }
+
+  /** Empty unless this member leads. */
+  public List<WorkerStatus> workers() {
+    return leader == null ? List.of() : leader.workers();
+  }
+
+  /** Shows no fleet unless this member leads. */
+  public ClusterStatus cluster() {
+    return leader == null
+        ? new ClusterStatus(settings.slots(), 0, 0, 0, state.activeJobs().size(), 0, 0, 0, 0, null)
+        : leader.cluster();
+  }
+
+  private JobStatus report(Job job) {
+    return leader == null ? Reports.job(job, LiveView.NONE, lastRecordAtMs) : leader.report(job);
+  }
+}

@@ -1,0 +1,150 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.CommitCheckpoint;
+import dev.mayfly.proto.Committed;
+import dev.mayfly.proto.Ending;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.GrantLease;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.core.state.Change;
+import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.Verdict;
+import java.time.Duration;
+import java.util.Objects;
+
+/** Follows the log's decisions about leases, and tells the workers concerned. */
+final class Attempts {
+  private final Term term;
+  private final Workforce workforce;
+
+  Attempts(Term term, Workforce workforce) {
+    this.term = term;
+    this.workforce = workforce;
+  }
+
+  /** Also for a lease inherited from another leader, which so gets a full term. */
+  void granted(Lease lease) {
+    ExecutorProxy proxy = workforce.executors.holder(lease);
+    proxy.attempt = new LiveAttempt(lease, term.nowMs(), proxy.connected() && proxy.fresh());
+    sendGrant(proxy, proxy.attempt);
+    workforce.update(proxy);
+  }
+
+  void sendGrant(ExecutorProxy proxy, LiveAttempt attempt) {
+    if (!proxy.connected()) {
+      return;
+    }
+    attempt.grantSentAtMs = term.nowMs();
+    Task task = attempt.lease.task();
+    Grant.Builder grant =
+        Grant.newBuilder()
+            .setLease(attempt.lease.ref())
+            .setJar(task.job().spec().getJar())
+            .setCode(task.stage().spec().getCode())
+            .setPayload(task.payload())
+            .addAllInputs(workforce.stages.inputsOf(task.stage()))
+            .setOrigin(task.origin())
+            .setStart(task.start())
+            .setEnd(task.end())
+            .setMeanTimeToLossMs(workforce.budgets.meanTimeToLossMs());
+    if (task.head() != null) {
+      grant.setHead(task.head());
+    }
+    proxy.send(ToWorker.newBuilder().setGrant(grant));
+  }
+
+  void grantDecided(GrantLease grant) {
+    ExecutorProxy proxy = workforce.executors.byWorker(grant.getWorker());
+    Task task = proxy == null ? null : proxy.launching;
+    if (proxy != null
+        && task != null
+        && task.index() == grant.getTask()
+        && task.stage().index() == grant.getStage()
+        && task.job().id().equals(grant.getJob())) {
+      proxy.launching = null;
+      workforce.placement.settle(task);
+      workforce.update(proxy);
+    }
+  }
+
+  /** Answers a commit. Runs before the changes that the commit made are followed. */
+  void commitDecided(CommitCheckpoint record, Verdict verdict) {
+    ExecutorProxy proxy = workforce.executors.byWorker(record.getWorker());
+    if (proxy == null) {
+      return;
+    }
+    Commit commit = record.getCommit();
+    long token = commit.getLease().getToken();
+    LiveAttempt attempt =
+        proxy.attempt != null && proxy.attempt.lease.token() == token ? proxy.attempt : null;
+    if (attempt != null) {
+      attempt.commitsInLog = Math.max(0, attempt.commitsInLog - 1);
+      attempt.progressedAtMs = term.nowMs();
+    }
+    switch (verdict.outcome()) {
+      case DONE, REPEAT ->
+          proxy.send(
+              ToWorker.newBuilder()
+                  .setCommitted(Committed.newBuilder().setId(commit.getCheckpoint().getId())));
+      case FENCED ->
+          proxy.tellLeaseLost(token, "the lease had ended, so the checkpoint was refused");
+      case REFUSED -> {
+        if (attempt != null) {
+          workforce.budgets.judged(
+              proxy, Ending.INVALID, Objects.requireNonNull(verdict.refusal()).message());
+        }
+      }
+    }
+  }
+
+  void checkpointed(Lease lease) {
+    workforce.hosts.succeeded(lease);
+    LiveAttempt attempt = workforce.executors.holder(lease).attempt;
+    if (attempt != null) {
+      attempt.savedAtMs = term.nowMs();
+    }
+    Task task = lease.task();
+    Duration limit =
+        term.settings
+            .workerLifetime()
+            .multipliedBy(3)
+            .dividedBy(2)
+            .plus(term.settings.stuckAfter());
+    if (!task.finished() && task.stalled().compareTo(limit) > 0) {
+      term.failJob(
+          task.job(),
+          "task %s of stage '%s' took steps for %s s at position %s without moving or changing its state"
+              .formatted(
+                  task.index(),
+                  task.stage().spec().getName(),
+                  task.stalled().toSeconds(),
+                  task.position()));
+    }
+  }
+
+  void ended(Change.LeaseEnded end) {
+    Lease lease = end.lease();
+    ExecutorProxy proxy = workforce.executors.holder(lease);
+    LiveAttempt attempt = proxy.attempt;
+    proxy.attempt = null;
+    switch (end.ending()) {
+      case FINISHED, HANDED_OFF, YIELDED -> proxy.releasedToken = lease.token();
+      default -> proxy.tellLeaseLost(lease.token(), end.detail());
+    }
+    if (attempt != null && attempt.released) {
+      proxy.releasedToken = lease.token();
+    }
+    if (end.ending() == Ending.EXPIRED) {
+      // Its connection may look open, but a task sent down it would wait for another lease.
+      workforce.executors.hangUp(proxy);
+    }
+    proxy.retiring |= end.ending() == Ending.STUCK;
+    workforce.update(proxy);
+    if (attempt != null) {
+      workforce.stragglers.attemptEnded(attempt, end.ending(), workforce.spare());
+    }
+    workforce.placement.requeue(lease.task());
+  }
+}

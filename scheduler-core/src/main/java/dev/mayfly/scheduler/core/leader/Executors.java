@@ -1,0 +1,106 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.state.Lease;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every proxy, found by worker, connection or invocation. */
+final class Executors {
+  private final Term term;
+  private final Map<String, ExecutorProxy> byWorker = new LinkedHashMap<>();
+  private final Map<Long, ExecutorProxy> byConnection = new HashMap<>();
+  private final Map<Long, List<ExecutorProxy>> byInvocation = new HashMap<>();
+
+  /** Workers that vanished, and when. They may redial on an expired ticket while they can live. */
+  private final SequencedMap<String, Long> missing = new LinkedHashMap<>();
+
+  Executors(Term term) {
+    this.term = term;
+  }
+
+  Collection<ExecutorProxy> all() {
+    return byWorker.values();
+  }
+
+  int size() {
+    return byWorker.size();
+  }
+
+  int connected() {
+    return byConnection.size();
+  }
+
+  @Nullable ExecutorProxy byWorker(String worker) {
+    return byWorker.get(worker);
+  }
+
+  @Nullable ExecutorProxy byConnection(long connection) {
+    return byConnection.get(connection);
+  }
+
+  /** More than one if the platform ran the invocation twice. */
+  List<ExecutorProxy> byInvocation(long invocation) {
+    return byInvocation.getOrDefault(invocation, List.of());
+  }
+
+  boolean knows(String worker) {
+    return byWorker.containsKey(worker) || missing.containsKey(worker);
+  }
+
+  ExecutorProxy obtain(String worker, String host, int memoryMb) {
+    missing.remove(worker);
+    return byWorker.computeIfAbsent(worker, _ -> new ExecutorProxy(term, worker, host, memoryMb));
+  }
+
+  ExecutorProxy holder(Lease lease) {
+    return obtain(lease.worker(), lease.host(), lease.memoryMb());
+  }
+
+  /** Binds a connection, and closes the one that it replaces. */
+  void attach(ExecutorProxy proxy, long connection, long invocation) {
+    hangUp(proxy);
+    proxy.connect(connection);
+    byConnection.put(connection, proxy);
+    if (proxy.invocation == 0) {
+      proxy.invocation = invocation;
+      List<ExecutorProxy> runs = byInvocation.computeIfAbsent(invocation, _ -> new ArrayList<>(1));
+      runs.add(proxy);
+      runs.forEach(run -> run.duplicated |= runs.size() > 1);
+    }
+  }
+
+  void detach(ExecutorProxy proxy) {
+    byConnection.remove(proxy.connection());
+    proxy.disconnect();
+  }
+
+  void remove(ExecutorProxy proxy) {
+    hangUp(proxy);
+    byWorker.remove(proxy.id());
+    List<ExecutorProxy> runs = byInvocation.get(proxy.invocation);
+    if (runs != null && runs.remove(proxy) && runs.isEmpty()) {
+      byInvocation.remove(proxy.invocation);
+    }
+    if (!proxy.gone) {
+      missing.put(proxy.id(), term.nowMs());
+    }
+    long lifetimeMs = term.settings.workerLifetime().toMillis();
+    while (!missing.isEmpty() && term.since(missing.firstEntry().getValue()) > lifetimeMs) {
+      missing.pollFirstEntry();
+    }
+  }
+
+  void hangUp(ExecutorProxy proxy) {
+    if (proxy.connected()) {
+      term.emit(new Effect.Close(proxy.connection()));
+      detach(proxy);
+    }
+  }
+}

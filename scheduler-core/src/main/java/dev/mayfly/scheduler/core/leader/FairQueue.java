@@ -1,0 +1,126 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Task;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the next task: from the waiting analyst who holds the fewest workers, and among that
+ * analyst's jobs from the one that holds the fewest. Ties go to whoever has waited longest.
+ */
+final class FairQueue {
+  /** One analyst's running jobs. */
+  static final class Analyst {
+    final List<JobQueue> jobs = new ArrayList<>();
+    int held;
+    int waiting;
+  }
+
+  private final Term term;
+  private final Map<String, Analyst> analysts = new LinkedHashMap<>();
+  private final Map<Job, JobQueue> jobs = new LinkedHashMap<>();
+  private final Set<Analyst> waitingAnalysts = new LinkedHashSet<>();
+  private int waiting;
+  private int held;
+
+  FairQueue(Term term) {
+    this.term = term;
+  }
+
+  /** The number of runnable tasks that have no worker. */
+  int waiting() {
+    return waiting;
+  }
+
+  /** The number of workers that count against a job. */
+  int held() {
+    return held;
+  }
+
+  Collection<Analyst> analysts() {
+    return analysts.values();
+  }
+
+  @Nullable JobQueue of(Job job) {
+    return jobs.get(job);
+  }
+
+  void open(Job job) {
+    JobQueue queue = new JobQueue(job, analysts.computeIfAbsent(job.analyst(), _ -> new Analyst()));
+    queue.analyst.jobs.add(queue);
+    jobs.put(job, queue);
+  }
+
+  void close(Job job) {
+    clear(job);
+    JobQueue queue = jobs.remove(job);
+    if (queue != null) {
+      queue.analyst.jobs.remove(queue);
+      if (queue.analyst.jobs.isEmpty()) {
+        analysts.remove(job.analyst());
+      }
+    }
+  }
+
+  void clear(Job job) {
+    JobQueue queue = jobs.get(job);
+    if (queue != null) {
+      countWaiting(queue.analyst, -queue.waiting());
+      queue.clear();
+    }
+  }
+
+  void add(Task task, boolean retry) {
+    JobQueue queue = jobs.get(task.job());
+    if (queue != null && queue.add(task, retry, term.wallMs())) {
+      countWaiting(queue.analyst, 1);
+    }
+  }
+
+  /** Removes the next task. There must be one. */
+  JobQueue.Waiting take() {
+    Analyst analyst = Collections.min(waitingAnalysts, Comparator.comparingInt(each -> each.held));
+    JobQueue queue =
+        analyst.jobs.stream()
+            .filter(each -> each.waiting() > 0)
+            .min(Comparator.comparingInt(each -> each.held))
+            .orElseThrow();
+    waitingAnalysts.remove(analyst);
+    countWaiting(analyst, -1);
+    return queue.take();
+  }
+
+  /** Counts the worker against a job, or against none. */
+  void charge(ExecutorProxy proxy, @Nullable Job job) {
+    countHeld(proxy.charged, -1);
+    proxy.charged = job == null ? null : jobs.get(job);
+    countHeld(proxy.charged, 1);
+  }
+
+  private void countHeld(@Nullable JobQueue queue, int change) {
+    if (queue != null) {
+      queue.held += change;
+      queue.analyst.held += change;
+      held += change;
+    }
+  }
+
+  private void countWaiting(Analyst analyst, int change) {
+    analyst.waiting += change;
+    waiting += change;
+    if (analyst.waiting > 0) {
+      waitingAnalysts.add(analyst);
+    } else {
+      waitingAnalysts.remove(analyst);
+    }
+  }
+}

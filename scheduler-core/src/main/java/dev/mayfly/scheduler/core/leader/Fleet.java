@@ -1,0 +1,199 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.Metric;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Invokes workers for the work at hand, and replaces invocations that never dial in. */
+final class Fleet {
+  /** An invocation is always waited for this long, and longer when others are slow too. */
+  private static final long LEAST_PATIENCE_MS = 2000;
+
+  /** The patience while no later invocation has dialled in to compare with. */
+  private static final long BLIND_PATIENCE_MS = 10_000;
+
+  /** A worker that has left holds its place this long, unless the platform reports its end. */
+  private static final long LEAVING_MS = 300;
+
+  /** The fleet is given up on after this many dial timeouts in which every invocation failed. */
+  private static final int HOPELESS_TIMEOUTS = 5;
+
+  private static final int HOPELESS_FAILURES = 5;
+
+  private final Term term;
+  private final Throttle throttle;
+
+  // Invocations, by when they entered each set.
+  private final SequencedMap<Long, Long> starting = new LinkedHashMap<>();
+  private final SequencedMap<Long, Long> overdue = new LinkedHashMap<>();
+  private final SequencedMap<Long, Long> leaving = new LinkedHashMap<>();
+
+  /** Follows the slowest recent dial-back: it rises at once and falls gradually. */
+  private long slowDialMs;
+
+  private long newestDialledSentAtMs = ExecutorProxy.NEVER;
+  private int failuresInARow;
+  private long firstFailureAtMs;
+  private long invoked;
+  private long throttled;
+  private long neverDialled;
+  private @Nullable String problem;
+
+  Fleet(Term term) {
+    this.term = term;
+    throttle = new Throttle(term);
+  }
+
+  int starting() {
+    return starting.size();
+  }
+
+  /** How long before a worker's hand-off its successor is invoked. */
+  Duration leadTime() {
+    return Duration.ofMillis(
+        Math.min(slowDialMs + 300, term.settings.workerLifetime().toMillis() / 10));
+  }
+
+  /** How many workers can be had now, given how many are alive. */
+  int capacity(int alive) {
+    int slots = term.settings.slots();
+    return throttle.saturated() ? Math.min(slots, alive + starting.size()) : slots;
+  }
+
+  /**
+   * Invokes so that {@code wanted} more workers are on their way.
+   *
+   * @param alive the workers that hold a slot now
+   */
+  void supply(int wanted, int alive) {
+    int room = term.settings.slots() - alive - leaving.size();
+    int missing = Math.min(wanted, room) - starting.size();
+    for (int i = missing > 0 ? throttle.take(missing) : 0; i > 0; i--) {
+      long invocation = term.uniqueNumber();
+      starting.put(invocation, term.nowMs());
+      invoked++;
+      term.count(Metric.INVOCATIONS, "sent");
+      term.emit(new Effect.Invoke(invocation));
+    }
+  }
+
+  void dialled(long invocation) {
+    Long sentAtMs = starting.remove(invocation);
+    if (sentAtMs != null) {
+      slowDialMs = Math.max(term.since(sentAtMs), slowDialMs - slowDialMs / 100);
+      newestDialledSentAtMs = Math.max(newestDialledSentAtMs, sentAtMs);
+    } else if (overdue.remove(invocation) != null) {
+      // Patience ran out too soon. One very late start must not make it endless, though.
+      slowDialMs =
+          Math.min(slowDialMs + slowDialMs / 4 + 100, term.settings.dialTimeout().toMillis());
+    }
+    failuresInARow = 0;
+    problem = null;
+  }
+
+  void left(long invocation) {
+    leaving.putIfAbsent(invocation, term.nowMs());
+  }
+
+  void ended(Event.InvocationEnded end) {
+    term.count(Metric.INVOCATIONS, end.result().name().toLowerCase(Locale.ROOT));
+    leaving.remove(end.invocation());
+    boolean awaited = starting.remove(end.invocation()) != null;
+    boolean late = overdue.remove(end.invocation()) != null;
+    if (!awaited && !late) {
+      throttle.placeFreed();
+      return;
+    }
+    throttle.refused();
+    switch (end.result()) {
+      case THROTTLED -> {
+        throttled++;
+        problem = "the platform has no more capacity: " + end.detail();
+      }
+      case UNKNOWN -> problem = "the platform cannot be invoked: " + end.detail();
+      case RETURNED, DIED -> failed("a worker ended without dialling back: " + end.detail());
+    }
+  }
+
+  void tick() {
+    throttle.tick();
+    while (!leaving.isEmpty() && term.since(leaving.firstEntry().getValue()) >= LEAVING_MS) {
+      leaving.pollFirstEntry();
+    }
+    while (!starting.isEmpty() && late(starting.firstEntry().getValue())) {
+      Map.Entry<Long, Long> oldest = starting.pollFirstEntry();
+      overdue.put(oldest.getKey(), oldest.getValue());
+      if (problem == null && oldest.getValue() > newestDialledSentAtMs) {
+        problem = "invoked workers have not dialled back; check that they can reach the schedulers";
+      }
+    }
+    long timeoutMs = term.settings.dialTimeout().toMillis();
+    while (!overdue.isEmpty() && term.since(overdue.firstEntry().getValue()) >= timeoutMs) {
+      overdue.pollFirstEntry();
+      failed(
+          Objects.requireNonNullElse(
+              problem, "an invocation did not dial back in " + timeoutMs / 1000 + " s"));
+    }
+  }
+
+  private boolean late(long sentAtMs) {
+    long patienceMs =
+        sentAtMs <= newestDialledSentAtMs
+            ? Math.max(LEAST_PATIENCE_MS, 3 * slowDialMs)
+            : Math.max(BLIND_PATIENCE_MS, 3 * slowDialMs);
+    return term.since(sentAtMs) >= Math.min(patienceMs, term.settings.dialTimeout().toMillis());
+  }
+
+  private void failed(String how) {
+    neverDialled++;
+    problem = how;
+    if (failuresInARow++ == 0) {
+      firstFailureAtMs = term.nowMs();
+    }
+  }
+
+  /**
+   * Returns the cause, once, if workers have been started for a long time and none has dialled in.
+   * A platform that is down or full is waited for instead.
+   */
+  Optional<String> giveUp() {
+    long limitMs = HOPELESS_TIMEOUTS * term.settings.dialTimeout().toMillis();
+    if (failuresInARow < HOPELESS_FAILURES || term.since(firstFailureAtMs) < limitMs) {
+      return Optional.empty();
+    }
+    forgive();
+    return Optional.of("no worker has dialled back for " + limitMs / 1000 + " s; " + problem);
+  }
+
+  /** Starts counting failures anew. */
+  void forgive() {
+    failuresInARow = 0;
+  }
+
+  @Nullable String problem() {
+    return problem;
+  }
+
+  ClusterStatus status(int workers, FairQueue queue) {
+    return new ClusterStatus(
+        term.settings.slots(),
+        workers,
+        queue.held(),
+        starting.size(),
+        term.state.activeJobs().size(),
+        queue.waiting(),
+        invoked,
+        throttled,
+        neverDialled,
+        problem);
+  }
+}

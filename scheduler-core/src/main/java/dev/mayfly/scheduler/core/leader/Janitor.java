@@ -1,0 +1,148 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.proto.ExpireReservation;
+import dev.mayfly.proto.ForgetJob;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.MarkSwept;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.state.Job;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Deletes dead objects: now and then while a job runs, when it ends, and once more after its last
+ * possible zombie. Also ends reservations that were never used, and forgets old jobs.
+ */
+final class Janitor {
+  private static final long ROUND_MS = 1000;
+  private static final long RUNNING_SWEEP_MS = 120_000;
+
+  /** A write that a worker began at the very end of its life may land this much later. */
+  private static final Duration LATE_WRITE = Duration.ofMinutes(1);
+
+  /** Clean-up is never urgent, so it leaves storage and the log to running jobs. */
+  private static final int MOST_AT_ONCE = 8;
+
+  private final Term term;
+  private final Chores chores;
+  private final Set<Job> busy = new HashSet<>();
+  private final Set<Job> sweptSinceEnd = new HashSet<>();
+  private final Map<Job, Long> sweptWhileRunningAtMs = new HashMap<>();
+  private long roundAtMs;
+
+  /** Whether the last round left work undone. */
+  private boolean behind;
+
+  Janitor(Term term, Chores chores) {
+    this.term = term;
+    this.chores = chores;
+  }
+
+  void tick() {
+    if (!behind && term.since(roundAtMs) < ROUND_MS) {
+      return;
+    }
+    roundAtMs = term.nowMs();
+    behind = false;
+    int excess =
+        term.state.jobs().size() - term.state.activeJobs().size() - term.settings.maxHistory();
+    for (Job job : term.state.jobs()) {
+      boolean overLimit = job.state().ended() && excess-- > 0;
+      if (busy.size() >= MOST_AT_ONCE) {
+        behind = true;
+        return;
+      }
+      if (!busy.contains(job)) {
+        tend(job, overLimit);
+      }
+    }
+  }
+
+  private void tend(Job job, boolean overLimit) {
+    long now = term.wallMs();
+    if (job.state() == JobState.RESERVED && now > job.reservationExpiresAtMs()) {
+      busy.add(job);
+      term.propose(
+          LogRecord.newBuilder().setExpire(ExpireReservation.newBuilder().setJob(job.id())));
+    } else if (job.state() == JobState.RUNNING) {
+      if (term.since(sweptWhileRunningAtMs.computeIfAbsent(job, _ -> term.nowMs()))
+          > RUNNING_SWEEP_MS) {
+        sweptWhileRunningAtMs.put(job, term.nowMs());
+        sweep(job, () -> busy.remove(job));
+      }
+    } else if (job.swept()) {
+      boolean old = now - job.endedAtMs() > term.settings.history().toMillis();
+      if ((old || overLimit) && now > job.firstTriedAtMs()) {
+        forget(job);
+      }
+    } else if (job.state().ended()) {
+      sweptWhileRunningAtMs.remove(job);
+      if (now > job.endedAtMs() + zombieMs()) {
+        sweep(job, () -> abortUploadsAndMark(job));
+      } else if (sweptSinceEnd.add(job)) {
+        sweep(job, () -> busy.remove(job));
+      }
+    }
+  }
+
+  private long zombieMs() {
+    long lifetimeMs = term.settings.workerLifetime().toMillis();
+    return lifetimeMs + Math.min(lifetimeMs, LATE_WRITE.toMillis());
+  }
+
+  /** The log has decided on a record of this janitor's about the job. */
+  void decided(String jobId) {
+    busy.removeIf(job -> job.id().equals(jobId));
+    sweptSinceEnd.removeIf(Job::swept);
+  }
+
+  private void sweep(Job job, Runnable then) {
+    deleteUnder(
+        job, Layout.jobFolder(job.id()), keys -> job.deadAmong(keys, term.state.lastToken()), then);
+  }
+
+  private void abortUploadsAndMark(Job job) {
+    chores.run(
+        job,
+        new Effect.AbortUploads(Layout.jobFolder(job.id())),
+        () -> true,
+        _ ->
+            term.propose(LogRecord.newBuilder().setSwept(MarkSwept.newBuilder().setJob(job.id()))));
+  }
+
+  /** A job that was never submitted printed nothing, but its client may have uploaded very late. */
+  private void forget(Job job) {
+    deleteUnder(
+        job,
+        job.stages().isEmpty() ? Layout.jobFolder(job.id()) : Layout.logFolder(job.id()),
+        keys -> keys,
+        () ->
+            term.propose(
+                LogRecord.newBuilder().setForget(ForgetJob.newBuilder().setJob(job.id()))));
+  }
+
+  private void deleteUnder(
+      Job job, String prefix, Function<List<String>, List<String>> dead, Runnable then) {
+    busy.add(job);
+    chores.run(
+        job,
+        new Effect.ListKeys(prefix),
+        () -> true,
+        listed -> {
+          List<String> keys = dead.apply(((Event.Listed) listed).keys());
+          if (keys.isEmpty()) {
+            then.run();
+          } else {
+            chores.run(job, new Effect.Delete(keys), () -> true, _ -> then.run());
+          }
+        });
+  }
+}

@@ -1,0 +1,162 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.SplitTask;
+import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.WorkerStatus;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.core.report.Reports;
+import dev.mayfly.scheduler.core.report.Timeline;
+import dev.mayfly.scheduler.core.state.Change;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.scheduler.core.state.Verdict;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** One leadership: routes events and applied records to the parts that act on them. */
+public final class Leader {
+  private final Term term;
+  private final Chores chores;
+  private final Workforce workforce;
+  private final Attempts attempts;
+  private final Recovery recovery;
+  private final Reception reception;
+  private final Publisher publisher;
+  private final Janitor janitor;
+  private final Requests requests;
+
+  /** Takes over from the applied state, which must hold everything that earlier leaders logged. */
+  public Leader(
+      State state,
+      Timeline timeline,
+      Settings settings,
+      RandomGenerator random,
+      Consumer<Effect> effects,
+      Instant now) {
+    term = new Term(state, settings, random, effects, now);
+    chores = new Chores(term);
+    workforce = new Workforce(term, chores);
+    attempts = new Attempts(term, workforce);
+    recovery = new Recovery(term, workforce.stages, chores);
+    reception = new Reception(term, workforce, attempts, recovery, timeline);
+    publisher = new Publisher(term, chores, recovery);
+    janitor = new Janitor(term, chores);
+    requests = new Requests(term, this::report);
+    for (Job job : state.activeJobs()) {
+      if (job.state() != JobState.RESERVED) {
+        begin(job);
+      }
+    }
+    state.leases().forEach(attempts::granted);
+    workforce.dispatch();
+  }
+
+  /** Acts on one event. */
+  public void handle(Event event, Instant now) {
+    term.setWallClock(now);
+    switch (event) {
+      case Event.Tick _ -> tick();
+      case Event.Dialled dial -> reception.dialled(dial);
+      case Event.Received(long connection, FromWorker message) ->
+          reception.received(connection, message);
+      case Event.Disconnected(long connection) -> reception.disconnected(connection);
+      case Event.InvocationEnded end -> reception.invocationEnded(end);
+      case Event.Reserve request -> requests.reserve(request);
+      case Event.Submit request -> requests.submit(request);
+      case Event.Cancel request -> requests.cancel(request);
+      case Event.ChoreEnded(long chore, Event.ChoreResult result) -> chores.ended(chore, result);
+    }
+    workforce.dispatch();
+  }
+
+  private void tick() {
+    term.tick();
+    chores.tick();
+    workforce.tick();
+    janitor.tick();
+  }
+
+  /** Acts on a record that has just been applied, whoever proposed it. */
+  public void applied(LogRecord record, Verdict verdict, List<Change> changes, Instant now) {
+    term.setWallClock(now);
+    if (record.hasCommit()) {
+      attempts.commitDecided(record.getCommit(), verdict);
+    }
+    changes.forEach(this::follow);
+    switch (record.getChangeCase()) {
+      case RESERVE, SUBMIT, CANCEL -> requests.decided(record, verdict);
+      case GRANT -> attempts.grantDecided(record.getGrant());
+      case SPLIT -> splitDecided(record.getSplit());
+      case EXPIRE -> janitor.decided(record.getExpire().getJob());
+      case SWEPT -> janitor.decided(record.getSwept().getJob());
+      case FORGET -> janitor.decided(record.getForget().getJob());
+      case COMMIT, END_LEASE, ROLL_BACK, SEAL, PUBLISH, FAIL, CHANGE_NOT_SET -> {}
+    }
+  }
+
+  /** Call after the last record of an entry, so that placement sees all that it freed. */
+  public void entryApplied() {
+    workforce.dispatch();
+  }
+
+  private void follow(Change change) {
+    switch (change) {
+      case Change.Submitted(Job job) -> begin(job);
+      case Change.Granted(Lease lease) -> attempts.granted(lease);
+      case Change.Checkpointed checkpoint -> attempts.checkpointed(checkpoint.lease());
+      case Change.LeaseEnded end -> attempts.ended(end);
+      case Change.TaskAdded(Task task) -> workforce.placement.requeue(task);
+      case Change.StageFinished(Stage stage) -> {
+        workforce.stages.advance(stage.job());
+        publisher.advance(stage.job());
+      }
+      case Change.RolledBack(Job job, List<Stage> stages) -> {
+        workforce.stages.reopen(job, stages);
+        recovery.audit(job);
+      }
+      case Change.Sealed(Job job) -> publisher.advance(job);
+      case Change.JobEnded(Job job) -> {
+        workforce.jobEnded(job);
+        recovery.jobEnded(job);
+        term.emit(new Effect.JobEnded(job.id()));
+      }
+    }
+  }
+
+  private void begin(Job job) {
+    workforce.queue.open(job);
+    workforce.stages.advance(job);
+    publisher.advance(job);
+  }
+
+  private void splitDecided(SplitTask split) {
+    Task task = term.state.task(split.getJob(), split.getStage(), split.getTask());
+    if (task != null) {
+      workforce.placement.settle(task);
+    }
+  }
+
+  /** The job's status, with what only the leader knows. */
+  public JobStatus report(Job job) {
+    return Reports.job(job, new Outlook(term, workforce, chores), term.wallMs());
+  }
+
+  public List<WorkerStatus> workers() {
+    return workforce.executors.all().stream().map(ExecutorProxy::status).toList();
+  }
+
+  public ClusterStatus cluster() {
+    return workforce.fleet.status(workforce.executors.connected(), workforce.queue);
+  }
+}

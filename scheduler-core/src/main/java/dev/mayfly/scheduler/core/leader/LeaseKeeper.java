@@ -1,0 +1,107 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.proto.Ending;
+import dev.mayfly.proto.Failure;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** Decides when a lease is overdue. It ends when the log says so. */
+final class LeaseKeeper {
+  /** How long a worker whose connection was reset alone has to redial. */
+  private static final long GRACE_MS = 1500;
+
+  /** Resets in a crowd point at the network, and their redials queue, so each adds to the grace. */
+  private static final long GRACE_PER_RESET_MS = 250;
+
+  /** At most this many overdue leases end in a tick, so that their tasks return gradually. */
+  private static final int ENDS_PER_TICK = 25;
+
+  private final Term term;
+  private final Budgets budgets;
+  private int recentResets;
+  private long lastResetAtMs = ExecutorProxy.NEVER;
+  private int endsLeft;
+
+  /** Disconnected holders, with the crowd that each was last seen in. */
+  private final Map<ExecutorProxy, Integer> crowds = new HashMap<>();
+
+  LeaseKeeper(Term term, Budgets budgets) {
+    this.term = term;
+    this.budgets = budgets;
+  }
+
+  void reset(ExecutorProxy proxy) {
+    if (term.since(lastResetAtMs) > 100) {
+      recentResets = 0;
+    }
+    recentResets++;
+    lastResetAtMs = term.nowMs();
+    crowds.put(proxy, recentResets);
+  }
+
+  void forget(ExecutorProxy proxy) {
+    crowds.remove(proxy);
+  }
+
+  void startTick() {
+    endsLeft = ENDS_PER_TICK;
+    // The first resets of a crowd get the same grace as its last.
+    crowds.replaceAll(
+        (proxy, crowd) ->
+            Math.abs(lastResetAtMs - proxy.disconnectedAtMs) < GRACE_MS / 3
+                ? Math.max(crowd, recentResets)
+                : crowd);
+  }
+
+  /** Ends the proxy's lease if it is overdue and this tick has not ended too many. */
+  void check(ExecutorProxy proxy) {
+    if (endsLeft > 0 && endIfOverdue(proxy)) {
+      endsLeft--;
+    }
+  }
+
+  /** Also called before anything is taken from a worker, so that an overdue lease cannot revive. */
+  boolean endIfOverdue(ExecutorProxy proxy) {
+    LiveAttempt attempt = proxy.attempt;
+    if (attempt == null || attempt.revoked || (attempt.released && attempt.commitsInLog > 0)) {
+      return false;
+    }
+    long leaseMs = term.settings.lease().toMillis();
+    if (!proxy.connected() && proxy.reportedEnd != null) {
+      proxy.gone = true;
+      budgets.judged(proxy, Ending.DIED, "the worker died: " + proxy.reportedEnd);
+    } else if (proxy.gone) {
+      proxy.revoke(
+          Ending.RETURNED, Failure.newBuilder().setMessage("the worker had left").build(), 0);
+    } else if (term.since(proxy.heardAtMs) > leaseMs) {
+      budgets.judged(proxy, Ending.EXPIRED, "the worker sent no heartbeat for " + seconds(leaseMs));
+    } else if (graceIsOver(proxy)) {
+      budgets.judged(
+          proxy, Ending.DISCONNECTED, "the worker's connection closed and it did not redial");
+    } else if (stuck(proxy, attempt)) {
+      budgets.judged(
+          proxy,
+          Ending.STUCK,
+          "the task made no progress for " + seconds(term.since(attempt.progressedAtMs)));
+    }
+    return attempt.revoked;
+  }
+
+  private boolean graceIsOver(ExecutorProxy proxy) {
+    Integer crowd = proxy.connected() ? null : crowds.get(proxy);
+    return crowd != null
+        && term.since(proxy.disconnectedAtMs) > GRACE_MS + (crowd - 1) * GRACE_PER_RESET_MS;
+  }
+
+  /** The limit doubles with each try, so that a task with very long steps still gets through. */
+  private boolean stuck(ExecutorProxy proxy, LiveAttempt attempt) {
+    long limitMs =
+        term.settings.stuckAfter().toMillis() << Budgets.timesStuck(attempt.lease.task());
+    return attempt.commitsInLog == 0 && proxy.heardAtMs - attempt.progressedAtMs > limitMs;
+  }
+
+  private static String seconds(long millis) {
+    return String.format(Locale.ROOT, "%.1f s", (double) millis / 1000);
+  }
+}

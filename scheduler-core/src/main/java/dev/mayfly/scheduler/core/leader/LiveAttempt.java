@@ -1,0 +1,128 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.scheduler.core.state.Lease;
+import org.jspecify.annotations.Nullable;
+
+/** What heartbeats have said about a live lease, and what the leader has asked of its holder. */
+final class LiveAttempt {
+  /** Speed is measured over the last one to two of these. */
+  private static final long WINDOW_MS = 3000;
+
+  private record Sample(long atMs, long position) {}
+
+  final Lease lease;
+  final long startedAtMs;
+
+  /** Whether the worker had most of its life before it. */
+  final boolean hadFreshWorker;
+
+  Heartbeat.Phase phase = Heartbeat.Phase.FETCHING;
+  long grantSentAtMs;
+  long progressedAtMs;
+  long savedAtMs;
+
+  /** Checkpoints that wait for the log, which is not the worker's fault. */
+  int commitsInLog;
+
+  /** The holder has sent its last word. */
+  boolean released;
+
+  /** The lease's end is in the log's queue. */
+  boolean revoked;
+
+  boolean yielding;
+
+  /** How many tasks the unread range is to become once the task is given back. */
+  int pieces = 1;
+
+  private long progress;
+  private long position;
+  private @Nullable Sample first;
+  private @Nullable Sample older;
+  private @Nullable Sample newer;
+  private @Nullable Sample latest;
+
+  LiveAttempt(Lease lease, long nowMs, boolean hadFreshWorker) {
+    this.lease = lease;
+    this.hadFreshWorker = hadFreshWorker;
+    startedAtMs = nowMs;
+    grantSentAtMs = nowMs;
+    progressedAtMs = nowMs;
+    savedAtMs = nowMs;
+    position = lease.task().position();
+  }
+
+  /** Whether nothing is under way that will end the attempt. */
+  boolean settled() {
+    return !released && !revoked && !yielding;
+  }
+
+  /** Takes in a heartbeat, and returns how long the pause in progress was that it ends, if any. */
+  long observe(Heartbeat heartbeat, long nowMs) {
+    phase = heartbeat.getPhase();
+    if (phase != Heartbeat.Phase.FETCHING) {
+      position = Math.max(position, heartbeat.getPosition());
+      latest = new Sample(nowMs, position);
+      if (newer == null) {
+        first = latest;
+        older = latest;
+        newer = latest;
+      } else if (nowMs - newer.atMs() >= WINDOW_MS) {
+        older = newer;
+        newer = latest;
+      }
+    }
+    if (heartbeat.getProgress() == progress) {
+      return 0;
+    }
+    long pauseMs = nowMs - progressedAtMs;
+    progress = heartbeat.getProgress();
+    progressedAtMs = nowMs;
+    return pauseMs;
+  }
+
+  long position() {
+    return position;
+  }
+
+  /** How long it was seen to fetch and restore before its first step. */
+  long restoreMs(long heartbeatMs) {
+    return first == null ? 0 : Math.max(0, first.atMs() - startedAtMs - heartbeatMs);
+  }
+
+  /** How long its speed has been watched. */
+  long watchedMs() {
+    return first == null || latest == null ? 0 : latest.atMs() - first.atMs();
+  }
+
+  /** Positions a second, or zero if the position has not been seen to move. */
+  double speed() {
+    double recent = speedSince(older);
+    return recent > 0 ? recent : speedSince(first);
+  }
+
+  private double speedSince(@Nullable Sample from) {
+    return from == null || latest == null || latest.atMs() == from.atMs()
+        ? 0
+        : (double) (latest.position() - from.position())
+            * 1000
+            / (double) (latest.atMs() - from.atMs());
+  }
+
+  /** {@link #speed} in weight a second, which compares across the tasks of a stage. */
+  double weightedSpeed() {
+    return speed() * lease.task().weightOf(1);
+  }
+
+  /** The seconds until it finishes at its present speed, or zero if that is unknown. */
+  double secondsLeft(long nowMs) {
+    double speed = speed();
+    return speed == 0 || latest == null
+        ? 0
+        : Math.max(
+            0,
+            (double) (lease.task().end() - position) / speed
+                - (double) (nowMs - latest.atMs()) / 1000);
+  }
+}

@@ -1,0 +1,64 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.report.LiveView;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.Task;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader can add to a job's status: live progress, and why the job waits. */
+final class Outlook implements LiveView {
+  private final Term term;
+  private final Workforce workforce;
+  private final Chores chores;
+
+  Outlook(Term term, Workforce workforce, Chores chores) {
+    this.term = term;
+    this.workforce = workforce;
+    this.chores = chores;
+  }
+
+  @Override
+  public Progress progress(Stage stage) {
+    double unsaved = 0;
+    double speed = 0;
+    for (Lease lease : stage.leases()) {
+      LiveAttempt attempt = workforce.executors.holder(lease).attempt;
+      if (attempt != null) {
+        Task task = lease.task();
+        unsaved +=
+            task.weightOf(
+                Math.clamp(attempt.position(), task.position(), task.end()) - task.position());
+        speed += attempt.weightedSpeed();
+      }
+    }
+    return new Progress(unsaved, speed);
+  }
+
+  @Override
+  public @Nullable String waitingFor(Job job) {
+    if (job.state() == JobState.RESERVED) {
+      return "its client to upload and submit it";
+    }
+    JobQueue queue = workforce.queue.of(job);
+    if (queue == null) {
+      return null;
+    }
+    if (queue.waiting() == 0) {
+      return queue.held > 0
+          ? null
+          : chores.problem(job).map(problem -> "storage: " + problem).orElse(null);
+    }
+    if (queue.held > 0) {
+      return null;
+    }
+    if (workforce.fleet.problem() != null) {
+      return "workers: " + workforce.fleet.problem();
+    }
+    return workforce.queue.held() >= term.settings.slots()
+        ? "a slot: all " + term.settings.slots() + " are in use"
+        : "workers to start";
+  }
+}

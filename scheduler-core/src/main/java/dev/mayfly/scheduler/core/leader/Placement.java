@@ -1,0 +1,136 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Task;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Matches free executors with runnable tasks, and lets go of those that nothing needs. */
+final class Placement {
+  /** How many idle executors to look through for one on another host. */
+  private static final int HOST_SEARCH = 16;
+
+  private final Term term;
+  private final FairQueue queue;
+  private final Stages stages;
+  private final Hosts hosts;
+  private final Budgets budgets;
+
+  /** The newest is used first, so that a surplus grows old and is let go. */
+  private final SequencedSet<ExecutorProxy> idle = new LinkedHashSet<>();
+
+  /**
+   * Idle on a bad host. They are kept so that the platform does not offer their sandboxes again.
+   */
+  private final Set<ExecutorProxy> parked = new LinkedHashSet<>();
+
+  /** Tasks that a record in the log's queue is about. */
+  private final Set<Task> pending = new HashSet<>();
+
+  Placement(Term term, FairQueue queue, Stages stages, Hosts hosts, Budgets budgets) {
+    this.term = term;
+    this.queue = queue;
+    this.stages = stages;
+    this.hosts = hosts;
+    this.budgets = budgets;
+  }
+
+  int idle() {
+    return idle.size();
+  }
+
+  int parked() {
+    return parked.size();
+  }
+
+  /** Brings the proxy's place here, and its job's share, in line with what it is doing. */
+  void update(ExecutorProxy proxy) {
+    if (proxy.launching != null) {
+      queue.charge(proxy, proxy.launching.job());
+    } else {
+      queue.charge(
+          proxy, proxy.attempt == null || proxy.free() ? null : proxy.attempt.lease.task().job());
+    }
+    if (!proxy.free() || !proxy.connected() || proxy.gone || !proxy.hasTimeForTask()) {
+      idle.remove(proxy);
+      parked.remove(proxy);
+    } else if (hosts.bad(proxy.host())) {
+      idle.remove(proxy);
+      parked.add(proxy);
+    } else if (idle.add(proxy)) {
+      parked.remove(proxy);
+      proxy.idleSinceMs = term.nowMs();
+    }
+  }
+
+  /** Keeps a task from being granted until {@link #settle}. */
+  void hold(Task task) {
+    pending.add(task);
+  }
+
+  /** Queues a task, if it can run, once the log has decided what became of it. */
+  void settle(Task task) {
+    pending.remove(task);
+    requeue(task);
+  }
+
+  void requeue(Task task) {
+    if (!pending.contains(task) && stages.placeable(task)) {
+      queue.add(task, true);
+    }
+  }
+
+  /** Proposes grants while there are both free executors and waiting tasks. */
+  void place() {
+    while (queue.waiting() > 0 && !idle.isEmpty() && queue.held() < term.settings.slots()) {
+      JobQueue.Waiting next = queue.take();
+      Task task = next.task();
+      if (!stages.placeable(task) || !pending.add(task)) {
+        continue;
+      }
+      ExecutorProxy proxy = executorFor(task);
+      proxy.launch(task);
+      update(proxy);
+      term.emit(
+          new Effect.Measured(
+              Metric.QUEUE_WAIT,
+              next.retry() ? "again" : "first",
+              (double) Math.max(0, term.wallMs() - next.sinceWallMs()) / 1000));
+    }
+  }
+
+  private ExecutorProxy executorFor(Task task) {
+    String suspect = budgets.lastFailedOn(task);
+    if (suspect == null) {
+      return idle.getLast();
+    }
+    return idle.reversed().stream()
+        .limit(HOST_SEARCH)
+        .filter(proxy -> !proxy.host().equals(suspect))
+        .findFirst()
+        .orElse(idle.getLast());
+  }
+
+  /** Returns the executors that have been idle for too long, beyond those to be kept in reserve. */
+  List<ExecutorProxy> surplus(int reserve) {
+    List.copyOf(parked).forEach(this::update);
+    long timeoutMs = term.settings.idleTimeout().toMillis();
+    Stream<ExecutorProxy> unneeded =
+        idle.stream()
+            .limit(Math.max(0, idle.size() - reserve))
+            .takeWhile(proxy -> term.since(proxy.idleSinceMs) >= timeoutMs);
+    return Stream.concat(
+            unneeded, queue.waiting() + queue.held() == 0 ? parked.stream() : Stream.empty())
+        .toList();
+  }
+
+  void jobEnded(Job job) {
+    pending.removeIf(task -> task.job().equals(job));
+  }
+}

@@ -1,0 +1,76 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.PublishJob;
+import dev.mayfly.proto.Seal;
+import dev.mayfly.proto.SealJob;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.state.Job;
+
+/** Takes a finished job through: check its output, seal, write the manifest, log success. */
+final class Publisher {
+  private static final int MANIFEST_FORMAT = 1;
+
+  private final Term term;
+  private final Chores chores;
+  private final Recovery recovery;
+
+  Publisher(Term term, Chores chores, Recovery recovery) {
+    this.term = term;
+    this.chores = chores;
+    this.recovery = recovery;
+  }
+
+  /** Takes the next step, if there is one. Every step can be repeated. */
+  void advance(Job job) {
+    if (job.readyToSeal()) {
+      check(job);
+    } else if (job.state() == JobState.PUBLISHING) {
+      writeManifest(job);
+    }
+  }
+
+  private void check(Job job) {
+    int epoch = job.epoch();
+    chores.run(
+        job,
+        new Effect.CheckOutput(job.output(), job.outputSegments()),
+        () -> job.readyToSeal() && job.epoch() == epoch,
+        result -> {
+          Event.Checked checked = (Event.Checked) result;
+          if (!checked.lostKeys().isEmpty()) {
+            recovery.found(job, checked.lostKeys());
+            return;
+          }
+          term.propose(
+              LogRecord.newBuilder()
+                  .setSeal(
+                      SealJob.newBuilder()
+                          .setJob(job.id())
+                          .setEpoch(epoch)
+                          .setSeen(checked.seen())
+                          .setManifestFormat(MANIFEST_FORMAT)));
+        });
+  }
+
+  private void writeManifest(Job job) {
+    Seal seal = job.seal();
+    chores.run(
+        job,
+        new Effect.WriteManifest(
+            seal.getManifestFormat(),
+            job.output(),
+            seal.getVersion(),
+            job.id(),
+            job.analyst(),
+            seal.getAtMs(),
+            job.spec().getOutput(),
+            job.files()),
+        () -> job.state() == JobState.PUBLISHING,
+        _ ->
+            term.propose(
+                LogRecord.newBuilder().setPublish(PublishJob.newBuilder().setJob(job.id()))));
+  }
+}

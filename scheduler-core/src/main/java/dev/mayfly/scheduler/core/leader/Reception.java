@@ -1,0 +1,230 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.CommitCheckpoint;
+import dev.mayfly.proto.Dismiss;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.proto.Hello;
+import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.proto.Welcome;
+import dev.mayfly.protocol.Limits;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.report.Timeline;
+import dev.mayfly.scheduler.core.state.Task;
+
+/** Takes in what workers and the platform say. Nothing here decides whether a commit counts. */
+final class Reception {
+  private final Term term;
+  private final Workforce workforce;
+  private final Executors executors;
+  private final Attempts attempts;
+  private final Recovery recovery;
+  private final Timeline timeline;
+
+  Reception(
+      Term term, Workforce workforce, Attempts attempts, Recovery recovery, Timeline timeline) {
+    this.term = term;
+    this.workforce = workforce;
+    this.executors = workforce.executors;
+    this.attempts = attempts;
+    this.recovery = recovery;
+    this.timeline = timeline;
+  }
+
+  void dialled(Event.Dialled dial) {
+    Hello hello = dial.hello();
+    if (hello.getLease().getToken() > term.state.lastToken()) {
+      // Another member has granted leases since this one led.
+      term.emit(new Effect.Close(dial.connection()));
+      return;
+    }
+    boolean known = executors.knows(dial.worker());
+    if (!known && dial.ticketExpired()) {
+      turnAway(dial);
+      return;
+    }
+    term.count(Metric.DIAL_BACKS, known ? "redial" : "first");
+    ExecutorProxy proxy = executors.obtain(dial.worker(), hello.getHost(), hello.getMemoryMb());
+    // It is dialling, so a reported end was that of another run of its invocation.
+    proxy.reportedEnd = null;
+    workforce.leases.endIfOverdue(proxy);
+    workforce.leases.forget(proxy);
+    executors.attach(proxy, dial.connection(), dial.invocation());
+    proxy.heardAtMs = term.nowMs();
+    proxy.reportTimeLeft(hello.getTimeLeftMs());
+    workforce.hosts.seen(proxy.host());
+    if (!known) {
+      workforce.fleet.dialled(dial.invocation());
+    }
+    proxy.send(
+        ToWorker.newBuilder()
+            .setWelcome(
+                Welcome.newBuilder()
+                    .setHeartbeatMs(term.settings.heartbeat().toMillis())
+                    .setLeaseMs(term.settings.lease().toMillis())));
+    reconcile(proxy, hello);
+    workforce.update(proxy);
+  }
+
+  private void turnAway(Event.Dialled dial) {
+    term.count(Metric.DIAL_BACKS, "refused");
+    if (dial.hello().hasLease() && !endedByHolder(dial.hello().getLease())) {
+      fenced(dial.hello().getLease().getToken(), "hello");
+    }
+    term.send(
+        dial.connection(),
+        ToWorker.newBuilder().setDismiss(Dismiss.newBuilder().setReason("the ticket has expired")));
+    term.emit(new Effect.Close(dial.connection()));
+  }
+
+  /** Repeats whatever the worker may have missed while it was away. */
+  private void reconcile(ExecutorProxy proxy, Hello hello) {
+    long claimed = hello.getLease().getToken();
+    LiveAttempt attempt = proxy.attempt;
+    if (claimed != 0 && (attempt == null || attempt.lease.token() != claimed)) {
+      if (endedByHolder(hello.getLease())) {
+        // It will repeat its last commit, and get the same answer.
+        proxy.releasedToken = claimed;
+      } else {
+        fenced(claimed, "hello");
+        proxy.tellLeaseLost(claimed, "the lease has ended");
+      }
+    }
+    if (attempt == null || attempt.revoked || attempt.released) {
+      return;
+    }
+    attempt.progressedAtMs = term.nowMs();
+    if (attempt.lease.token() != claimed) {
+      attempts.sendGrant(proxy, attempt);
+    }
+    if (attempt.yielding) {
+      proxy.requestYield();
+    }
+  }
+
+  private boolean endedByHolder(LeaseRef claim) {
+    Task task = term.state.task(claim);
+    return task != null && task.releasedBy(claim.getToken());
+  }
+
+  void received(long connection, FromWorker message) {
+    ExecutorProxy proxy = executors.byConnection(connection);
+    if (proxy == null) {
+      return;
+    }
+    workforce.leases.endIfOverdue(proxy);
+    proxy.heardAtMs = term.nowMs();
+    switch (message.getMessageCase()) {
+      case HEARTBEAT -> heartbeat(proxy, message.getHeartbeat());
+      case COMMIT -> commit(proxy, message.getCommit());
+      case FAILURE -> failure(proxy, message.getFailure());
+      case GOODBYE -> proxy.gone = true;
+      case HELLO, MESSAGE_NOT_SET -> executors.hangUp(proxy);
+    }
+    workforce.update(proxy);
+  }
+
+  private void heartbeat(ExecutorProxy proxy, Heartbeat heartbeat) {
+    proxy.reportTimeLeft(heartbeat.getTimeLeftMs());
+    LiveAttempt attempt = proxy.attempt;
+    long token = heartbeat.getToken();
+    if (attempt != null && attempt.lease.token() == token) {
+      boolean wasRunning = attempt.phase == Heartbeat.Phase.RUNNING;
+      long pauseMs = attempt.observe(heartbeat, term.nowMs());
+      if (wasRunning) {
+        workforce.stragglers.paused(attempt.lease.task().stage(), pauseMs);
+      }
+      return;
+    }
+    if (token > proxy.releasedToken) {
+      fenced(token, "heartbeat");
+      proxy.tellLeaseLost(token, "the lease has ended");
+    }
+    if (attempt != null
+        && attempt.settled()
+        && term.since(attempt.grantSentAtMs) > 3 * term.settings.heartbeat().toMillis()) {
+      attempts.sendGrant(proxy, attempt);
+    }
+  }
+
+  /** A result frees the worker at once, so that its next grant shares the result's log write. */
+  private void commit(ExecutorProxy proxy, Commit commit) {
+    term.propose(
+        LogRecord.newBuilder()
+            .setCommit(CommitCheckpoint.newBuilder().setWorker(proxy.id()).setCommit(commit)));
+    proxy.reportTimeLeft(commit.getTimeLeftMs());
+    proxy.retiring |= commit.getKind() == Commit.Kind.HANDOFF;
+    LiveAttempt attempt = proxy.attempt;
+    if (attempt != null && attempt.lease.token() == commit.getLease().getToken()) {
+      attempt.commitsInLog++;
+      attempt.released |= commit.getKind() != Commit.Kind.PERIODIC;
+    }
+  }
+
+  private void failure(ExecutorProxy proxy, Failure failure) {
+    proxy.reportTimeLeft(failure.getTimeLeftMs());
+    LiveAttempt attempt = proxy.attempt;
+    long token = failure.getLease().getToken();
+    if (attempt == null || attempt.lease.token() != token) {
+      proxy.tellLeaseLost(token, "the lease has ended");
+      return;
+    }
+    if (attempt.revoked) {
+      return;
+    }
+    attempt.released = true;
+    if (failure.getCause() == Failure.Cause.LOST_OBJECT) {
+      recovery.reported(attempt.lease, failure.getLostKey());
+    }
+    workforce.budgets.reported(
+        proxy,
+        attempt,
+        failure.toBuilder()
+            .setMessage(cut(failure.getMessage()))
+            .setStackTrace(cut(failure.getStackTrace()))
+            .build());
+  }
+
+  private static String cut(String text) {
+    return text.length() <= Limits.FAILURE_TEXT ? text : text.substring(0, Limits.FAILURE_TEXT);
+  }
+
+  private void fenced(long token, String kind) {
+    term.count(Metric.FENCED_MESSAGES, kind);
+    timeline.fenced(token, term.wallMs());
+  }
+
+  void disconnected(long connection) {
+    ExecutorProxy proxy = executors.byConnection(connection);
+    if (proxy == null) {
+      return;
+    }
+    executors.detach(proxy);
+    if (proxy.engaged() && !proxy.gone) {
+      workforce.leases.reset(proxy);
+      workforce.leases.endIfOverdue(proxy);
+    }
+    workforce.update(proxy);
+  }
+
+  void invocationEnded(Event.InvocationEnded end) {
+    workforce.fleet.ended(end);
+    if (end.result() != Event.InvocationResult.DIED
+        && end.result() != Event.InvocationResult.RETURNED) {
+      return;
+    }
+    for (ExecutorProxy proxy : executors.byInvocation(end.invocation())) {
+      // With a duplicate, the report does not say which run it is about.
+      if (!proxy.duplicated) {
+        proxy.reportedEnd = cut(end.detail());
+        workforce.leases.endIfOverdue(proxy);
+      }
+    }
+  }
+}

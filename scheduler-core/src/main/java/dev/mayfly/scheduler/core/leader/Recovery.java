@@ -1,0 +1,77 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.proto.ListedSegment;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.RollBack;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Lease;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Has lost objects computed again. */
+final class Recovery {
+  /** A task whose output is lost this often fails its job. */
+  private static final int MOST_ROLLBACKS = 5;
+
+  private final Term term;
+  private final Stages stages;
+  private final Chores chores;
+  private final Set<Job> auditing = new HashSet<>();
+
+  Recovery(Term term, Stages stages, Chores chores) {
+    this.term = term;
+    this.stages = stages;
+    this.chores = chores;
+  }
+
+  /** Acts on a live attempt's report. The log refuses it if no committed work names the key. */
+  void reported(Lease reporter, String lostKey) {
+    Job job = reporter.task().job();
+    if (!stages.rewriteIfList(job, lostKey)) {
+      propose(rollBack(job, List.of(lostKey)).setReporter(reporter.ref()));
+    }
+  }
+
+  void found(Job job, List<String> lostKeys) {
+    propose(rollBack(job, lostKeys));
+  }
+
+  /** Losses come in crowds, and consumers would find them one restart at a time. */
+  void audit(Job job) {
+    List<ObjectRef> segments =
+        job.stages().stream()
+            .flatMap(stage -> stage.segments().stream())
+            .map(ListedSegment::getObject)
+            .toList();
+    if (segments.isEmpty() || !auditing.add(job)) {
+      return;
+    }
+    chores.run(
+        job,
+        new Effect.CheckOutput(job.output(), segments),
+        () -> job.state() == JobState.RUNNING,
+        result -> {
+          auditing.remove(job);
+          if (result instanceof Event.Checked checked && !checked.lostKeys().isEmpty()) {
+            found(job, checked.lostKeys());
+          }
+        });
+  }
+
+  void jobEnded(Job job) {
+    auditing.remove(job);
+  }
+
+  private static RollBack.Builder rollBack(Job job, List<String> keys) {
+    return RollBack.newBuilder().setJob(job.id()).addAllKeys(keys).setMaxPerTask(MOST_ROLLBACKS);
+  }
+
+  private void propose(RollBack.Builder rollBack) {
+    term.propose(LogRecord.newBuilder().setRollBack(rollBack));
+  }
+}

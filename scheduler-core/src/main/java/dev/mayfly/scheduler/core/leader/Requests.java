@@ -1,0 +1,102 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.proto.CancelJob;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.proto.SubmitJob;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Verdict;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** Turns clients' requests into records, and the log's verdicts on them into answers. */
+final class Requests {
+  private static final int JOB_ID_BYTES = 10;
+
+  private final Term term;
+  private final Function<Job, JobStatus> report;
+
+  /** The driver's number for each record that a client waits on. */
+  private final Map<Long, Long> waiting = new HashMap<>();
+
+  Requests(Term term, Function<Job, JobStatus> report) {
+    this.term = term;
+    this.report = report;
+  }
+
+  void reserve(Event.Reserve request) {
+    byte[] id = new byte[JOB_ID_BYTES];
+    term.random.nextBytes(id);
+    ReserveRequest body = request.body();
+    propose(
+        request.request(),
+        LogRecord.newBuilder()
+            .setReserve(
+                ReserveJob.newBuilder()
+                    .setJob(HexFormat.of().formatHex(id))
+                    .setAnalyst(request.caller().analyst())
+                    .setAdmin(request.caller().admin())
+                    .setKey(body.key())
+                    .setRequestHash(body.requestHash())
+                    .setFirstTriedAtMs(body.firstTriedAt())
+                    .setOutput(body.output())
+                    .setReplace(body.replace())
+                    .setSeen(request.seen())
+                    .setExpiresAtMs(term.wallMs() + term.settings.reservation().toMillis())
+                    .setMaxJobs(term.settings.maxJobs())
+                    .setMaxJobsPerAnalyst(term.settings.maxJobsPerAnalyst())));
+  }
+
+  void submit(Event.Submit request) {
+    propose(
+        request.request(),
+        LogRecord.newBuilder()
+            .setSubmit(
+                SubmitJob.newBuilder()
+                    .setJob(request.job())
+                    .setAnalyst(request.caller().analyst())
+                    .setSpec(request.spec())
+                    .setMaxTasks(term.settings.maxTasks())));
+  }
+
+  void cancel(Event.Cancel request) {
+    propose(
+        request.request(),
+        LogRecord.newBuilder()
+            .setCancel(
+                CancelJob.newBuilder()
+                    .setJob(request.job())
+                    .setAnalyst(request.caller().analyst())
+                    .setAdmin(request.caller().admin())));
+  }
+
+  private void propose(long request, LogRecord.Builder record) {
+    long number = term.uniqueNumber();
+    waiting.put(number, request);
+    term.propose(record.setRequest(number));
+  }
+
+  void decided(LogRecord record, Verdict verdict) {
+    Long request = waiting.remove(record.getRequest());
+    if (request == null) {
+      return;
+    }
+    Refusal refusal = verdict.refusal();
+    if (refusal != null) {
+      term.count(Metric.REFUSED_REQUESTS, refusal.reason().name().toLowerCase(Locale.ROOT));
+      term.emit(new Effect.Refuse(request, refusal));
+    } else {
+      term.emit(new Effect.Answer(request, report.apply(Objects.requireNonNull(verdict.job()))));
+    }
+  }
+}

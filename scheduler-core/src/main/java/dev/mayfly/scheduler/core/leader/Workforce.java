@@ -1,0 +1,131 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.scheduler.core.state.Job;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The parts that deal with workers, wired together, and the round that they make on each tick. */
+final class Workforce {
+  private static final long REVIEW_MS = 250;
+
+  final Executors executors;
+  final FairQueue queue;
+  final Stages stages;
+  final Hosts hosts;
+  final Budgets budgets;
+  final Placement placement;
+  final Fleet fleet;
+  final LeaseKeeper leases;
+  final Stragglers stragglers;
+
+  private final Term term;
+  private final Preemption preemption;
+
+  /** Busy workers that are about to hand off. */
+  private int retiringSoon;
+
+  private long reviewedAtMs;
+
+  Workforce(Term term, Chores chores) {
+    this.term = term;
+    executors = new Executors(term);
+    queue = new FairQueue(term);
+    stages = new Stages(queue, chores);
+    hosts = new Hosts(term);
+    budgets = new Budgets(hosts);
+    placement = new Placement(term, queue, stages, hosts, budgets);
+    fleet = new Fleet(term);
+    leases = new LeaseKeeper(term, budgets);
+    stragglers = new Stragglers(term, executors, placement);
+    preemption = new Preemption(term, queue, executors);
+  }
+
+  /** Call after anything about a proxy has changed. Drops it once it has no further use. */
+  void update(ExecutorProxy proxy) {
+    if (proxy.connected() && !proxy.gone && !proxy.engaged() && !proxy.hasTimeForTask()) {
+      proxy.drain("its turn is over");
+    }
+    placement.update(proxy);
+    if (!proxy.engaged() && (proxy.gone || !proxy.connected())) {
+      if (proxy.gone && proxy.reportedEnd == null) {
+        fleet.left(proxy.invocation);
+      }
+      leases.forget(proxy);
+      executors.remove(proxy);
+    }
+  }
+
+  /** Call after each event or entry: grants what can be granted, and invokes for the rest. */
+  void dispatch() {
+    placement.place();
+    fleet.supply(queue.waiting() + reserve() - placement.idle(), alive());
+  }
+
+  /** Slots that no task is waiting for. Negative when tasks queue. */
+  int spare() {
+    return fleet.capacity(alive()) - queue.held() - queue.waiting();
+  }
+
+  /** Workers that will be needed in a moment. */
+  private int reserve() {
+    return retiringSoon + stragglers.promised();
+  }
+
+  private int alive() {
+    return executors.size() - placement.parked();
+  }
+
+  void tick() {
+    fleet.tick();
+    inspectProxies();
+    for (ExecutorProxy proxy : placement.surplus(reserve())) {
+      proxy.drain("there is no work");
+      update(proxy);
+    }
+    preemption.rebalance(fleet.capacity(alive()));
+    if (term.since(reviewedAtMs) >= REVIEW_MS) {
+      budgets.worked(queue.held() * term.since(reviewedAtMs));
+      reviewedAtMs = term.nowMs();
+      stragglers.review(spare());
+    }
+    if (queue.waiting() == 0 || queue.held() > 0) {
+      fleet.forgive();
+    }
+    fleet.giveUp().ifPresent(this::failWaitingJobs);
+  }
+
+  private void inspectProxies() {
+    leases.startTick();
+    retiringSoon = 0;
+    Duration leadTime = fleet.leadTime();
+    List<ExecutorProxy> spent = new ArrayList<>();
+    for (ExecutorProxy proxy : executors.all()) {
+      leases.check(proxy);
+      if (proxy.attempt != null && !proxy.free() && proxy.connected()) {
+        retiringSoon += proxy.retiring || proxy.timeLeft().compareTo(leadTime) < 0 ? 1 : 0;
+      } else if (!proxy.engaged() && !proxy.hasTimeForTask()) {
+        spent.add(proxy);
+      }
+    }
+    spent.forEach(this::update);
+  }
+
+  private void failWaitingJobs(String reason) {
+    for (Job job : term.state.activeJobs()) {
+      JobQueue waiting = queue.of(job);
+      if (waiting != null && waiting.waiting() > 0) {
+        term.failJob(job, reason);
+      }
+    }
+  }
+
+  void jobEnded(Job job) {
+    stages.reopen(job, job.stages());
+    queue.close(job);
+    placement.jobEnded(job);
+    stragglers.jobEnded(job);
+    budgets.jobEnded(job);
+    hosts.jobEnded(job);
+  }
+}

@@ -1,0 +1,34 @@
+package dev.mayfly.scheduler.core.report;
+
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Stage;
+import org.jspecify.annotations.Nullable;
+
+/** What a member knows of a job beyond the applied state. */
+public interface LiveView {
+  /** The view of a member that does not lead. */
+  LiveView NONE =
+      new LiveView() {
+        @Override
+        public Progress progress(Stage stage) {
+          return new Progress(0, 0);
+        }
+
+        @Override
+        public @Nullable String waitingFor(Job job) {
+          return null;
+        }
+      };
+
+  /**
+   * A stage's running attempts, in units of task weight.
+   *
+   * @param unsaved done since their last checkpoints
+   * @param speed done each second by all of them
+   */
+  record Progress(double unsaved, double speed) {}
+
+  Progress progress(Stage stage);
+
+  @Nullable String waitingFor(Job job);
+}

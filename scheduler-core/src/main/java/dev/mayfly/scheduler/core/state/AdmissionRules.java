@@ -1,0 +1,216 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.CancelJob;
+import dev.mayfly.proto.ExpireReservation;
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.SubmitJob;
+import dev.mayfly.proto.TaskSpec;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.Refusal.Reason;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Who may reserve, submit and cancel. A repeat is looked for before anything that could refuse. */
+final class AdmissionRules {
+  private static final int RETRY_AFTER_SECONDS = 5;
+  private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(15);
+
+  private final State state;
+  private final Consumer<Change> changes;
+  private final Endings endings;
+
+  AdmissionRules(State state, Consumer<Change> changes, Endings endings) {
+    this.state = state;
+    this.changes = changes;
+    this.endings = endings;
+  }
+
+  Verdict reserve(ReserveJob request, long at) {
+    Job earlier = state.jobWithKey(request.getAnalyst(), request.getKey());
+    if (earlier != null) {
+      return earlier.reservation.getRequestHash().equals(request.getRequestHash())
+              && earlier.output().equals(request.getOutput())
+          ? Verdict.repeat(earlier)
+          : Verdict.refused(
+              Reason.CONFLICT,
+              "the submit key '%s' was used for a different request, job %s"
+                  .formatted(request.getKey(), earlier.id()));
+    }
+    Optional<Refusal> refusal =
+        timeProblem(request, at)
+            .or(() -> pathProblem(request))
+            .or(() -> OutputRules.overwriteProblem(request, request.getSeen()))
+            .or(() -> loadProblem(request));
+    if (refusal.isPresent()) {
+      return Verdict.refused(refusal.get());
+    }
+    if (state.job(request.getJob()) != null) {
+      return overloaded("a random job id was drawn twice");
+    }
+    Job job = new Job(request, at);
+    state.add(job);
+    return Verdict.done(job);
+  }
+
+  private Optional<Refusal> timeProblem(ReserveJob request, long at) {
+    if (request.getFirstTriedAtMs() <= state.forgottenUntilMs) {
+      return Optional.of(
+          new Refusal(
+              Reason.EXPIRED,
+              "this submit was first tried before the start of the job history, so it may have run"
+                  + " already; check the output path and this machine's clock, then submit anew"));
+    }
+    if (request.getFirstTriedAtMs() > at + CLOCK_TOLERANCE.toMillis()) {
+      return Optional.of(
+          new Refusal(
+              Reason.INVALID, "the client's clock is over 15 minutes ahead of the scheduler's"));
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Refusal> pathProblem(ReserveJob request) {
+    String wanted = request.getOutput() + "/";
+    for (Job other : state.activeJobs()) {
+      String held = other.output() + "/";
+      if (held.startsWith(wanted) || wanted.startsWith(held)) {
+        return Optional.of(
+            new Refusal(
+                Reason.CONFLICT,
+                "the output path '%s' is taken: %s's job %s is writing to '%s'"
+                    .formatted(request.getOutput(), other.analyst(), other.id(), other.output())));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Refusal> loadProblem(ReserveJob request) {
+    long own =
+        state.activeJobs().stream()
+            .filter(job -> job.analyst().equals(request.getAnalyst()))
+            .count();
+    if (own >= request.getMaxJobsPerAnalyst()) {
+      return Optional.of(
+          later(
+              "%s has %s unfinished jobs, the limit for one analyst"
+                  .formatted(request.getAnalyst(), own)));
+    }
+    if (state.activeJobs().size() >= request.getMaxJobs()) {
+      return Optional.of(
+          later("the cluster has " + state.activeJobs().size() + " unfinished jobs, its limit"));
+    }
+    return Optional.empty();
+  }
+
+  Verdict submit(SubmitJob request, long at) {
+    Job job = state.job(request.getJob());
+    if (job == null) {
+      return unknown(request.getJob());
+    }
+    if (!job.analyst().equals(request.getAnalyst())) {
+      return notYours(job);
+    }
+    if (!job.stages.isEmpty()) {
+      return Verdict.repeat(job);
+    }
+    if (job.state != JobState.RESERVED) {
+      return job.state == JobState.ABANDONED
+          ? Verdict.refused(
+              Reason.EXPIRED, "the reservation of job " + job.id() + " ran out; submit anew")
+          : Verdict.refused(Reason.CONFLICT, "job " + job.id() + " was cancelled");
+    }
+    List<StageSpec> stages = request.getSpec().getStagesList();
+    if (stages.isEmpty()) {
+      return Verdict.refused(Reason.INVALID, "a job needs at least one stage");
+    }
+    long tasks = stages.stream().mapToLong(StageSpec::getTasksCount).sum();
+    if (tasks > request.getMaxTasks()) {
+      return Verdict.refused(
+          Reason.TOO_LARGE,
+          "the job has %s tasks, and the cluster holds at most %s"
+              .formatted(tasks, request.getMaxTasks()));
+    }
+    long held =
+        state.activeJobs().stream()
+            .flatMap(other -> other.stages.stream())
+            .mapToLong(Stage::taskCount)
+            .sum();
+    if (held + tasks > request.getMaxTasks()) {
+      return overloaded(
+          "the cluster holds %s tasks, and %s more would pass its limit of %s"
+              .formatted(held, tasks, request.getMaxTasks()));
+    }
+    start(job, request.getSpec(), at);
+    return Verdict.done(job);
+  }
+
+  private void start(Job job, JobSpec spec, long at) {
+    job.state = JobState.RUNNING;
+    job.submittedAtMs = at;
+    job.spec = spec.toBuilder().clearStages().build();
+    for (StageSpec stageSpec : spec.getStagesList()) {
+      Stage stage = new Stage(job, job.stages.size(), stageSpec);
+      job.stages.add(stage);
+      for (TaskSpec task : stageSpec.getTasksList()) {
+        double weight =
+            (double)
+                Math.max(
+                    1, task.getWeight() > 0 ? task.getWeight() : task.getEnd() - task.getStart());
+        stage.add(stage.taskCount, task.getStart(), task.getEnd(), weight, task.getPayload());
+        stage.weight += weight;
+      }
+    }
+    changes.accept(new Change.Submitted(job));
+  }
+
+  Verdict cancel(CancelJob request, long at) {
+    Job job = state.job(request.getJob());
+    if (job == null) {
+      return unknown(request.getJob());
+    }
+    if (!request.getAdmin() && !job.analyst().equals(request.getAnalyst())) {
+      return notYours(job);
+    }
+    return switch (job.state) {
+      case RESERVED, RUNNING -> {
+        endings.endJob(job, JobState.CANCELLED, at);
+        yield Verdict.done(job);
+      }
+      case CANCELLED -> Verdict.repeat(job);
+      case PUBLISHING, SUCCEEDED ->
+          Verdict.refused(
+              Reason.CONFLICT, "too late to cancel: the output of job " + job.id() + " is sealed");
+      case FAILED, ABANDONED ->
+          Verdict.refused(Reason.CONFLICT, "job " + job.id() + " has already ended");
+    };
+  }
+
+  Verdict expire(ExpireReservation request, long at) {
+    Job job = state.job(request.getJob());
+    if (job == null || job.state != JobState.RESERVED) {
+      return Verdict.REFUSED;
+    }
+    endings.endJob(job, JobState.ABANDONED, at);
+    return Verdict.DONE;
+  }
+
+  private static Refusal later(String message) {
+    return new Refusal(Reason.OVERLOADED, message, RETRY_AFTER_SECONDS);
+  }
+
+  private static Verdict overloaded(String message) {
+    return Verdict.refused(later(message));
+  }
+
+  private static Verdict unknown(String job) {
+    return Verdict.refused(Reason.NOT_FOUND, "there is no job " + job);
+  }
+
+  private static Verdict notYours(Job job) {
+    return Verdict.refused(Reason.FORBIDDEN, "job " + job.id() + " belongs to " + job.analyst());
+  }
+}

@@ -1,0 +1,35 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.Ending;
+import java.util.List;
+
+/** One consequence of a record, reported after the whole record has been applied. */
+public sealed interface Change {
+  /** A job began to run. */
+  record Submitted(Job job) implements Change {}
+
+  /** A lease began. */
+  record Granted(Lease lease) implements Change {}
+
+  /** A checkpoint became its task's head. */
+  record Checkpointed(Lease lease, Commit.Kind kind) implements Change {}
+
+  /** A lease ended. The detail is for people. */
+  record LeaseEnded(Lease lease, Ending ending, String detail) implements Change {}
+
+  /** A stage's last task finished. */
+  record StageFinished(Stage stage) implements Change {}
+
+  /** A split made a task. */
+  record TaskAdded(Task task) implements Change {}
+
+  /** Some of the job's tasks lost their committed work, and their stages are open again. */
+  record RolledBack(Job job, List<Stage> stages) implements Change {}
+
+  /** A job's output is fixed. */
+  record Sealed(Job job) implements Change {}
+
+  /** A job ended. */
+  record JobEnded(Job job) implements Change {}
+}

@@ -1,0 +1,59 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.Ending;
+import dev.mayfly.proto.JobFailure;
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.scheduler.api.JobState;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The one way in which a lease ends, and the one way in which a job does. */
+final class Endings {
+  private final State state;
+  private final Consumer<Change> changes;
+
+  Endings(State state, Consumer<Change> changes) {
+    this.state = state;
+    this.changes = changes;
+  }
+
+  void endLease(Lease lease, Ending ending, String detail, long at) {
+    state.remove(lease);
+    Job job = lease.task().job();
+    // Two leaders' clocks may disagree.
+    long heldMs = Math.max(0, at - lease.grantedAtMs());
+    job.count(Tally.LEASE_MILLIS, heldMs);
+    job.count(Tally.MEGABYTE_MILLIS, heldMs * lease.memoryMb());
+    switch (ending) {
+      case EXPIRED, DISCONNECTED, DIED, STUCK -> job.count(Tally.LOST, 1);
+      case HANDED_OFF -> job.count(Tally.HANDOFFS, 1);
+      case YIELDED -> job.count(Tally.YIELDS, 1);
+      case FAILED, INVALID -> job.count(Tally.FAILURES, 1);
+      case FINISHED, RETURNED, ROLLED_BACK, JOB_ENDED, UNRECOGNIZED -> {}
+    }
+    changes.accept(new Change.LeaseEnded(lease, ending, detail));
+  }
+
+  void failJob(Job job, JobFailure failure, long at) {
+    job.failure = failure;
+    endJob(job, JobState.FAILED, at);
+  }
+
+  void failJob(Job job, String message, long at) {
+    failJob(job, JobFailure.newBuilder().setMessage(message).build(), at);
+  }
+
+  void endJob(Job job, JobState how, long at) {
+    job.state = how;
+    job.endedAtMs = at;
+    job.spec = JobSpec.newBuilder().setName(job.spec.getName()).build();
+    for (Stage stage : job.stages) {
+      for (Lease lease : List.copyOf(stage.leases)) {
+        endLease(lease, Ending.JOB_ENDED, "the job has ended", at);
+      }
+      stage.dropTasks();
+    }
+    state.deactivate(job);
+    changes.accept(new Change.JobEnded(job));
+  }
+}

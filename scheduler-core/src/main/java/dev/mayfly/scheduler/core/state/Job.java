@@ -1,0 +1,171 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.JobFailure;
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.ListedSegment;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.proto.Seal;
+import dev.mayfly.proto.Usage;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One job, from its reservation until it is forgotten. An ended job keeps only a summary. */
+public final class Job {
+  final ReserveJob reservation;
+  final long reservedAtMs;
+  final List<Stage> stages = new ArrayList<>();
+  final long[] tallies = new long[Tally.values().length];
+
+  JobState state = JobState.RESERVED;
+  long submittedAtMs;
+  long endedAtMs;
+  JobSpec spec = JobSpec.getDefaultInstance();
+  int epoch;
+  Seal seal = Seal.getDefaultInstance();
+  @Nullable JobFailure failure;
+  List<ObjectRef> files = List.of();
+  boolean swept;
+
+  Job(ReserveJob reservation, long reservedAtMs) {
+    this.reservation = reservation;
+    this.reservedAtMs = reservedAtMs;
+  }
+
+  public String id() {
+    return reservation.getJob();
+  }
+
+  public String analyst() {
+    return reservation.getAnalyst();
+  }
+
+  public String output() {
+    return reservation.getOutput();
+  }
+
+  public JobState state() {
+    return state;
+  }
+
+  /** The specification without its stages. Once the job has ended, only the name is left. */
+  public JobSpec spec() {
+    return spec;
+  }
+
+  public List<Stage> stages() {
+    return Collections.unmodifiableList(stages);
+  }
+
+  public long firstTriedAtMs() {
+    return reservation.getFirstTriedAtMs();
+  }
+
+  public long reservedAtMs() {
+    return reservedAtMs;
+  }
+
+  public long reservationExpiresAtMs() {
+    return reservation.getExpiresAtMs();
+  }
+
+  public long submittedAtMs() {
+    return submittedAtMs;
+  }
+
+  public long endedAtMs() {
+    return endedAtMs;
+  }
+
+  /** How often the job was rolled back. A decision made in an earlier epoch is refused. */
+  public int epoch() {
+    return epoch;
+  }
+
+  /** All zeros until the job is sealed. */
+  public Seal seal() {
+    return seal;
+  }
+
+  /** The sealed output, until the job is swept. */
+  public List<ObjectRef> files() {
+    return files;
+  }
+
+  public @Nullable JobFailure failure() {
+    return failure;
+  }
+
+  public boolean swept() {
+    return swept;
+  }
+
+  public long tally(Tally tally) {
+    return tallies[tally.ordinal()];
+  }
+
+  /** Whether the job is running and has nothing left to do but to seal. */
+  public boolean readyToSeal() {
+    return state == JobState.RUNNING && stages.stream().allMatch(Stage::finished);
+  }
+
+  /** The segments of the last stage, in the manifest's order. */
+  public List<ObjectRef> outputSegments() {
+    return stages.getLast().segments().stream().map(ListedSegment::getObject).toList();
+  }
+
+  /**
+   * Returns the keys, among those found in the job's folder, that can never be needed again.
+   *
+   * @param lastToken the highest token in the state that this job belongs to
+   */
+  public List<String> deadAmong(List<String> keys, long lastToken) {
+    String folder = Layout.jobFolder(id());
+    Stream<String> found = keys.stream().filter(key -> key.startsWith(folder));
+    if (swept) {
+      // The list of published files is gone, so nothing can be shown to be dead.
+      return List.of();
+    }
+    Set<String> named = new HashSet<>();
+    files.forEach(file -> named.add(file.getKey()));
+    if (state.ended()) {
+      return found.filter(key -> !named.contains(key)).toList();
+    }
+    Set<Long> live = new HashSet<>();
+    for (Stage stage : stages) {
+      stage.tasks.forEach(task -> task.objects().forEach(named::add));
+      stage.leases.forEach(lease -> live.add(lease.token()));
+    }
+    return found
+        .filter(key -> !named.contains(key))
+        .filter(
+            key ->
+                Layout.attemptOf(key.substring(folder.length())).stream()
+                    .anyMatch(token -> token <= lastToken && !live.contains(token)))
+        .toList();
+  }
+
+  @Nullable Task task(int stage, int task) {
+    if (stage < 0 || stage >= stages.size()) {
+      return null;
+    }
+    List<Task> tasks = stages.get(stage).tasks;
+    return task < 0 || task >= tasks.size() ? null : tasks.get(task);
+  }
+
+  void count(Tally tally, long amount) {
+    tallies[tally.ordinal()] += amount;
+  }
+
+  void count(Usage usage) {
+    count(Tally.STORAGE_READS, usage.getStorageReads());
+    count(Tally.STORAGE_WRITES, usage.getStorageWrites());
+  }
+}

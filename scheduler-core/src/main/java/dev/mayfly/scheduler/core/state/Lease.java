@@ -1,0 +1,59 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.LeaseRef;
+
+/** The right of one worker to commit for one task. Once it has ended it never comes back. */
+public final class Lease {
+  private final Task task;
+  private final long token;
+  private final String worker;
+  private final String host;
+  private final int memoryMb;
+  private final long grantedAtMs;
+
+  /** When the attempt began or last committed. */
+  long savedAtMs;
+
+  Lease(Task task, long token, String worker, String host, int memoryMb, long grantedAtMs) {
+    this.task = task;
+    this.token = token;
+    this.worker = worker;
+    this.host = host;
+    this.memoryMb = memoryMb;
+    this.grantedAtMs = grantedAtMs;
+    this.savedAtMs = grantedAtMs;
+  }
+
+  public Task task() {
+    return task;
+  }
+
+  public long token() {
+    return token;
+  }
+
+  public String worker() {
+    return worker;
+  }
+
+  public String host() {
+    return host;
+  }
+
+  public int memoryMb() {
+    return memoryMb;
+  }
+
+  public long grantedAtMs() {
+    return grantedAtMs;
+  }
+
+  public LeaseRef ref() {
+    return LeaseRef.newBuilder()
+        .setJob(task.job().id())
+        .setStage(task.stage().index())
+        .setTask(task.index())
+        .setToken(token)
+        .build();
+  }
+}

@@ -1,0 +1,126 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.CommitCheckpoint;
+import dev.mayfly.proto.EndLease;
+import dev.mayfly.proto.Ending;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.GrantLease;
+import dev.mayfly.proto.JobFailure;
+import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.scheduler.api.Refusal;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Grants, checkpoints and ends of leases. This is where an attempt is fenced. */
+final class LeaseRules {
+  private static final int WHOLE_BUDGET = 1000;
+
+  private final State state;
+  private final Consumer<Change> changes;
+  private final Endings endings;
+
+  LeaseRules(State state, Consumer<Change> changes, Endings endings) {
+    this.state = state;
+    this.changes = changes;
+    this.endings = endings;
+  }
+
+  Verdict grant(GrantLease grant, long at) {
+    Task task = state.task(grant.getJob(), grant.getStage(), grant.getTask());
+    if (task == null
+        || !task.runnable()
+        || task.job().epoch != grant.getEpoch()
+        || state.leaseOf(grant.getWorker()) != null) {
+      return Verdict.REFUSED;
+    }
+    Lease lease =
+        new Lease(
+            task, ++state.lastToken, grant.getWorker(), grant.getHost(), grant.getMemoryMb(), at);
+    state.add(lease);
+    task.job().count(Tally.GRANTS, 1);
+    task.job().count(Tally.RESUMES, task.head == null ? 0 : 1);
+    changes.accept(new Change.Granted(lease));
+    return Verdict.DONE;
+  }
+
+  Verdict commit(CommitCheckpoint record, long at) {
+    Commit commit = record.getCommit();
+    Checkpoint checkpoint = commit.getCheckpoint();
+    Task task = state.task(commit.getLease());
+    if (task != null && task.hasCommitted(checkpoint.getId())) {
+      return Verdict.REPEAT;
+    }
+    Lease lease = heldBy(record.getWorker(), commit.getLease());
+    if (lease == null) {
+      Job job = state.job(commit.getLease().getJob());
+      if (job != null) {
+        job.count(Tally.FENCED, 1);
+      }
+      return Verdict.FENCED;
+    }
+    Optional<String> problem = CheckpointChecks.problem(lease, commit);
+    if (problem.isPresent()) {
+      return Verdict.refused(Refusal.Reason.INVALID, problem.get());
+    }
+    accept(lease, commit, at);
+    return Verdict.DONE;
+  }
+
+  private void accept(Lease lease, Commit commit, long at) {
+    Task task = lease.task();
+    if (CheckpointChecks.showsProgress(task, commit.getCheckpoint())) {
+      task.charge = 0;
+      task.stalledMs = 0;
+    } else {
+      task.stalledMs += Math.max(0, at - lease.savedAtMs);
+    }
+    lease.savedAtMs = at;
+    task.advance(commit.getCheckpoint(), commit.getKind());
+    task.job().count(commit.getUsage());
+    task.job().count(Tally.CHECKPOINTS, task.finished ? 0 : 1);
+    changes.accept(new Change.Checkpointed(lease, commit.getKind()));
+    switch (commit.getKind()) {
+      case FINISHED -> endings.endLease(lease, Ending.FINISHED, "", at);
+      case HANDOFF -> endings.endLease(lease, Ending.HANDED_OFF, "", at);
+      case YIELDED -> endings.endLease(lease, Ending.YIELDED, "", at);
+      case PERIODIC, UNRECOGNIZED -> {}
+    }
+    if (task.stage().finished()) {
+      changes.accept(new Change.StageFinished(task.stage()));
+    }
+  }
+
+  Verdict end(EndLease record, long at) {
+    Lease lease = heldBy(record.getWorker(), record.getLease());
+    if (lease == null) {
+      return Verdict.FENCED;
+    }
+    Task task = lease.task();
+    Failure failure = record.getFailure();
+    task.job().count(failure.getUsage());
+    endings.endLease(lease, record.getEnding(), failure.getMessage(), at);
+    task.charge += record.getCharge();
+    if (task.charge >= WHOLE_BUDGET) {
+      String again =
+          record.getCharge() < WHOLE_BUDGET ? " (tried repeatedly without progress)" : "";
+      endings.failJob(
+          task.job(),
+          JobFailure.newBuilder()
+              .setMessage(failure.getMessage() + again)
+              .setLease(lease.ref())
+              .setPosition(Math.max(failure.getPosition(), task.position()))
+              .setStackTrace(failure.getStackTrace())
+              .build(),
+          at);
+    }
+    return Verdict.DONE;
+  }
+
+  private @Nullable Lease heldBy(String worker, LeaseRef claim) {
+    Lease lease = state.liveLease(claim);
+    return lease != null && lease.worker().equals(worker) ? lease : null;
+  }
+}

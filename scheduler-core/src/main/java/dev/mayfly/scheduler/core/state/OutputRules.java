@@ -1,0 +1,115 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.FailJob;
+import dev.mayfly.proto.ForgetJob;
+import dev.mayfly.proto.MarkSwept;
+import dev.mayfly.proto.PublishJob;
+import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.proto.Seal;
+import dev.mayfly.proto.SealJob;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.Refusal;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** The end of a job: its seal, its success or failure, and what is remembered of it. */
+final class OutputRules {
+  private final State state;
+  private final Consumer<Change> changes;
+  private final Endings endings;
+
+  OutputRules(State state, Consumer<Change> changes, Endings endings) {
+    this.state = state;
+    this.changes = changes;
+    this.endings = endings;
+  }
+
+  /** Why a job may not publish over what its path holds, if it may not. */
+  static Optional<Refusal> overwriteProblem(ReserveJob job, PublishedVersion seen) {
+    if (seen.getVersion() == 0) {
+      return Optional.empty();
+    }
+    if (!job.getReplace()) {
+      return Optional.of(
+          new Refusal(
+              Refusal.Reason.CONFLICT,
+              "the output path '%s' is taken: it holds version %s; add --replace to publish a new one"
+                  .formatted(job.getOutput(), seen.getVersion())));
+    }
+    if (!job.getAdmin() && !seen.getOwner().equals(job.getAnalyst())) {
+      return Optional.of(
+          new Refusal(
+              Refusal.Reason.FORBIDDEN,
+              "the output at '%s' belongs to %s".formatted(job.getOutput(), seen.getOwner())));
+    }
+    return Optional.empty();
+  }
+
+  Verdict seal(SealJob seal, long at) {
+    Job job = state.job(seal.getJob());
+    if (job == null || !job.readyToSeal() || job.epoch != seal.getEpoch()) {
+      return Verdict.REFUSED;
+    }
+    // The look at storage before the reservation may have just missed another job's manifest.
+    Optional<Refusal> problem = overwriteProblem(job.reservation, seal.getSeen());
+    if (problem.isPresent()) {
+      endings.failJob(job, problem.get().message(), at);
+      return Verdict.REFUSED;
+    }
+    long newest = seal.getSeen().getVersion();
+    for (Job other : state.jobs()) {
+      if (other.output().equals(job.output())) {
+        newest = Math.max(newest, other.seal.getVersion());
+      }
+    }
+    job.state = JobState.PUBLISHING;
+    job.files = job.outputSegments();
+    job.seal =
+        Seal.newBuilder()
+            .setVersion(newest + 1)
+            .setAtMs(at)
+            .setManifestFormat(seal.getManifestFormat())
+            .build();
+    changes.accept(new Change.Sealed(job));
+    return Verdict.DONE;
+  }
+
+  Verdict publish(PublishJob publish, long at) {
+    Job job = state.job(publish.getJob());
+    if (job == null || job.state != JobState.PUBLISHING) {
+      return Verdict.REFUSED;
+    }
+    endings.endJob(job, JobState.SUCCEEDED, at);
+    return Verdict.DONE;
+  }
+
+  Verdict fail(FailJob fail, long at) {
+    Job job = state.job(fail.getJob());
+    if (job == null || job.state != JobState.RUNNING) {
+      return Verdict.REFUSED;
+    }
+    endings.failJob(job, fail.getReason(), at);
+    return Verdict.DONE;
+  }
+
+  Verdict markSwept(MarkSwept swept) {
+    Job job = state.job(swept.getJob());
+    if (job == null || !job.state.ended()) {
+      return Verdict.REFUSED;
+    }
+    job.swept = true;
+    job.files = List.of();
+    return Verdict.DONE;
+  }
+
+  Verdict forget(ForgetJob forget) {
+    Job job = state.job(forget.getJob());
+    if (job == null || !job.swept) {
+      return Verdict.REFUSED;
+    }
+    state.forget(job);
+    return Verdict.DONE;
+  }
+}

@@ -1,0 +1,44 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.LogRecord;
+import java.util.function.Consumer;
+
+/** Applies log records to the state. */
+public final class Rules {
+  private final AdmissionRules admission;
+  private final LeaseRules leases;
+  private final TaskRules tasks;
+  private final OutputRules output;
+
+  /** Every change that a record makes is passed to {@code changes}, which must only collect it. */
+  public Rules(State state, Consumer<Change> changes) {
+    Endings endings = new Endings(state, changes);
+    admission = new AdmissionRules(state, changes, endings);
+    leases = new LeaseRules(state, changes, endings);
+    tasks = new TaskRules(state, changes, endings);
+    output = new OutputRules(state, changes, endings);
+  }
+
+  /** Applies one record, whole or not at all. */
+  public Verdict apply(LogRecord record) {
+    long at = record.getAtMs();
+    return switch (record.getChangeCase()) {
+      case RESERVE -> admission.reserve(record.getReserve(), at);
+      case SUBMIT -> admission.submit(record.getSubmit(), at);
+      case CANCEL -> admission.cancel(record.getCancel(), at);
+      case EXPIRE -> admission.expire(record.getExpire(), at);
+      case GRANT -> leases.grant(record.getGrant(), at);
+      case COMMIT -> leases.commit(record.getCommit(), at);
+      case END_LEASE -> leases.end(record.getEndLease(), at);
+      case SPLIT -> tasks.split(record.getSplit());
+      case ROLL_BACK -> tasks.rollBack(record.getRollBack(), at);
+      case SEAL -> output.seal(record.getSeal(), at);
+      case PUBLISH -> output.publish(record.getPublish(), at);
+      case FAIL -> output.fail(record.getFail(), at);
+      case SWEPT -> output.markSwept(record.getSwept());
+      case FORGET -> output.forget(record.getForget());
+      case CHANGE_NOT_SET ->
+          throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
+    };
+  }
+}

@@ -1,0 +1,194 @@
+package dev.mayfly.scheduler.core.state;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.ExtensionRegistryLite;
+import com.google.protobuf.Parser;
+import dev.mayfly.proto.SavedJob;
+import dev.mayfly.proto.SavedLease;
+import dev.mayfly.proto.SavedStage;
+import dev.mayfly.proto.SavedState;
+import dev.mayfly.proto.SavedTask;
+import dev.mayfly.scheduler.api.JobState;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+
+/** The state as bytes, laid out as snapshot.proto says. Equal states give equal bytes. */
+public final class Snapshots {
+  private static final int FORMAT = 1;
+
+  private Snapshots() {}
+
+  /** Encodes a state. */
+  public static byte[] write(State state) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    try {
+      SavedState.newBuilder()
+          .setFormatVersion(FORMAT)
+          .setLastToken(state.lastToken)
+          .setForgottenUntilMs(state.forgottenUntilMs)
+          .setJobs(state.jobs().size())
+          .build()
+          .writeDelimitedTo(out);
+      for (Job job : state.jobs()) {
+        save(job).writeDelimitedTo(out);
+        for (Stage stage : job.stages) {
+          for (Task task : stage.tasks) {
+            save(task).writeDelimitedTo(out);
+          }
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return out.toByteArray();
+  }
+
+  /** Decodes what {@link #write} wrote. */
+  public static State read(byte[] bytes) {
+    CodedInputStream in = CodedInputStream.newInstance(bytes);
+    SavedState saved = next(in, SavedState.parser());
+    if (saved.getFormatVersion() != FORMAT) {
+      throw new IllegalStateException(
+          "the snapshot has format " + saved.getFormatVersion() + ", from a newer Mayfly; upgrade");
+    }
+    State state = new State();
+    state.lastToken = saved.getLastToken();
+    state.forgottenUntilMs = saved.getForgottenUntilMs();
+    for (int i = 0; i < saved.getJobs(); i++) {
+      Job job = load(next(in, SavedJob.parser()));
+      state.add(job);
+      for (Stage stage : job.state.ended() ? List.<Stage>of() : job.stages) {
+        for (int left = stage.taskCount; left > 0; left--) {
+          load(next(in, SavedTask.parser()), stage, state);
+        }
+      }
+    }
+    return state;
+  }
+
+  private static <T> T next(CodedInputStream in, Parser<T> parser) {
+    try {
+      return parser.parseFrom(in.readByteArray(), ExtensionRegistryLite.getEmptyRegistry());
+    } catch (IOException e) {
+      throw new UncheckedIOException("the snapshot is damaged", e);
+    }
+  }
+
+  private static SavedJob save(Job job) {
+    SavedJob.Builder saved =
+        SavedJob.newBuilder()
+            .setReservation(job.reservation)
+            .setState(job.state.name())
+            .setReservedAtMs(job.reservedAtMs)
+            .setSubmittedAtMs(job.submittedAtMs)
+            .setEndedAtMs(job.endedAtMs)
+            .setSpec(job.spec)
+            .setEpoch(job.epoch)
+            .setSeal(job.seal)
+            .addAllFiles(job.files)
+            .setSwept(job.swept);
+    Arrays.stream(job.tallies).forEach(saved::addTallies);
+    if (job.failure != null) {
+      saved.setFailure(job.failure);
+    }
+    for (Stage stage : job.stages) {
+      saved.addStages(
+          SavedStage.newBuilder()
+              .setSpec(stage.spec)
+              .setTasks(stage.taskCount)
+              .setFinished(stage.finishedCount)
+              .setWeight(stage.weight)
+              .setCovered(stage.covered));
+    }
+    return saved.build();
+  }
+
+  private static Job load(SavedJob saved) {
+    Job job = new Job(saved.getReservation(), saved.getReservedAtMs());
+    job.state = JobState.valueOf(saved.getState());
+    job.submittedAtMs = saved.getSubmittedAtMs();
+    job.endedAtMs = saved.getEndedAtMs();
+    job.spec = saved.getSpec();
+    job.epoch = saved.getEpoch();
+    job.seal = saved.getSeal();
+    job.files = saved.getFilesList();
+    job.swept = saved.getSwept();
+    job.failure = saved.hasFailure() ? saved.getFailure() : null;
+    for (int i = 0; i < saved.getTalliesCount(); i++) {
+      job.tallies[i] = saved.getTallies(i);
+    }
+    for (SavedStage savedStage : saved.getStagesList()) {
+      Stage stage = new Stage(job, job.stages.size(), savedStage.getSpec());
+      stage.taskCount = savedStage.getTasks();
+      stage.finishedCount = savedStage.getFinished();
+      stage.weight = savedStage.getWeight();
+      stage.covered = savedStage.getCovered();
+      job.stages.add(stage);
+    }
+    return job;
+  }
+
+  private static SavedTask save(Task task) {
+    SavedTask.Builder saved =
+        SavedTask.newBuilder()
+            .setOrigin(task.origin())
+            .setStart(task.start())
+            .setEnd(task.end)
+            .setWeight(task.weight)
+            .setPayload(task.payload())
+            .addAllSegments(task.segments)
+            .setFinished(task.finished)
+            .addAllMarks(task.marks)
+            .setCharge(task.charge)
+            .setRollbacks(task.rollbacks)
+            .setStalledMs(task.stalledMs);
+    if (task.head != null) {
+      saved.setHead(task.head);
+    }
+    Lease lease = task.lease;
+    if (lease != null) {
+      saved.setLease(
+          SavedLease.newBuilder()
+              .setToken(lease.token())
+              .setWorker(lease.worker())
+              .setHost(lease.host())
+              .setMemoryMb(lease.memoryMb())
+              .setGrantedAtMs(lease.grantedAtMs())
+              .setSavedAtMs(lease.savedAtMs));
+    }
+    return saved.build();
+  }
+
+  private static void load(SavedTask saved, Stage stage, State state) {
+    Task task =
+        stage.add(
+            saved.getOrigin(),
+            saved.getStart(),
+            saved.getEnd(),
+            saved.getWeight(),
+            saved.getPayload());
+    task.head = saved.hasHead() ? saved.getHead() : null;
+    task.segments.addAll(saved.getSegmentsList());
+    task.finished = saved.getFinished();
+    task.marks.addAll(saved.getMarksList());
+    task.charge = saved.getCharge();
+    task.rollbacks = saved.getRollbacks();
+    task.stalledMs = saved.getStalledMs();
+    if (saved.hasLease()) {
+      SavedLease held = saved.getLease();
+      Lease lease =
+          new Lease(
+              task,
+              held.getToken(),
+              held.getWorker(),
+              held.getHost(),
+              held.getMemoryMb(),
+              held.getGrantedAtMs());
+      lease.savedAtMs = held.getSavedAtMs();
+      state.add(lease);
+    }
+  }
+}

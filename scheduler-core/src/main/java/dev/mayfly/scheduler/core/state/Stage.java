@@ -1,0 +1,121 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.ListedSegment;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.StageSpec;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Tasks that run the same code, and may start once the stages that they read have finished. */
+public final class Stage {
+  private static final Comparator<Task> OUTPUT_ORDER =
+      Comparator.comparingInt(Task::origin).thenComparingLong(Task::start);
+
+  private final Job job;
+  private final int index;
+
+  StageSpec spec;
+  List<Task> tasks = new ArrayList<>();
+  final Set<Lease> leases = new LinkedHashSet<>();
+
+  // These outlive the tasks, as the summary of an ended job.
+  int taskCount;
+  int finishedCount;
+  double weight;
+  double covered;
+
+  Stage(Job job, int index, StageSpec spec) {
+    this.job = job;
+    this.index = index;
+    this.spec = spec.toBuilder().clearTasks().build();
+  }
+
+  public Job job() {
+    return job;
+  }
+
+  public int index() {
+    return index;
+  }
+
+  /** The specification without its tasks. */
+  public StageSpec spec() {
+    return spec;
+  }
+
+  /** Planned tasks, then those made by splits. Empty once the job has ended. */
+  public List<Task> tasks() {
+    return Collections.unmodifiableList(tasks);
+  }
+
+  public Collection<Lease> leases() {
+    return Collections.unmodifiableCollection(leases);
+  }
+
+  public int taskCount() {
+    return taskCount;
+  }
+
+  public int finishedCount() {
+    return finishedCount;
+  }
+
+  /** The total weight of the stage's tasks. */
+  public double weight() {
+    return weight;
+  }
+
+  /** The part of {@link #weight} that checkpoints cover. For reports only. */
+  public double covered() {
+    return covered;
+  }
+
+  public List<Stage> inputs() {
+    return spec.getInputsList().stream().map(job.stages::get).toList();
+  }
+
+  /** Whether every stage that this one reads has finished. */
+  public boolean ready() {
+    for (int input : spec.getInputsList()) {
+      if (!job.stages.get(input).finished()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public boolean finished() {
+    // A finished task implies finished inputs, since a roll-back resets everything downstream.
+    return taskCount == 0 ? ready() : finishedCount == taskCount;
+  }
+
+  /** Every committed segment, in an order that does not depend on when tasks ran. */
+  public List<ListedSegment> segments() {
+    List<ListedSegment> segments = new ArrayList<>();
+    for (Task task : tasks.stream().sorted(OUTPUT_ORDER).toList()) {
+      for (ObjectRef segment : task.segments) {
+        segments.add(
+            ListedSegment.newBuilder().setObject(segment).setOrigin(task.origin()).build());
+      }
+    }
+    return segments;
+  }
+
+  Task add(int origin, long start, long end, double taskWeight, Blob payload) {
+    Task task = new Task(this, tasks.size(), origin, start, end, taskWeight, payload);
+    tasks.add(task);
+    taskCount = tasks.size();
+    return task;
+  }
+
+  void dropTasks() {
+    tasks = List.of();
+    spec = StageSpec.newBuilder().setName(spec.getName()).build();
+  }
+}

@@ -1,0 +1,105 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.LeaseRef;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that survives a change of leader. */
+public final class State {
+  record SubmitKey(String analyst, String key) {}
+
+  private final Map<String, Job> jobs = new LinkedHashMap<>();
+  private final Set<Job> active = new LinkedHashSet<>();
+  private final Map<SubmitKey, Job> byKey = new HashMap<>();
+  private final Map<String, Lease> leaseByWorker = new LinkedHashMap<>();
+
+  long lastToken;
+
+  /** A submit that was first tried at or before this time may belong to a forgotten job. */
+  long forgottenUntilMs;
+
+  /** Every job that is remembered, oldest first. */
+  public Collection<Job> jobs() {
+    return Collections.unmodifiableCollection(jobs.values());
+  }
+
+  /** The jobs that have not ended, oldest first. Each holds its output path. */
+  public Collection<Job> activeJobs() {
+    return Collections.unmodifiableCollection(active);
+  }
+
+  public @Nullable Job job(String id) {
+    return jobs.get(id);
+  }
+
+  /** Returns a task of a job that has not ended. */
+  public @Nullable Task task(String job, int stage, int task) {
+    Job found = jobs.get(job);
+    return found == null ? null : found.task(stage, task);
+  }
+
+  /** Returns the task that a lease was for, unless its job has ended. */
+  public @Nullable Task task(LeaseRef lease) {
+    return task(lease.getJob(), lease.getStage(), lease.getTask());
+  }
+
+  /** The fence: returns the lease that a claim names only if it is still live. */
+  public @Nullable Lease liveLease(LeaseRef claim) {
+    Task task = task(claim);
+    Lease lease = task == null ? null : task.lease;
+    return lease != null && lease.token() == claim.getToken() ? lease : null;
+  }
+
+  public @Nullable Lease leaseOf(String worker) {
+    return leaseByWorker.get(worker);
+  }
+
+  public Collection<Lease> leases() {
+    return Collections.unmodifiableCollection(leaseByWorker.values());
+  }
+
+  /** The highest fencing token granted so far. */
+  public long lastToken() {
+    return lastToken;
+  }
+
+  @Nullable Job jobWithKey(String analyst, String key) {
+    return byKey.get(new SubmitKey(analyst, key));
+  }
+
+  void add(Job job) {
+    jobs.put(job.id(), job);
+    byKey.put(new SubmitKey(job.analyst(), job.reservation.getKey()), job);
+    if (!job.state.ended()) {
+      active.add(job);
+    }
+  }
+
+  void deactivate(Job job) {
+    active.remove(job);
+  }
+
+  void forget(Job job) {
+    jobs.remove(job.id());
+    byKey.remove(new SubmitKey(job.analyst(), job.reservation.getKey()));
+    forgottenUntilMs = Math.max(forgottenUntilMs, job.firstTriedAtMs());
+  }
+
+  void add(Lease lease) {
+    lease.task().lease = lease;
+    lease.task().stage().leases.add(lease);
+    leaseByWorker.put(lease.worker(), lease);
+  }
+
+  void remove(Lease lease) {
+    lease.task().lease = null;
+    lease.task().stage().leases.remove(lease);
+    leaseByWorker.remove(lease.worker());
+  }
+}

@@ -1,0 +1,177 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.CheckpointId;
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.CommitMark;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A range of positions, the checkpoint that says how much of it is covered, and its output. */
+public final class Task {
+  private final Stage stage;
+  private final int index;
+  private final int origin;
+  private final long start;
+  private final Blob payload;
+
+  long end;
+  double weight;
+  @Nullable Checkpoint head;
+  final List<ObjectRef> segments = new ArrayList<>(0);
+  final List<CommitMark> marks = new ArrayList<>(0);
+  boolean finished;
+  @Nullable Lease lease;
+  int charge;
+  int rollbacks;
+  long stalledMs;
+
+  Task(Stage stage, int index, int origin, long start, long end, double weight, Blob payload) {
+    this.stage = stage;
+    this.index = index;
+    this.origin = origin;
+    this.start = start;
+    this.end = end;
+    this.weight = weight;
+    this.payload = payload;
+  }
+
+  public Job job() {
+    return stage.job();
+  }
+
+  public Stage stage() {
+    return stage;
+  }
+
+  public int index() {
+    return index;
+  }
+
+  /** The planned task that this one is, or was split from. */
+  public int origin() {
+    return origin;
+  }
+
+  public long start() {
+    return start;
+  }
+
+  public long end() {
+    return end;
+  }
+
+  public Blob payload() {
+    return payload;
+  }
+
+  /** The last checkpoint, without its segments. */
+  public @Nullable Checkpoint head() {
+    return head;
+  }
+
+  public long position() {
+    return head == null ? start : head.getPosition();
+  }
+
+  public boolean finished() {
+    return finished;
+  }
+
+  public @Nullable Lease lease() {
+    return lease;
+  }
+
+  /** The thousandths of its failure budget that the task has used since it last made progress. */
+  public int charge() {
+    return charge;
+  }
+
+  /** How long attempts have worked on it since a checkpoint last differed from the one before. */
+  public Duration stalled() {
+    return Duration.ofMillis(stalledMs);
+  }
+
+  /** Whether a grant would apply now. */
+  public boolean runnable() {
+    return !finished && lease == null && job().state == JobState.RUNNING && stage.ready();
+  }
+
+  /** The weight of this many of the task's positions. */
+  public double weightOf(long positions) {
+    return end == start ? 0 : weight * (double) positions / (double) (end - start);
+  }
+
+  /** The weight that no checkpoint covers. */
+  public double weightLeft() {
+    return finished ? 0 : weight - weightOf(position() - start);
+  }
+
+  /** Whether the attempt with this token ended itself with a checkpoint. */
+  public boolean releasedBy(long token) {
+    return marks.stream().anyMatch(mark -> mark.getReleased() && mark.getId().getToken() == token);
+  }
+
+  /** The keys of every object that the task's committed work names. */
+  public Stream<String> objects() {
+    Stream<String> output = segments.stream().map(ObjectRef::getKey);
+    if (head == null) {
+      return output;
+    }
+    Stream<String> state =
+        head.getState().hasStored()
+            ? Stream.of(Layout.jobFolder(job().id()) + head.getState().getStored().getName())
+            : Stream.empty();
+    return Stream.concat(
+        output, Stream.concat(state, head.getKeptList().stream().map(ObjectRef::getKey)));
+  }
+
+  CheckpointId headId() {
+    return head == null ? CheckpointId.getDefaultInstance() : head.getId();
+  }
+
+  boolean hasCommitted(CheckpointId id) {
+    for (CommitMark mark : marks) {
+      if (mark.getId().getToken() == id.getToken()) {
+        return id.getSequence() <= mark.getId().getSequence();
+      }
+    }
+    return false;
+  }
+
+  void advance(Checkpoint checkpoint, Commit.Kind kind) {
+    double before = weightLeft();
+    head = checkpoint.toBuilder().clearSegments().build();
+    segments.addAll(checkpoint.getSegmentsList());
+    marks.removeIf(mark -> mark.getId().getToken() == checkpoint.getId().getToken());
+    marks.add(
+        CommitMark.newBuilder()
+            .setId(checkpoint.getId())
+            .setReleased(kind != Commit.Kind.PERIODIC)
+            .build());
+    if (kind == Commit.Kind.FINISHED) {
+      finished = true;
+      stage.finishedCount++;
+    }
+    stage.covered += before - weightLeft();
+  }
+
+  /** Discards all committed work. The range stays as it is, because its splits still stand. */
+  void reset() {
+    stage.covered -= weight - weightLeft();
+    if (finished) {
+      stage.finishedCount--;
+    }
+    finished = false;
+    head = null;
+    segments.clear();
+    stalledMs = 0;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.Ending;
+import dev.mayfly.proto.RollBack;
+import dev.mayfly.proto.SplitTask;
+import dev.mayfly.scheduler.api.JobState;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** The two ways in which tasks change other than by running: splits and roll-backs. */
+final class TaskRules {
+  private final State state;
+  private final Consumer<Change> changes;
+  private final Endings endings;
+
+  TaskRules(State state, Consumer<Change> changes, Endings endings) {
+    this.state = state;
+    this.changes = changes;
+    this.endings = endings;
+  }
+
+  /** Only a task that nobody holds is split, so a range never changes under an attempt. */
+  Verdict split(SplitTask split) {
+    Task parent = state.task(split.getJob(), split.getStage(), split.getTask());
+    if (parent == null
+        || !parent.runnable()
+        || parent.stage().spec.getMinSplit() == 0
+        || split.getCutsCount() == 0) {
+      return Verdict.REFUSED;
+    }
+    List<Long> bounds = new ArrayList<>(split.getCutsList());
+    bounds.add(parent.end);
+    long previous = parent.position();
+    for (long bound : bounds) {
+      if (bound <= previous) {
+        return Verdict.REFUSED;
+      }
+      previous = bound;
+    }
+    for (int i = 0; i + 1 < bounds.size(); i++) {
+      long start = bounds.get(i);
+      long end = bounds.get(i + 1);
+      Task child =
+          parent
+              .stage()
+              .add(parent.origin(), start, end, parent.weightOf(end - start), parent.payload());
+      changes.accept(new Change.TaskAdded(child));
+    }
+    parent.weight = parent.weightOf(bounds.getFirst() - parent.start());
+    parent.end = bounds.getFirst();
+    parent.job().count(Tally.SPLITS, split.getCutsCount());
+    return Verdict.DONE;
+  }
+
+  Verdict rollBack(RollBack record, long at) {
+    Job job = state.job(record.getJob());
+    if (record.hasReporter() && state.liveLease(record.getReporter()) == null) {
+      return Verdict.FENCED;
+    }
+    if (job == null || job.state != JobState.RUNNING) {
+      return Verdict.REFUSED;
+    }
+    Set<String> lost = new HashSet<>(record.getKeysList());
+    List<Task> writers =
+        job.stages.stream()
+            .flatMap(stage -> stage.tasks.stream())
+            .filter(task -> task.objects().anyMatch(lost::contains))
+            .toList();
+    if (writers.isEmpty()) {
+      return Verdict.REFUSED;
+    }
+    String detail = "storage lost " + record.getKeys(0);
+    if (writers.stream().anyMatch(task -> task.rollbacks >= record.getMaxPerTask())) {
+      endings.failJob(job, "storage keeps losing or corrupting what a task wrote: " + detail, at);
+      return Verdict.DONE;
+    }
+    Set<Stage> reopened = new LinkedHashSet<>();
+    for (Task writer : writers) {
+      writer.rollbacks++;
+      reset(writer, detail, at);
+      reopened.add(writer.stage());
+    }
+    // A second run may write other rows, so whatever read the first must start again.
+    for (Stage stage : job.stages) {
+      if (stage.inputs().stream().anyMatch(reopened::contains)) {
+        stage.tasks.forEach(task -> reset(task, detail, at));
+        reopened.add(stage);
+      }
+    }
+    job.epoch++;
+    job.count(Tally.ROLLBACKS, writers.size());
+    changes.accept(new Change.RolledBack(job, List.copyOf(reopened)));
+    return Verdict.DONE;
+  }
+
+  private void reset(Task task, String detail, long at) {
+    if (task.lease != null) {
+      endings.endLease(task.lease, Ending.ROLLED_BACK, detail, at);
+    }
+    task.reset();
+  }
+}
