@@ -1,0 +1,113 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.BO;
+import static dev.mayfly.scheduler.core.Rig.idOf;
+import static dev.mayfly.scheduler.core.Rig.refusalOf;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.Refusal.Reason;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AdmissionTest {
+  private final Rig rig = new Rig(4);
+
+  private ReserveRequest request(String key, String hash, boolean replace) {
+    return new ReserveRequest(key, hash, rig.now.toEpochMilli(), "daily", replace);
+  }
+
+  @Test
+  void oneKeyIsOneJobEvenAfterSuccess() {
+    ReserveRequest request = request("key", "hash", false);
+    String job = idOf(rig.reserve(ANA, request));
+    rig.plan(ANA, job, stage(1));
+    rig.failOver();
+    rig.dial().finish();
+    rig.published = PublishedVersion.newBuilder().setVersion(1).setOwner("ana").build();
+
+    assertThat(idOf(rig.reserve(ANA, request))).isEqualTo(job);
+    assertThat(idOf(rig.plan(ANA, job, stage(1)))).isEqualTo(job);
+    assertThat(rig.manifests).hasSize(1);
+    assertThat(refusalOf(rig.reserve(ANA, request("key", "other", false))).reason())
+        .isEqualTo(Reason.CONFLICT);
+  }
+
+  @Test
+  void retryOfAForgottenJobIsRefused() {
+    ReserveRequest request = request("key", "hash", false);
+    rig.plan(ANA, idOf(rig.reserve(ANA, request)), stage(0));
+    for (int i = 0; i < 3; i++) {
+      rig.submit(ANA, stage(0));
+    }
+    rig.now = rig.now.plus(Duration.ofMinutes(12));
+    rig.passSeconds(5);
+    assertThat(rig.core.jobs()).hasSize(3);
+    assertThat(refusalOf(rig.reserve(ANA, request)).reason()).isEqualTo(Reason.EXPIRED);
+  }
+
+  @Test
+  void pathIsHeldByOneJobAndMayNotNest() {
+    idOf(rig.reserve(ANA, "a/b"));
+    for (String path : List.of("a", "a/b", "a/b/c")) {
+      assertThat(refusalOf(rig.reserve(BO, path)).message()).contains("taken");
+    }
+    idOf(rig.reserve(BO, "a/bc"));
+  }
+
+  @Test
+  void onlyTheOwnerReplacesAndTheVersionRises() {
+    rig.published = PublishedVersion.newBuilder().setVersion(7).setOwner("ana").build();
+    assertThat(refusalOf(rig.reserve(ANA, request("1", "hash", false))).message())
+        .contains("--replace");
+    assertThat(refusalOf(rig.reserve(BO, request("2", "hash", true))).reason())
+        .isEqualTo(Reason.FORBIDDEN);
+    rig.plan(ANA, idOf(rig.reserve(ANA, request("3", "hash", true))), stage(0));
+    rig.plan(ANA, idOf(rig.reserve(ANA, request("4", "hash", true))), stage(0));
+    assertThat(rig.manifests).extracting(Effect.WriteManifest::version).containsExactly(8L, 9L);
+  }
+
+  @Test
+  void overloadRefusesWithATimeToRetry() {
+    rig.submit(ANA, stage(9000));
+    String second = idOf(rig.reserve(ANA, "second"));
+    assertThat(refusalOf(rig.plan(ANA, second, stage(2000))).retryAfterSeconds()).isPositive();
+    assertThat(refusalOf(rig.plan(ANA, second, stage(10_001))).reason())
+        .isEqualTo(Reason.TOO_LARGE);
+    rig.reserve(ANA, "third");
+    rig.reserve(ANA, "fourth");
+    assertThat(refusalOf(rig.reserve(ANA, "fifth")).reason()).isEqualTo(Reason.OVERLOADED);
+    idOf(rig.reserve(BO, "fifth"));
+  }
+
+  @Test
+  void unusedReservationExpiresWithItsUploads() {
+    String job = idOf(rig.reserve(ANA, "daily"));
+    rig.objects.add(Layout.jobFolder(job) + Layout.uploadName("ab"));
+    rig.now = rig.now.plus(Duration.ofMinutes(31));
+    rig.passSeconds(3);
+    assertThat(rig.objects).isEmpty();
+    assertThat(refusalOf(rig.plan(ANA, job, stage(1))).reason()).isEqualTo(Reason.EXPIRED);
+  }
+
+  @Test
+  void cancelStopsWorkersAndIsOnlyForTheOwner() {
+    String job = rig.submit(ANA, stage(2));
+    ScriptedWorker worker = rig.dial();
+    worker.commit(Commit.Kind.PERIODIC, 5);
+    assertThat(refusalOf(rig.request(number -> new Event.Cancel(number, BO, job))).reason())
+        .isEqualTo(Reason.FORBIDDEN);
+    idOf(rig.request(number -> new Event.Cancel(number, ANA, job)));
+    rig.passSeconds(3);
+    assertThat(worker.got(ToWorker.MessageCase.LEASE_LOST)).isTrue();
+    assertThat(worker.got(ToWorker.MessageCase.DISMISS)).isTrue();
+    assertThat(rig.objects).isEmpty();
+  }
+}

@@ -1,0 +1,140 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.BO;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.api.JobState;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class FleetTest {
+  private final Rig rig = new Rig(10);
+
+  private List<ScriptedWorker> dial(int count) {
+    return Stream.generate(rig::dial).limit(count).toList();
+  }
+
+  private static List<ScriptedWorker> askedToYield(List<ScriptedWorker> workers) {
+    return workers.stream().filter(worker -> worker.got(ToWorker.MessageCase.YIELD)).toList();
+  }
+
+  private void endInvocations(Event.InvocationResult result, String detail) {
+    List<Long> sent = List.copyOf(rig.invocations);
+    rig.invocations.clear();
+    sent.forEach(invocation -> rig.handle(new Event.InvocationEnded(invocation, result, detail)));
+  }
+
+  @Test
+  void invokesForTheWorkAndThenFallsSilent() {
+    rig.submit(ANA, stage(3));
+    assertThat(rig.invocations).hasSize(3);
+    List<ScriptedWorker> workers = dial(3);
+    workers.forEach(ScriptedWorker::finish);
+    rig.passSeconds(30);
+    assertThat(workers).allMatch(worker -> worker.got(ToWorker.MessageCase.DISMISS));
+    assertThat(rig.invocations).isEmpty();
+  }
+
+  @Test
+  void replacesAnInvocationThatNeverDials() {
+    rig.submit(ANA, stage(2));
+    rig.invocations.removeFirst();
+    rig.dial();
+    rig.passSeconds(3);
+    assertThat(rig.invocations).hasSize(1);
+  }
+
+  @Test
+  void backsOffWhileThrottledAndSpendsNoBudget() {
+    String job = rig.submit(ANA, stage(50));
+    for (int i = 0; i < 6000; i++) {
+      endInvocations(Event.InvocationResult.THROTTLED, "Rate exceeded");
+      rig.pass(Duration.ofMillis(100));
+    }
+    assertThat(rig.core.cluster().throttled()).isBetween(100L, 500L);
+    assertThat(rig.status(job).waitingFor()).contains("Rate exceeded");
+  }
+
+  @Test
+  void workersThatCannotDialFailTheJobWithTheirReason() {
+    String job = rig.submit(ANA, stage(5));
+    for (int i = 0; i < 310; i++) {
+      endInvocations(Event.InvocationResult.DIED, "connection refused");
+      rig.passSeconds(1);
+    }
+    assertThat(rig.status(job).failure().message()).contains("connection refused");
+  }
+
+  @Test
+  void successorWaitsForTheHandOff() {
+    rig.submit(ANA, stage(1));
+    ScriptedWorker old = rig.dial();
+    old.timeLeftMs = 200;
+    rig.passSeconds(1);
+    assertThat(rig.invocations).hasSize(1);
+    ScriptedWorker successor = rig.dial();
+    rig.passSeconds(2);
+    old.commit(Commit.Kind.HANDOFF, 60);
+    assertThat(successor.position).isEqualTo(60);
+  }
+
+  @Test
+  void bigJobGivesBackJustWhatASmallOneNeeds() {
+    rig.submit(ANA, stage(100));
+    List<ScriptedWorker> workers = dial(10);
+    rig.passSeconds(2);
+    String small = rig.submit(BO, stage(2));
+    rig.passSeconds(1);
+    assertThat(askedToYield(workers)).hasSize(2);
+    askedToYield(workers).forEach(worker -> worker.commit(Commit.Kind.YIELDED, 10));
+    assertThat(rig.status(small).stages().getFirst().running()).isEqualTo(2);
+  }
+
+  @Test
+  void manyJobsEarnAnAnalystNoMoreSlots() {
+    String one = rig.submit(BO, stage(100));
+    for (int i = 0; i < 4; i++) {
+      rig.submit(ANA, stage(100));
+    }
+    List<ScriptedWorker> workers = dial(10);
+    rig.passSeconds(5);
+    assertThat(rig.status(one).stages().getFirst().running()).isEqualTo(5);
+    assertThat(askedToYield(workers)).isEmpty();
+  }
+
+  @Test
+  void spareSlotsShareAStragglersUnreadRange() {
+    String job = rig.submit(ANA, stage(1).setMinSplit(20));
+    ScriptedWorker first = rig.dial();
+    first.positionsPerBeat = 1;
+    rig.passSeconds(3);
+    assertThat(askedToYield(List.of(first))).isNotEmpty();
+    first.commit(Commit.Kind.YIELDED, 4);
+    dial(3);
+    assertThat(rig.workers.stream().map(worker -> worker.position + "-" + worker.grant.getEnd()))
+        .containsExactlyInAnyOrder("4-28", "28-52", "52-76", "76-100");
+    rig.failOver();
+    rig.workers.forEach(worker -> worker.dial(true));
+    rig.workers.forEach(ScriptedWorker::finish);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void crawlingWorkerLosesItsTask() {
+    rig.submit(ANA, stage(30));
+    List<ScriptedWorker> workers = dial(10);
+    workers.forEach(worker -> worker.positionsPerBeat = 10);
+    ScriptedWorker slow = workers.getFirst();
+    slow.positionsPerBeat = 1;
+    rig.passSeconds(6);
+    assertThat(askedToYield(workers)).containsExactly(slow);
+    slow.commit(Commit.Kind.YIELDED, 6);
+    assertThat(slow.got(ToWorker.MessageCase.DISMISS)).isTrue();
+  }
+}

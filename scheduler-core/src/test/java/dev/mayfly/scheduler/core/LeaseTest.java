@@ -1,0 +1,155 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.scheduler.api.JobState;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class LeaseTest {
+  private final Rig rig = new Rig(100);
+
+  private long lost(String job) {
+    return rig.status(job).counts().lost();
+  }
+
+  @Test
+  void schedulersOwnPauseDoesNotCountAgainstWorkers() {
+    String job = rig.submit(ANA, stage(1));
+    rig.dial();
+    rig.now = rig.now.plusSeconds(25);
+    rig.passSeconds(3);
+    assertThat(lost(job)).isZero();
+  }
+
+  @Test
+  void stalledLogEndsNoHealthyLease() {
+    String job = rig.submit(ANA, stage(1));
+    ScriptedWorker worker = rig.dial();
+    rig.logStalled = true;
+    worker.commit(Commit.Kind.PERIODIC, 10);
+    worker.stuck = true;
+    rig.passSeconds(45);
+    rig.logStalled = false;
+    rig.passSeconds(2);
+    assertThat(rig.lastCommitOutcome()).isEqualTo(Outcome.DONE);
+    assertThat(lost(job)).isZero();
+  }
+
+  @Test
+  void loneResetHasAShortGraceAndACrowdALongOne() {
+    String job = rig.submit(ANA, stage(40));
+    List<ScriptedWorker> workers = Stream.generate(rig::dial).limit(40).toList();
+    workers.getFirst().reset();
+    rig.passSeconds(2);
+    assertThat(lost(job)).isEqualTo(1);
+
+    workers.stream().skip(1).forEach(ScriptedWorker::reset);
+    rig.passSeconds(8);
+    workers.stream().skip(1).forEach(worker -> worker.dial(true));
+    rig.passSeconds(15);
+    assertThat(lost(job)).isEqualTo(1);
+  }
+
+  @Test
+  void reportedDeathHasNoGrace() {
+    String job = rig.submit(ANA, stage(1));
+    rig.dial().die();
+    assertThat(lost(job)).isEqualTo(1);
+    assertThat(rig.invocations).hasSize(1);
+  }
+
+  @Test
+  void inheritedLeaseGetsAFullTermAndThenEnds() {
+    String job = rig.submit(ANA, stage(1));
+    rig.dial().silent = true;
+    rig.passSeconds(9);
+    rig.failOver();
+    rig.passSeconds(9);
+    assertThat(lost(job)).isZero();
+    rig.passSeconds(2);
+    assertThat(lost(job)).isEqualTo(1);
+  }
+
+  @Test
+  void grantLostWithItsConnectionIsSentAgain() {
+    rig.submit(ANA, stage(1));
+    ScriptedWorker worker = rig.dial();
+    worker.working = false;
+    worker.reset();
+    worker.dial(false);
+    assertThat(worker.working).isTrue();
+    assertThat(worker.token()).isEqualTo(1);
+  }
+
+  @Test
+  void taskThatKillsItsWorkersFailsWithTheCause() {
+    String job = rig.submit(ANA, stage(1));
+    for (int i = 0; i < 20; i++) {
+      assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING);
+      rig.dial().die();
+    }
+    assertThat(rig.status(job).failure().message()).contains("signal 9");
+  }
+
+  @Test
+  void progressRestoresTheBudget() {
+    String job = rig.submit(ANA, stage(1));
+    for (int i = 1; i < 60; i++) {
+      ScriptedWorker worker = rig.dial();
+      worker.commit(Commit.Kind.PERIODIC, i);
+      worker.die();
+    }
+    rig.dial().finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void badInputFailsAtOnceAndJobCodeOnTheThirdTry() {
+    String bad = rig.submit(ANA, stage(1));
+    ScriptedWorker worker = rig.dial();
+    worker.fail(Failure.Cause.BAD_INPUT, "");
+    assertThat(rig.status(bad).failure().message()).isEqualTo("it broke");
+
+    String throwing = rig.submit(ANA, stage(1));
+    for (int i = 0; i < 3; i++) {
+      assertThat(rig.status(throwing).state()).isEqualTo(JobState.RUNNING);
+      worker.fail(Failure.Cause.JOB_CODE, "");
+    }
+    assertThat(rig.status(throwing).state()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void badHostDoesNotUseUpBudgets() {
+    String job = rig.submit(ANA, stage(8));
+    ScriptedWorker good = rig.dial("good");
+    List<ScriptedWorker> bad = Stream.generate(() -> rig.dial("bad")).limit(4).toList();
+    for (int round = 1; round < 50; round++) {
+      good.commit(Commit.Kind.PERIODIC, round);
+      bad.stream()
+          .filter(worker -> worker.working)
+          .forEach(worker -> worker.fail(Failure.Cause.JOB_CODE, ""));
+    }
+    assertThat(bad).noneMatch(worker -> worker.working);
+    while (good.working) {
+      good.finish();
+    }
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rig.status(job).counts().failures()).isBetween(3L, 8L);
+  }
+
+  @Test
+  void spinningTaskFailsInBoundedTime() {
+    String job = rig.submit(ANA, stage(1));
+    for (int seconds = 30; seconds <= 240; seconds *= 2) {
+      rig.dial().stuck = true;
+      rig.passSeconds(seconds + 2);
+    }
+    assertThat(rig.status(job).failure().message()).contains("no progress");
+  }
+}

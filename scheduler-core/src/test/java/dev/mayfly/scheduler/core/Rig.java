@@ -1,0 +1,238 @@
+package dev.mayfly.scheduler.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.LogEntry;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.TaskSpec;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * One core with a log that commits at once, storage that a test can break, and scripted workers.
+ */
+final class Rig {
+  static final Event.Caller ANA = new Event.Caller("ana", false);
+  static final Event.Caller BO = new Event.Caller("bo", false);
+
+  final Set<String> objects = new LinkedHashSet<>();
+  final List<Effect.WriteManifest> manifests = new ArrayList<>();
+  final List<Long> invocations = new ArrayList<>();
+  final List<Effect.Applied> applied = new ArrayList<>();
+  final List<ScriptedWorker> workers = new ArrayList<>();
+  PublishedVersion published = PublishedVersion.getDefaultInstance();
+  Predicate<Effect.StorageWork> storageFails = _ -> false;
+  boolean logStalled;
+  SchedulerCore core;
+  Instant now = Instant.parse("2027-01-05T00:00:00Z");
+
+  private final Settings settings;
+  private final Random random = new Random(1);
+  private final Deque<Effect> effects = new ArrayDeque<>();
+  private final List<LogRecord> proposed = new ArrayList<>();
+  private final Map<Long, Effect> answers = new HashMap<>();
+  private long numbers;
+
+  Rig(int slots) {
+    Settings base = Settings.DEFAULTS;
+    settings =
+        new Settings(
+            slots,
+            base.heartbeat(),
+            base.lease(),
+            base.workerLifetime(),
+            base.idleTimeout(),
+            base.dialTimeout(),
+            base.stuckAfter(),
+            base.reservation(),
+            base.history(),
+            3,
+            6,
+            4,
+            10_000);
+    core = new SchedulerCore(settings, random, effects::add);
+    core.lead(now);
+  }
+
+  static StageSpec.Builder stage(int tasks, Integer... inputs) {
+    StageSpec.Builder stage = StageSpec.newBuilder().setName("stage").addAllInputs(List.of(inputs));
+    for (int i = 0; i < tasks; i++) {
+      stage.addTasks(TaskSpec.newBuilder().setEnd(100));
+    }
+    return stage;
+  }
+
+  long nextNumber() {
+    return ++numbers;
+  }
+
+  Effect request(Function<Long, Event> event) {
+    long request = nextNumber();
+    handle(event.apply(request));
+    return answers.get(request);
+  }
+
+  Effect reserve(Event.Caller caller, ReserveRequest body) {
+    return request(number -> new Event.Reserve(number, caller, body, published));
+  }
+
+  Effect reserve(Event.Caller caller, String output) {
+    return reserve(
+        caller,
+        new ReserveRequest("key" + nextNumber(), "hash", now.toEpochMilli(), output, false));
+  }
+
+  Effect plan(Event.Caller caller, String job, StageSpec.Builder... stages) {
+    JobSpec.Builder spec = JobSpec.newBuilder().setName("job");
+    Arrays.stream(stages).forEach(spec::addStages);
+    return request(number -> new Event.Submit(number, caller, job, spec.build()));
+  }
+
+  String submit(Event.Caller caller, StageSpec.Builder... stages) {
+    return idOf(plan(caller, idOf(reserve(caller, "out" + nextNumber())), stages));
+  }
+
+  static String idOf(Effect answer) {
+    assertThat(answer).isInstanceOf(Effect.Answer.class);
+    return ((Effect.Answer) answer).status().id();
+  }
+
+  static Refusal refusalOf(Effect answer) {
+    assertThat(answer).isInstanceOf(Effect.Refuse.class);
+    return ((Effect.Refuse) answer).refusal();
+  }
+
+  JobStatus status(String job) {
+    return core.job(job).orElseThrow();
+  }
+
+  Outcome lastCommitOutcome() {
+    return applied.stream().filter(each -> each.record().hasCommit()).toList().getLast().outcome();
+  }
+
+  ScriptedWorker dial() {
+    return dial("host");
+  }
+
+  ScriptedWorker dial(String host) {
+    ScriptedWorker worker =
+        new ScriptedWorker(
+            this, host, invocations.isEmpty() ? nextNumber() : invocations.removeFirst());
+    workers.add(worker);
+    worker.dial(false);
+    return worker;
+  }
+
+  /** Another member takes over from a snapshot. What was only proposed is lost. */
+  void failOver() {
+    byte[] snapshot = core.snapshot();
+    proposed.clear();
+    invocations.clear();
+    workers.forEach(worker -> worker.connection = 0);
+    core = new SchedulerCore(settings, random, effects::add);
+    core.restore(snapshot);
+    assertThat(core.snapshot()).isEqualTo(snapshot);
+    core.lead(now);
+    settle();
+  }
+
+  /** Ticks, while connected workers send a heartbeat each second. */
+  void pass(Duration duration) {
+    for (long ms = 0; ms < duration.toMillis(); ms += 100) {
+      now = now.plusMillis(100);
+      if (now.toEpochMilli() % 1000 == 0) {
+        List.copyOf(workers).forEach(ScriptedWorker::beat);
+      }
+      handle(new Event.Tick());
+    }
+  }
+
+  void passSeconds(int seconds) {
+    pass(Duration.ofSeconds(seconds));
+  }
+
+  void handle(Event event) {
+    core.handle(event, now);
+    settle();
+  }
+
+  private void settle() {
+    while (!effects.isEmpty() || (!proposed.isEmpty() && !logStalled)) {
+      if (!effects.isEmpty()) {
+        perform(effects.remove());
+        continue;
+      }
+      LogEntry entry =
+          LogEntry.newBuilder()
+              .setFormatVersion(SchedulerCore.LOG_FORMAT)
+              .addAllRecords(proposed)
+              .build();
+      proposed.clear();
+      core.apply(entry, now);
+    }
+  }
+
+  private void perform(Effect effect) {
+    switch (effect) {
+      case Effect.Propose(LogRecord record) -> proposed.add(record);
+      case Effect.Send send ->
+          on(send.connection()).forEach(worker -> worker.receive(send.message()));
+      case Effect.Close close -> on(close.connection()).forEach(worker -> worker.connection = 0);
+      case Effect.Invoke(long invocation) -> invocations.add(invocation);
+      case Effect.Answer answer -> answers.put(answer.request(), answer);
+      case Effect.Refuse refuse -> answers.put(refuse.request(), refuse);
+      case Effect.Applied record -> applied.add(record);
+      case Effect.Chore chore ->
+          core.handle(new Event.ChoreEnded(chore.chore(), work(chore.work())), now);
+      case Effect.JobEnded _, Effect.Measured _ -> {}
+    }
+  }
+
+  private Stream<ScriptedWorker> on(long connection) {
+    return workers.stream().filter(worker -> worker.connection == connection);
+  }
+
+  private Event.ChoreResult work(Effect.StorageWork work) {
+    if (storageFails.test(work)) {
+      return new Event.Failed("503 SlowDown");
+    }
+    switch (work) {
+      case Effect.CheckOutput check -> {
+        return new Event.Checked(
+            check.files().stream()
+                .map(ObjectRef::getKey)
+                .filter(key -> !objects.contains(key))
+                .toList(),
+            published);
+      }
+      case Effect.ListKeys(String prefix) -> {
+        return new Event.Listed(objects.stream().filter(key -> key.startsWith(prefix)).toList());
+      }
+      case Effect.Put put -> objects.add(put.key());
+      case Effect.WriteManifest manifest -> manifests.add(manifest);
+      case Effect.Delete(List<String> keys) -> keys.forEach(objects::remove);
+      case Effect.AbortUploads _ -> {}
+    }
+    return new Event.Done();
+  }
+}

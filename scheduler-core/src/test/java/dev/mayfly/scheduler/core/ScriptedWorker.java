@@ -1,0 +1,159 @@
+package dev.mayfly.scheduler.core;
+
+import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.CheckpointId;
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.proto.Hello;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.Layout;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A worker that does only what its test tells it, apart from heartbeats. */
+final class ScriptedWorker {
+  final String id;
+  final long invocation;
+  final List<ToWorker> inbox = new ArrayList<>();
+  long connection;
+  Grant grant;
+  boolean working;
+  boolean silent;
+  boolean stuck;
+  long position;
+  long positionsPerBeat;
+  long timeLeftMs = 500_000;
+
+  private final Rig rig;
+  private final String host;
+  private CheckpointId head;
+  private long progress;
+
+  ScriptedWorker(Rig rig, String host, long invocation) {
+    this.rig = rig;
+    this.host = host;
+    this.invocation = invocation;
+    id = "worker" + rig.nextNumber();
+  }
+
+  void dial(boolean ticketExpired) {
+    connection = rig.nextNumber();
+    Hello.Builder hello =
+        Hello.newBuilder().setHost(host).setMemoryMb(2048).setTimeLeftMs(timeLeftMs);
+    if (working) {
+      hello.setLease(grant.getLease());
+    }
+    rig.handle(new Event.Dialled(connection, id, invocation, ticketExpired, hello.build()));
+  }
+
+  void reset() {
+    long closed = connection;
+    connection = 0;
+    rig.handle(new Event.Disconnected(closed));
+  }
+
+  void receive(ToWorker message) {
+    inbox.add(message);
+    if (message.hasGrant()) {
+      grant = message.getGrant();
+      head = grant.getHead().getId();
+      position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
+      working = true;
+    } else if (working && message.hasLeaseLost() && message.getLeaseLost().getToken() == token()) {
+      working = false;
+    }
+  }
+
+  long token() {
+    return grant.getLease().getToken();
+  }
+
+  boolean got(ToWorker.MessageCase kind) {
+    return inbox.stream().anyMatch(message -> message.getMessageCase() == kind);
+  }
+
+  void beat() {
+    if (connection == 0 || silent) {
+      return;
+    }
+    Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setTimeLeftMs(timeLeftMs);
+    if (working) {
+      position = Math.min(grant.getEnd(), position + positionsPerBeat);
+      progress += stuck ? 0 : 1;
+      heartbeat
+          .setToken(token())
+          .setPhase(Heartbeat.Phase.RUNNING)
+          .setPosition(position)
+          .setProgress(progress);
+    }
+    send(FromWorker.newBuilder().setHeartbeat(heartbeat));
+  }
+
+  /** Writes one segment and prepares the commit that names it. */
+  Commit.Builder prepare(Commit.Kind kind, long at) {
+    CheckpointId next =
+        CheckpointId.newBuilder()
+            .setToken(token())
+            .setSequence(head.getToken() == token() ? head.getSequence() + 1 : 1)
+            .build();
+    String key =
+        Layout.jobFolder(grant.getLease().getJob())
+            + Layout.attemptFolder(token(), id)
+            + rig.nextNumber();
+    rig.objects.add(key);
+    Checkpoint.Builder checkpoint =
+        Checkpoint.newBuilder()
+            .setId(next)
+            .setPredecessor(head)
+            .setPosition(at)
+            .addSegments(ObjectRef.newBuilder().setKey(key));
+    head = next;
+    return Commit.newBuilder()
+        .setLease(grant.getLease())
+        .setKind(kind)
+        .setCheckpoint(checkpoint)
+        .setTimeLeftMs(timeLeftMs);
+  }
+
+  /** Returns the key of the commit's segment. */
+  String commit(Commit.Kind kind, long at) {
+    Commit.Builder commit = prepare(kind, at);
+    working &= kind == Commit.Kind.PERIODIC;
+    send(commit);
+    return commit.getCheckpoint().getSegments(0).getKey();
+  }
+
+  String finish() {
+    return commit(Commit.Kind.FINISHED, grant.getEnd());
+  }
+
+  void fail(Failure.Cause cause, String lostKey) {
+    working = false;
+    send(
+        FromWorker.newBuilder()
+            .setFailure(
+                Failure.newBuilder()
+                    .setLease(grant.getLease())
+                    .setCause(cause)
+                    .setMessage("it broke")
+                    .setLostKey(lostKey)
+                    .setTimeLeftMs(timeLeftMs)));
+  }
+
+  void die() {
+    reset();
+    rig.handle(new Event.InvocationEnded(invocation, Event.InvocationResult.DIED, "signal 9"));
+  }
+
+  void send(Commit.Builder commit) {
+    send(FromWorker.newBuilder().setCommit(commit));
+  }
+
+  private void send(FromWorker.Builder message) {
+    rig.handle(new Event.Received(connection, message.build()));
+  }
+}
