@@ -24,5 +24,15 @@
       <artifactId>mayfly-operators</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-worker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,52 @@
+package dev.mayfly.worker;
+
+import dev.mayfly.worker.lambda.RuntimeLoop;
+import dev.mayfly.worker.session.Worker;
+import dev.mayfly.worker.training.Training;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Map;
+
+/** Serves invocations until the platform ends the process. */
+public final class WorkerMain {
+  private static final String RUNTIME_API = "AWS_LAMBDA_RUNTIME_API";
+
+  private WorkerMain() {}
+
+  public static void main(String[] arguments) {
+    PrintStream errors = System.err;
+    try {
+      if (List.of(arguments).equals(List.of("--train"))) {
+        Training.run();
+        // An orderly exit is what writes the cache.
+        System.exit(0);
+      } else if (arguments.length > 0 || System.getenv(RUNTIME_API) == null) {
+        errors.println(
+            "a platform starts the worker, with " + RUNTIME_API + " set; or use --train");
+      } else {
+        serve(System.getenv());
+      }
+    } catch (IOException | IllegalArgumentException e) {
+      errors.println("the worker cannot go on: " + e.getMessage());
+    } catch (Throwable e) {
+      e.printStackTrace(errors);
+    } finally {
+      // Neither the threads nor the shutdown hooks of job code may keep the process alive.
+      Runtime.getRuntime().halt(1);
+    }
+  }
+
+  private static void serve(Map<String, String> environment)
+      throws IOException, InterruptedException {
+    RuntimeLoop runtime = new RuntimeLoop(environment.getOrDefault(RUNTIME_API, ""));
+    Worker worker;
+    try {
+      worker = Worker.ofProcess(environment);
+    } catch (IOException | IllegalArgumentException e) {
+      runtime.reportInitError(String.valueOf(e.getMessage()));
+      throw e;
+    }
+    while (runtime.serveNext(worker)) {}
+  }
+}

@@ -1,0 +1,94 @@
+package dev.mayfly.worker.lease;
+
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.ObjectRef;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+
+/** Learns what one attempt's checkpoints cost, and from that how often to take them. */
+final class CheckpointPacer {
+  /** Holds 3,000 workers to 600 checkpoints a second. */
+  private static final Duration FLOOR = Duration.ofSeconds(5);
+
+  /** The work that a log record, or an object that others must read, is worth. */
+  private static final Duration REQUEST_COST = Duration.ofMillis(25);
+
+  private static final Duration ASSUMED_TIME_TO_LOSS = Duration.ofMinutes(30);
+
+  /** About half of a Lambda sandbox's bandwidth. Used until a save has been timed. */
+  private static final double ASSUMED_BYTES_PER_SECOND = 40e6;
+
+  /**
+   * A stage ends with its unluckiest task, which the mean loss in Young's formula ignores. So
+   * checkpoints may always take one part in this many of the time.
+   */
+  private static final int AFFORDABLE_PARTS = 100;
+
+  private final Duration timeToLoss;
+  private final Duration floor;
+  private final Duration ceiling;
+  private final RandomGenerator random;
+  private long bytes;
+  private Duration cost;
+  private Duration saveTime;
+  private Duration measuredAt = Duration.ZERO;
+
+  CheckpointPacer(Grant grant, Duration lifetime, RandomGenerator random) {
+    this.random = random;
+    long told = grant.getMeanTimeToLossMs();
+    timeToLoss = told > 0 ? Duration.ofMillis(told) : ASSUMED_TIME_TO_LOSS;
+    // A few checkpoints in each life keep the estimate for its hand-off current.
+    ceiling = lifetime.dividedBy(3);
+    floor = Times.min(FLOOR, ceiling);
+    bytes = grant.getHead().getState().getStored().getLength();
+    for (ObjectRef kept : grant.getHead().getKeptList()) {
+      bytes += kept.getSize();
+    }
+    // Kept objects are not written again.
+    saveTime = transferTime(grant.getHead().getState().getStored().getLength());
+    cost = saveTime.plus(REQUEST_COST.multipliedBy(3));
+  }
+
+  private static Duration transferTime(long bytes) {
+    return Times.ofSeconds(bytes / ASSUMED_BYTES_PER_SECOND);
+  }
+
+  /** The size of the state, as last seen. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** How long the next checkpoint should take, from asking for it until it is durable. */
+  Duration saveTime() {
+    return saveTime;
+  }
+
+  /** Returns when the first checkpoint is due. */
+  Duration restored(Duration now, Duration handOffAt) {
+    measuredAt = now;
+    // The state's size is unknown until it is saved once, so do that with time to spare.
+    Duration halfway = Times.max(handOffAt.minus(now).dividedBy(2), floor);
+    return now.plus(Times.min(interval(), halfway));
+  }
+
+  /** Takes in a checkpoint that was asked for at {@code askedAt}. Returns when the next is due. */
+  Duration measured(Saved saved, Duration askedAt, Duration now) {
+    cost = saved.pause().plus(REQUEST_COST.multipliedBy(saved.objects() + 1L));
+    Duration due = Times.max(askedAt.plus(saved.pause()).plus(interval()), now);
+    double grown = Math.max(0, saved.bytes() - bytes) / (saved.bytes() + 1.0);
+    double horizon =
+        Times.seconds(due.minus(askedAt))
+            / Math.max(0.001, Times.seconds(askedAt.minus(measuredAt)));
+    saveTime = Times.scale(now.minus(askedAt), Math.min(3, 1 + grown * horizon));
+    bytes = saved.bytes();
+    measuredAt = askedAt;
+    return due;
+  }
+
+  private Duration interval() {
+    Duration young =
+        Times.ofSeconds(Math.sqrt(2 * Times.seconds(cost) * Times.seconds(timeToLoss)));
+    Duration best = Times.min(young, cost.multipliedBy(AFFORDABLE_PARTS));
+    return Times.scale(Times.clamp(best, floor, ceiling), 1 + 0.25 * random.nextDouble());
+  }
+}

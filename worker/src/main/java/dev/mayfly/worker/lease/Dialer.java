@@ -1,0 +1,160 @@
+package dev.mayfly.worker.lease;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Looks for the leader. Dials overlap, so a member that hangs delays the others only by a moment,
+ * but a member never has two at once: its answers to them could cancel each other.
+ */
+final class Dialer {
+  private static final Duration HEAD_START = Duration.ofMillis(250);
+  private static final Duration ANSWER_LIMIT = Duration.ofSeconds(3);
+  private static final Duration FIRST_BACKOFF = Duration.ofMillis(100);
+  private static final Duration LONGEST_BACKOFF = Duration.ofMillis(700);
+  private static final int MOST_MEMBERS = 16;
+  private static final int NONE = 0;
+
+  private static final class Member {
+    final String address;
+    int connection = NONE;
+
+    /** While it is being dialled, when to give up. Otherwise, when it may be dialled again. */
+    Duration due = Duration.ZERO;
+
+    Duration backoff = FIRST_BACKOFF;
+    String problem = "no answer";
+
+    Member(String address) {
+      this.address = address;
+    }
+  }
+
+  /** In the order in which to try them. */
+  private final List<Member> members = new ArrayList<>();
+
+  private final RandomGenerator random;
+  private final Consumer<Action> actions;
+  private Duration nextDialAt = Duration.ZERO;
+  private int lastConnection;
+
+  Dialer(List<String> addresses, RandomGenerator random, Consumer<Action> actions) {
+    this.random = random;
+    this.actions = actions;
+    for (String address : addresses) {
+      member(address);
+    }
+  }
+
+  void tick(Duration now) {
+    for (Member member : members) {
+      if (member.connection != NONE && Times.reached(now, member.due)) {
+        fail(member, "no answer in " + Times.describe(ANSWER_LIMIT), now);
+      }
+    }
+    for (Member member : members) {
+      if (member.connection == NONE && Times.reached(now, Times.max(member.due, nextDialAt))) {
+        member.connection = ++lastConnection;
+        member.due = now.plus(ANSWER_LIMIT);
+        nextDialAt = now.plus(HEAD_START);
+        members.remove(member);
+        members.addLast(member);
+        actions.accept(new Action.Dial(member.connection, member.address));
+        return;
+      }
+    }
+  }
+
+  Duration nextTick() {
+    Duration next = Times.NEVER;
+    for (Member member : members) {
+      boolean dialling = member.connection != NONE;
+      next = Times.min(next, dialling ? member.due : Times.max(member.due, nextDialAt));
+    }
+    return next;
+  }
+
+  boolean isDialling(int connection) {
+    return dialled(connection).isPresent();
+  }
+
+  void failed(int connection, String problem, Duration now) {
+    dialled(connection).ifPresent(member -> fail(member, problem, now));
+  }
+
+  /** Tries {@code leader} next. */
+  void prefer(String leader) {
+    if (!leader.isEmpty()) {
+      putFirst(member(leader));
+    }
+  }
+
+  /** Ends the search: keeps this connection, and drops the others. */
+  void found(int connection) {
+    dialled(connection).ifPresent(this::putFirst);
+    for (Member member : members) {
+      if (member.connection != NONE && member.connection != connection) {
+        actions.accept(new Action.Close(member.connection));
+      }
+      member.connection = NONE;
+      member.due = Duration.ZERO;
+      member.backoff = FIRST_BACKOFF;
+    }
+  }
+
+  /** Starts a new search with the last leader. The pause spreads workers that were cut together. */
+  void restart(String problem, Duration now) {
+    members.getFirst().problem = problem;
+    nextDialAt = now.plus(Times.scale(HEAD_START, random.nextDouble()));
+  }
+
+  /** Says what went wrong with each address. */
+  String problems() {
+    StringJoiner text = new StringJoiner("; ");
+    for (Member member : members) {
+      text.add(member.address + ": " + member.problem);
+    }
+    return text.toString();
+  }
+
+  private void fail(Member member, String problem, Duration now) {
+    actions.accept(new Action.Close(member.connection));
+    member.connection = NONE;
+    member.problem = problem;
+    member.due = now.plus(Times.scale(member.backoff, 0.5 + 0.5 * random.nextDouble()));
+    member.backoff = Times.min(member.backoff.multipliedBy(2), LONGEST_BACKOFF);
+    nextDialAt = now;
+  }
+
+  private void putFirst(Member member) {
+    members.remove(member);
+    members.addFirst(member);
+  }
+
+  private Optional<Member> dialled(int connection) {
+    for (Member member : members) {
+      if (member.connection == connection) {
+        return Optional.of(member);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private Member member(String address) {
+    for (Member member : members) {
+      if (member.address.equals(address)) {
+        return member;
+      }
+    }
+    if (members.size() >= MOST_MEMBERS) {
+      return members.getFirst();
+    }
+    members.add(new Member(address));
+    return members.getLast();
+  }
+}

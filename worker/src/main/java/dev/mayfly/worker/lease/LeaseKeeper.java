@@ -1,0 +1,265 @@
+package dev.mayfly.worker.lease;
+
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.Goodbye;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.proto.Hello;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.Frames;
+import dev.mayfly.worker.lease.Action.How;
+import dev.mayfly.worker.lease.Action.Reason;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one run of an invocation decides. Reports and the time go in, and {@link Action}s come
+ * out. Every {@code now} is the time since the invocation began, and never goes back.
+ *
+ * <p>The driver calls {@link #tick} at the start and whenever {@link #nextTick} comes, which any
+ * call may change. Reports about an old connection or attempt are ignored. Not thread-safe.
+ */
+public final class LeaseKeeper {
+  /** Longer than any cut or election that a lease could survive. */
+  private static final Duration PATIENCE_WITH_LEASE = Duration.ofSeconds(90);
+
+  /** An idle worker has nothing to lose, and is billed. */
+  private static final Duration PATIENCE_WHEN_IDLE = Duration.ofSeconds(15);
+
+  /** How long an attempt has to stop, and a worker with no heap left has to say so. */
+  private static final Duration GRACE = Duration.ofSeconds(5);
+
+  private static final long NOBODY = 0;
+
+  private final Identity identity;
+  private final Lifetime lifetime;
+  private final RandomGenerator random;
+  private final Consumer<Action> driver;
+  private final Link link;
+  private @Nullable Tenure tenure;
+  private long highestToken;
+
+  /** The attempt that occupies the task thread, which may outlast its lease. */
+  private long running = NOBODY;
+
+  private Duration stopBy = Times.NEVER;
+  private Duration exitBy = Times.NEVER;
+  private boolean retired;
+  private boolean ended;
+
+  /**
+   * Creates a keeper that has not dialled yet.
+   *
+   * @param lifetime when the platform will kill the worker
+   */
+  public LeaseKeeper(
+      Identity identity, Duration lifetime, RandomGenerator random, Consumer<Action> driver) {
+    this.identity = identity;
+    this.lifetime = new Lifetime(lifetime, random);
+    this.random = random;
+    this.driver = driver;
+    this.link = new Link(identity.invocation().schedulers(), random, this::emit);
+  }
+
+  /** A dial got through. */
+  public void connected(int connection, Duration now) {
+    if (link.owns(connection)) {
+      Hello.Builder hello =
+          Hello.newBuilder()
+              .setProtocolVersion(Frames.PROTOCOL_VERSION)
+              .setTicket(identity.invocation().ticket())
+              .setSecret(identity.secret())
+              .setHost(identity.host())
+              .setMemoryMb(identity.memoryMb())
+              .setTimeLeftMs(timeLeft(now).toMillis());
+      if (tenure != null) {
+        hello.setLease(tenure.lease());
+      }
+      emit(new Action.Send(connection, FromWorker.newBuilder().setHello(hello).build()));
+    }
+  }
+
+  /** A dial failed, or a connection broke. */
+  public void closed(int connection, String problem, Duration now) {
+    link.closed(connection, problem, now);
+    tick(now);
+  }
+
+  /** A scheduler sent a message. */
+  public void received(int connection, ToWorker message, Duration now) {
+    if (ended || !link.owns(connection)) {
+      return;
+    }
+    link.heard();
+    switch (message.getMessageCase()) {
+      case WELCOME -> {
+        link.welcomed(connection, message.getWelcome(), now);
+        if (tenure != null) {
+          tenure.resend(now);
+        }
+      }
+      case REDIRECT -> link.redirected(connection, message.getRedirect().getLeader(), now);
+      case DISMISS ->
+          end(
+              message.getDismiss().getRefused() ? Reason.REFUSED : Reason.DISMISSED,
+              message.getDismiss().getReason());
+      case GRANT -> granted(message.getGrant(), now);
+      case COMMITTED -> {
+        if (tenure != null) {
+          tenure.committed(message.getCommitted().getId(), now).ifPresent(this::dropLease);
+        }
+      }
+      case LEASE_LOST -> ifHeld(message.getLeaseLost().getToken(), _ -> dropLease(How.LOST));
+      case YIELD -> ifHeld(message.getYield().getToken(), held -> held.giveBack(now));
+      case SAVE_NOW -> ifHeld(message.getSaveNow().getToken(), Tenure::saveNow);
+      case HEARTBEAT_ACK, MESSAGE_NOT_SET -> {}
+    }
+    tick(now);
+  }
+
+  /** Where an attempt has got to. Report it before each tick, for heartbeats to carry. */
+  public void progressed(long token, Heartbeat.Phase phase, long position, long progress) {
+    ifHeld(token, held -> held.progressed(phase, position, progress));
+  }
+
+  /** An attempt is about to take its first step. */
+  public void restored(long token, Duration now) {
+    ifHeld(token, held -> held.restored(now));
+  }
+
+  /** An attempt's checkpoint is durable in storage. */
+  public void saved(long token, Saved saved, Duration now) {
+    ifHeld(token, held -> held.saved(saved, now));
+    tick(now);
+  }
+
+  /** An attempt failed. The keeper fills in the failure's lease and time left. */
+  public void failed(long token, Failure failure, Duration now) {
+    if (failure.getCause() == Failure.Cause.OUT_OF_MEMORY) {
+      exitBy = Times.min(exitBy, now.plus(GRACE));
+      retired = true;
+      if (tenure != null) {
+        tenure.retire();
+      }
+    }
+    ifHeld(token, held -> held.fail(failure, now));
+    tick(now);
+  }
+
+  /** An attempt's code has returned, so another may start. */
+  public void stopped(long token, Duration now) {
+    if (running == token) {
+      running = NOBODY;
+      stopBy = Times.NEVER;
+      tick(now);
+    }
+  }
+
+  /** Does whatever is due. */
+  public void tick(Duration now) {
+    if (ended) {
+      return;
+    }
+    Tenure held = tenure;
+    if (held != null) {
+      if (running == NOBODY && held.start(now)) {
+        running = held.token();
+      }
+      held.tick(now);
+    }
+    if (running != NOBODY && (held == null || held.token() != running)) {
+      stopBy = Times.min(stopBy, now.plus(GRACE));
+    }
+    endIfDue(now);
+    link.tick(now);
+    if (link.isHeartbeatDue(now)) {
+      Heartbeat.Builder heartbeat = held == null ? Heartbeat.newBuilder() : held.describe();
+      link.heartbeat(heartbeat.setTimeLeftMs(timeLeft(now).toMillis()), now);
+    }
+  }
+
+  /** When {@link #tick} next has something to do. */
+  public Duration nextTick() {
+    if (ended) {
+      return Times.NEVER;
+    }
+    Duration next = tenure == null ? lifetime.handOffAt(Duration.ZERO) : tenure.nextTick();
+    next = Times.min(next, Times.min(link.nextTick(), giveUpAt()));
+    return Times.min(next, Times.min(lifetime.endAt(), Times.min(stopBy, exitBy)));
+  }
+
+  private void granted(Grant grant, Duration now) {
+    if (grant.getLease().getToken() > highestToken) {
+      highestToken = grant.getLease().getToken();
+      dropLease(How.LOST);
+      tenure = new Tenure(grant, lifetime, link, random, this::emit, now);
+      if (retired) {
+        tenure.retire(Failure.Cause.RETURNED, "the worker is ending", now);
+      }
+    }
+  }
+
+  private void endIfDue(Duration now) {
+    boolean idleAndDone = tenure == null && timeLeft(now).isZero();
+    boolean over = idleAndDone || Times.reached(now, lifetime.endAt());
+    if (!exitBy.equals(Times.NEVER) && (over || Times.reached(now, exitBy))) {
+      end(Reason.OUT_OF_MEMORY, "a task ran out of memory");
+    } else if (Times.reached(now, stopBy)) {
+      if (tenure != null) {
+        tenure.retire(Failure.Cause.RETURNED, "the worker's last task would not stop", now);
+      }
+      end(Reason.RUNAWAY, "job code still ran " + Times.describe(GRACE) + " after its lease ended");
+    } else if (Times.reached(now, giveUpAt()) || (over && highestToken == 0 && !link.isUp())) {
+      end(Reason.UNREACHABLE, link.problems());
+    } else if (over) {
+      end(
+          Reason.LIFETIME,
+          "ended " + Times.describe(lifetime.cap().minus(now)) + " before the cap");
+    }
+  }
+
+  private Duration giveUpAt() {
+    return link.downSince().plus(tenure == null ? PATIENCE_WHEN_IDLE : PATIENCE_WITH_LEASE);
+  }
+
+  private Duration timeLeft(Duration now) {
+    if (tenure != null) {
+      return tenure.timeLeft(now);
+    }
+    return retired
+        ? Duration.ZERO
+        : Times.max(lifetime.handOffAt(Duration.ZERO).minus(now), Duration.ZERO);
+  }
+
+  private void ifHeld(long token, Consumer<Tenure> change) {
+    if (tenure != null && tenure.token() == token) {
+      change.accept(tenure);
+    }
+  }
+
+  private void dropLease(How how) {
+    if (tenure != null) {
+      retired |= tenure.isRetiring();
+      tenure.stop(how);
+      tenure = null;
+    }
+  }
+
+  private void end(Reason reason, String detail) {
+    if (tenure == null && reason != Reason.DISMISSED && reason != Reason.REFUSED) {
+      link.send(FromWorker.newBuilder().setGoodbye(Goodbye.getDefaultInstance()).build());
+    }
+    dropLease(How.LOST);
+    emit(new Action.End(exitBy.equals(Times.NEVER) ? reason : Reason.OUT_OF_MEMORY, detail));
+    ended = true;
+  }
+
+  private void emit(Action action) {
+    if (!ended) {
+      driver.accept(action);
+    }
+  }
+}

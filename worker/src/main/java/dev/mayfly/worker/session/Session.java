@@ -1,0 +1,207 @@
+package dev.mayfly.worker.session;
+
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.worker.lease.Action;
+import dev.mayfly.worker.lease.Action.Reason;
+import dev.mayfly.worker.lease.Identity;
+import dev.mayfly.worker.lease.LeaseKeeper;
+import dev.mayfly.worker.lease.Saved;
+import dev.mayfly.worker.runner.Console;
+import dev.mayfly.worker.runner.Reports;
+import dev.mayfly.worker.runner.Run;
+import dev.mayfly.worker.runner.TaskThread;
+import dev.mayfly.worker.task.Attempt;
+import dev.mayfly.worker.task.Failures;
+import dev.mayfly.worker.task.Sandbox;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One invocation. Each thread brings its own news to the keeper under this object's lock, which is
+ * never held across a wait for the network or for job code. Once it has ended, whatever is left of
+ * its attempts and connections reports only here, to no effect.
+ */
+final class Session implements Connection.Listener, Reports {
+  private static final Duration HANG_UP_LIMIT = Duration.ofMillis(50);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(2);
+
+  /** What the process lends to each invocation. */
+  record Equipment(Route route, Sandbox sandbox, TaskThread taskThread, Console console) {}
+
+  private final String workerId;
+  private final long began;
+  private final Duration lifetime;
+  private final Equipment equipment;
+  private final LeaseKeeper keeper;
+  private final Map<Integer, Connection> connections = new HashMap<>();
+  private @Nullable Run run;
+  private Action.@Nullable End end;
+  private Duration wakeAt = Duration.ZERO;
+  private long tasks;
+
+  Session(
+      Identity identity,
+      long began,
+      Duration lifetime,
+      RandomGenerator random,
+      Equipment equipment) {
+    this.workerId = identity.workerId();
+    this.began = began;
+    this.lifetime = lifetime;
+    this.equipment = equipment;
+    keeper = new LeaseKeeper(identity, lifetime, random, this::perform);
+  }
+
+  Outcome run() throws InterruptedException {
+    Action.End ending = keepTime();
+    for (Connection connection : connections.values()) {
+      connection.finish(HANG_UP_LIMIT);
+    }
+    Duration spare = lifetime.minus(now()).dividedBy(2);
+    boolean reusable =
+        ending.reason() != Reason.OUT_OF_MEMORY
+            && ending.reason() != Reason.RUNAWAY
+            && equipment
+                .taskThread()
+                .awaitIdle(spare.compareTo(STOP_LIMIT) < 0 ? spare : STOP_LIMIT);
+    return new Outcome(workerId, ending.reason(), ending.detail(), tasks, reusable);
+  }
+
+  private synchronized Action.End keepTime() throws InterruptedException {
+    while (end == null) {
+      try {
+        wakeAt = keeper.nextTick();
+        TimeUnit.NANOSECONDS.timedWait(this, wakeAt.minus(now()).toNanos());
+        tell(keeper::tick);
+      } catch (OutOfMemoryError e) {
+        outOfMemory(e);
+      }
+    }
+    return end;
+  }
+
+  private Duration now() {
+    return Duration.ofNanos(System.nanoTime() - began);
+  }
+
+  private synchronized void tell(Consumer<Duration> news) {
+    if (end != null) {
+      return;
+    }
+    try {
+      if (run != null) {
+        Attempt attempt = run.attempt();
+        keeper.progressed(run.token(), attempt.phase(), attempt.position(), attempt.progress());
+      }
+      news.accept(now());
+      if (keeper.nextTick().compareTo(wakeAt) < 0) {
+        notifyAll();
+      }
+    } catch (OutOfMemoryError e) {
+      outOfMemory(e);
+    }
+  }
+
+  /** The task filled the heap, but another thread was the one to find it full. */
+  private void outOfMemory(OutOfMemoryError error) {
+    Failures.releaseReserve();
+    keeper.failed(run == null ? 0 : run.token(), Failures.describe(error).build(), now());
+    notifyAll();
+  }
+
+  private void perform(Action action) {
+    switch (action) {
+      case Action.Dial(int id, String address) -> {
+        Connection connection = new Connection(id, address, equipment.route(), this);
+        connections.put(id, connection);
+        connection.open();
+      }
+      case Action.Send(int id, var message) -> {
+        Connection connection = connections.get(id);
+        if (connection != null) {
+          connection.send(message);
+        }
+      }
+      case Action.Close(int id) -> {
+        Connection connection = connections.remove(id);
+        if (connection != null) {
+          connection.close();
+        }
+      }
+      case Action.Start(var grant) -> {
+        LeaseRef lease = grant.getLease();
+        String task = lease.getJob() + " " + lease.getStage() + " " + lease.getTask();
+        equipment.console().announce("attempt-start " + task + " " + lease.getToken());
+        tasks++;
+        run = new Run(equipment.sandbox(), grant, workerId, equipment.console(), this);
+        equipment.taskThread().start(run);
+      }
+      case Action.Save(long _, boolean last) -> {
+        if (run != null) {
+          run.requestSave(last);
+        }
+      }
+      case Action.Stop(long token, Action.How how) -> {
+        if (run != null) {
+          equipment.taskThread().stop(run);
+          run = null;
+        }
+        String word = how.name().toLowerCase(Locale.ROOT);
+        equipment.console().announce("attempt-end " + token + " " + word);
+      }
+      case Action.End ending -> {
+        end = ending;
+        notifyAll();
+      }
+    }
+  }
+
+  @Override
+  public void connected(int connection) {
+    tell(now -> keeper.connected(connection, now));
+  }
+
+  @Override
+  public void received(int connection, ToWorker message) {
+    tell(now -> keeper.received(connection, message, now));
+  }
+
+  @Override
+  public void closed(int connection, String problem) {
+    tell(now -> keeper.closed(connection, problem, now));
+  }
+
+  @Override
+  public void restored(long token) {
+    tell(
+        now -> {
+          if (run != null && run.token() == token) {
+            equipment.console().announce("attempt-running " + token);
+            keeper.restored(token, now);
+          }
+        });
+  }
+
+  @Override
+  public void saved(long token, Saved saved) {
+    tell(now -> keeper.saved(token, saved, now));
+  }
+
+  @Override
+  public void failed(long token, Failure failure) {
+    tell(now -> keeper.failed(token, failure, now));
+  }
+
+  @Override
+  public void stopped(long token) {
+    tell(now -> keeper.stopped(token, now));
+  }
+}

@@ -1,0 +1,81 @@
+package dev.mayfly.worker.session;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.protocol.Invocation;
+import dev.mayfly.protocol.WorkerIds;
+import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.worker.lease.Identity;
+import dev.mayfly.worker.runner.Console;
+import dev.mayfly.worker.runner.TaskThread;
+import dev.mayfly.worker.task.Failures;
+import dev.mayfly.worker.task.Sandbox;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Random;
+
+/** A warm sandbox, which serves one invocation after another. */
+public final class Worker implements AutoCloseable {
+  private final SecureRandom secrets = new SecureRandom();
+  private final Route route;
+  private final Sandbox sandbox;
+  private final Console console;
+  private final String host;
+  private final int memoryMb;
+  private final TaskThread taskThread;
+
+  /** Sets up a worker from the variables that docs/worker.md lists. */
+  public Worker(Map<String, String> environment, ObjectStore store, Console console)
+      throws IOException {
+    this.console = console;
+    route = Route.fromEnvironment(environment);
+    // Lambda does not say which machine a sandbox is on, so there each counts as its own host.
+    host =
+        environment.getOrDefault(
+            "MAYFLY_HOST", environment.getOrDefault("AWS_LAMBDA_LOG_STREAM_NAME", ""));
+    memoryMb =
+        Integer.parseInt(environment.getOrDefault("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", "2048"));
+    Path scratch =
+        Path.of(environment.getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
+    sandbox =
+        new Sandbox(
+            store, Worker.class.getClassLoader(), scratch, Runtime.getRuntime().maxMemory());
+    taskThread = new TaskThread();
+    Failures.holdReserve();
+  }
+
+  /** Sets up the one worker of this process, which takes over its standard streams. */
+  public static Worker ofProcess(Map<String, String> environment) throws IOException {
+    Console console = new Console(new FileOutputStream(FileDescriptor.out));
+    Worker worker =
+        new Worker(environment, new S3Store(StorageSettings.fromEnvironment(environment)), console);
+    console.takeOverSystemStreams();
+    return worker;
+  }
+
+  /**
+   * Dials back and works until there is a reason to stop. The calling thread keeps the time.
+   *
+   * @param lifetime how long from now the platform will kill the process
+   */
+  public Outcome serve(Invocation invocation, Duration lifetime) throws InterruptedException {
+    long began = System.nanoTime();
+    byte[] secret = new byte[WorkerIds.SECRET_BYTES];
+    secrets.nextBytes(secret);
+    Identity identity = new Identity(invocation, ByteString.copyFrom(secret), host, memoryMb);
+    Session.Equipment equipment = new Session.Equipment(route, sandbox, taskThread, console);
+    return new Session(identity, began, lifetime, new Random(secrets.nextLong()), equipment).run();
+  }
+
+  @Override
+  public void close() {
+    taskThread.close();
+    sandbox.close();
+  }
+}

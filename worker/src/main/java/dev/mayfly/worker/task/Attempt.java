@@ -1,0 +1,248 @@
+package dev.mayfly.worker.task;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.LostObjectException;
+import dev.mayfly.api.task.ResumableTask;
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.Heartbeat.Phase;
+import dev.mayfly.proto.Slice;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.Limits;
+import dev.mayfly.worker.lease.Saved;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.ObjectInputStream;
+import java.io.ObjectStreamClass;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of one task. One thread calls {@link #restore}, {@link #step}, {@link #save} and
+ * {@link #close}; any thread may watch its progress or {@link #abandon} it.
+ */
+public final class Attempt implements AutoCloseable {
+  private static final int STATE_BUFFER = 64 << 10;
+
+  /** Leaves room in a frame for the rest of a commit, or of the grant that resumes from it. */
+  private static final int CHECKPOINT_BYTES = Limits.FRAME_BYTES * 3 / 4;
+
+  private final Sandbox sandbox;
+  private final Grant grant;
+  private final String jobFolder;
+  private final Activity activity = new Activity();
+  private final Reads reads;
+  private final Writes writes;
+  private @Nullable ResumableTask task;
+  private volatile Phase phase = Phase.FETCHING;
+  private volatile long position;
+
+  /** Prepares an attempt, whose objects will bear the worker's id. */
+  public Attempt(Sandbox sandbox, Grant grant, String workerId) {
+    this.sandbox = sandbox;
+    this.grant = grant;
+    jobFolder = Layout.jobFolder(grant.getLease().getJob());
+    reads = new Reads(sandbox.store(), jobFolder, activity);
+    String folder = jobFolder + Layout.attemptFolder(grant.getLease().getToken(), workerId);
+    writes = new Writes(sandbox, folder, activity);
+    position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
+  }
+
+  /** Fetches the task and restores it. Makes the job's loader this thread's context loader. */
+  public void restore() throws Exception {
+    WarmStage stage = sandbox.stage(grant);
+    CompletableFuture<byte[]> code = fetch(grant.getCode());
+    CompletableFuture<byte[]> payload = fetch(grant.getPayload());
+    List<CompletableFuture<byte[]>> lists = new ArrayList<>();
+    for (Blob list : stage.missingInputs()) {
+      lists.add(fetch(list));
+    }
+    ClassLoader loader = sandbox.jars().loader(grant.getJar(), reads);
+    for (CompletableFuture<byte[]> list : lists) {
+      stage.addInput(list.get());
+    }
+    // The cache keeps its own copy, so that a task that scribbles cannot harm the next one.
+    byte[] payloadBytes = grant.getPayload().hasStored() ? payload.get().clone() : payload.get();
+    byte[] codeBytes = code.get();
+    InputStream state = reads.open(grant.getHead().getState());
+    phase = Phase.RUNNING;
+
+    Thread.currentThread().setContextClassLoader(loader);
+    task = deserialize(codeBytes, loader);
+    Optional<DataInputStream> saved =
+        grant.hasHead()
+            ? Optional.of(new DataInputStream(new BufferedInputStream(state, STATE_BUFFER)))
+            : Optional.empty();
+    task.restore(
+        new AttemptContext(grant, payloadBytes, saved, stage, reads, writes, sandbox.taskMemory()));
+    if (!Reads.isVerified(state)) {
+      reads.verify(grant.getHead().getState().getStored());
+    }
+  }
+
+  private CompletableFuture<byte[]> fetch(Blob blob) {
+    if (!blob.hasStored()) {
+      return CompletableFuture.completedFuture(blob.getInline().toByteArray());
+    }
+    Slice slice = blob.getStored();
+    byte[] cached = sandbox.blobs().get(slice.getSha256());
+    if (cached != null) {
+      return CompletableFuture.completedFuture(cached);
+    }
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (InputStream in = reads.open(blob)) {
+            byte[] bytes = new byte[Math.toIntExact(slice.getLength())];
+            new DataInputStream(in).readFully(bytes);
+            sandbox.blobs().put(slice.getSha256(), bytes);
+            return bytes;
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        sandbox.transfers());
+  }
+
+  private static ResumableTask deserialize(byte[] code, ClassLoader loader)
+      throws IOException, ClassNotFoundException {
+    try (ObjectInputStream in =
+        new ObjectInputStream(new ByteArrayInputStream(code)) {
+          @Override
+          protected Class<?> resolveClass(ObjectStreamClass type) throws ClassNotFoundException {
+            Class<?> primitive = Class.forPrimitiveName(type.getName());
+            return primitive != null ? primitive : Class.forName(type.getName(), false, loader);
+          }
+        }) {
+      return (ResumableTask) in.readObject();
+    }
+  }
+
+  /** Takes one step. Returns false if it was the last. */
+  public boolean step() throws Exception {
+    activity.checkLive();
+    boolean more = Objects.requireNonNull(task).step();
+    activity.stepped();
+    if (more) {
+      notePosition();
+    } else {
+      position = grant.getEnd();
+    }
+    return more;
+  }
+
+  private void notePosition() {
+    long now = Objects.requireNonNull(task).position();
+    if (now < position || now > grant.getEnd()) {
+      throw new BadInputException(
+          "the task's position went from %d to %d, but may only advance within [%d, %d]"
+              .formatted(position, now, grant.getStart(), grant.getEnd()));
+    }
+    position = now;
+  }
+
+  /**
+   * Takes a checkpoint, with a snapshot unless the task has finished. Stepping may go on at once.
+   * The result completes when all that the checkpoint names is durable.
+   */
+  public CompletableFuture<Saved> save(Saved.Sequel sequel) throws Exception {
+    long began = System.nanoTime();
+    long bytesBefore = writes.byteCount();
+    int objectsBefore = writes.objectCount();
+    Checkpoint.Builder builder = Checkpoint.newBuilder();
+    if (sequel != Saved.Sequel.FINISHES) {
+      phase = Phase.SAVING;
+      StateWriter state = new StateWriter(writes, jobFolder, builder);
+      Objects.requireNonNull(task).snapshot(state);
+      state.finish();
+      notePosition();
+      phase = Phase.RUNNING;
+    }
+    Writes.Batch batch = writes.takeBatch();
+    for (StoredObject segment : batch.segments()) {
+      builder.addSegments(ObjectRefs.toRef(segment));
+    }
+    Checkpoint checkpoint = builder.setPosition(position).build();
+    if (checkpoint.getSerializedSize() > CHECKPOINT_BYTES) {
+      throw new BadInputException(
+          "%d new segments and %d kept objects do not fit in one checkpoint: write fewer"
+              .formatted(checkpoint.getSegmentsCount(), checkpoint.getKeptCount()));
+    }
+    Duration pause = Duration.ofNanos(System.nanoTime() - began);
+    long bytes = writes.byteCount() - bytesBefore;
+    int objects = writes.objectCount() - objectsBefore;
+    return batch
+        .durable()
+        .thenApply(_ -> new Saved(sequel, checkpoint, activity.takeUsage(), pause, bytes, objects));
+  }
+
+  /** Describes why the attempt failed. This may read storage, to rule out a corrupt object. */
+  public Failure explain(Throwable thrown) {
+    Failure.Builder failure = Failures.describe(thrown);
+    if (failure.getCause() != Failure.Cause.LOST_OBJECT
+        && failure.getCause() != Failure.Cause.STORAGE) {
+      try {
+        reads.verifyUnfinished();
+      } catch (LostObjectException lost) {
+        lost.addSuppressed(thrown);
+        failure = Failures.describe(lost);
+      } catch (IOException e) {
+        // No evidence against the first explanation.
+      }
+    }
+    return failure.setPosition(position).setUsage(activity.takeUsage()).build();
+  }
+
+  /** What the attempt is doing. */
+  public Phase phase() {
+    return phase;
+  }
+
+  /** The position after the last step. */
+  public long position() {
+    return position;
+  }
+
+  /** Grows with every step, and every byte read or stored. */
+  public long progress() {
+    return activity.progress();
+  }
+
+  /** Makes every later step, read and write fail. */
+  public void abandon() {
+    activity.end();
+  }
+
+  /** Closes the task and lets go of its memory. Uploads go on. */
+  public void closeTask() {
+    ResumableTask closing = task;
+    task = null;
+    try {
+      if (closing != null) {
+        closing.close();
+      }
+    } catch (Throwable e) {
+      // The attempt's outcome is already settled. On a worker, this lands in the job's log.
+      System.err.println("closing the task failed: " + e);
+    }
+  }
+
+  @Override
+  public void close() {
+    closeTask();
+    abandon();
+    reads.close();
+    writes.close();
+  }
+}

@@ -1,0 +1,82 @@
+package dev.mayfly.worker.task;
+
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.api.task.Segment;
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.proto.Grant;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+
+/** An attempt as its task sees it. */
+record AttemptContext(
+    Grant grant,
+    byte[] payload,
+    Optional<DataInputStream> savedState,
+    WarmStage stage,
+    Reads reads,
+    Writes writes,
+    long memoryBudget)
+    implements TaskContext {
+
+  @Override
+  public int origin() {
+    return grant.getOrigin();
+  }
+
+  @Override
+  public long start() {
+    return grant.getStart();
+  }
+
+  @Override
+  public long end() {
+    return grant.getEnd();
+  }
+
+  @Override
+  public long position() {
+    return grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
+  }
+
+  @Override
+  public List<StoredObject> keptState() {
+    return grant.getHead().getKeptList().stream().map(ObjectRefs::toObject).toList();
+  }
+
+  @Override
+  public List<Segment> input(int index) {
+    return stage.input(index);
+  }
+
+  @Override
+  public InputStream read(InputFile file, long offset, long length) throws IOException {
+    return reads.open(file, offset, length);
+  }
+
+  @Override
+  public InputStream read(StoredObject object, long offset, long length) throws IOException {
+    writes.awaitDurable(object);
+    return reads.open(object, offset, length);
+  }
+
+  @Override
+  public ObjectWriter createSegment(String extension) throws IOException {
+    return writes.createSegment(extension);
+  }
+
+  @Override
+  public ObjectWriter createState() throws IOException {
+    return writes.createState();
+  }
+
+  @Override
+  public <T> T shared(String name, Callable<T> loader) throws Exception {
+    return stage.shared(name, loader);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.mayfly.worker.task;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.LostObjectException;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.Failure.Cause;
+import dev.mayfly.protocol.Limits;
+import java.io.InvalidClassException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Says whose fault an exception is, however deeply job code has wrapped it. */
+public final class Failures {
+  private static final int DEEPEST_CAUSE = 32;
+
+  /** When causes disagree, the first wins: a lost object explains the bad input that it led to. */
+  private static final List<Cause> PRECEDENCE =
+      List.of(Cause.OUT_OF_MEMORY, Cause.LOST_OBJECT, Cause.STORAGE, Cause.BAD_INPUT);
+
+  /** Heap that is set aside for reporting that the rest is full. */
+  private static final AtomicReference<byte[]> RESERVE = new AtomicReference<>();
+
+  private Failures() {}
+
+  /** Sets some heap aside until {@link #releaseReserve}. */
+  public static void holdReserve() {
+    RESERVE.set(new byte[512 << 10]);
+  }
+
+  /** Makes room to report an {@link OutOfMemoryError}. The process exits after that. */
+  public static void releaseReserve() {
+    RESERVE.set(null);
+  }
+
+  /** Returns the cause, message and trace of a failure. */
+  public static Failure.Builder describe(Throwable thrown) {
+    StringWriter trace = new StringWriter();
+    thrown.printStackTrace(new PrintWriter(trace));
+    Failure.Builder failure = Failure.newBuilder().setStackTrace(cut(trace.toString()));
+    List<Throwable> chain = new ArrayList<>();
+    for (Throwable t = thrown; t != null && chain.size() < DEEPEST_CAUSE; t = t.getCause()) {
+      chain.add(t);
+    }
+    for (Cause cause : PRECEDENCE) {
+      for (Throwable link : chain) {
+        if (causeOf(link) == cause) {
+          if (link instanceof LostObjectException lost) {
+            failure.setLostKey(lost.key());
+          }
+          return failure.setCause(cause).setMessage(cut(messageOf(link)));
+        }
+      }
+    }
+    return failure.setCause(Cause.JOB_CODE).setMessage(cut(thrown.toString()));
+  }
+
+  private static Cause causeOf(Throwable thrown) {
+    return switch (thrown) {
+      case OutOfMemoryError _ -> Cause.OUT_OF_MEMORY;
+      case LostObjectException _ -> Cause.LOST_OBJECT;
+      case StorageException _ -> Cause.STORAGE;
+      case BadInputException _,
+          ClassNotFoundException _,
+          InvalidClassException _,
+          UnsupportedClassVersionError _ ->
+          Cause.BAD_INPUT;
+      default -> Cause.JOB_CODE;
+    };
+  }
+
+  private static String messageOf(Throwable thrown) {
+    return switch (thrown) {
+      case ClassNotFoundException missing ->
+          "the class " + missing.getMessage() + " is not in the job's JAR";
+      case OutOfMemoryError error -> "the task ran out of memory: " + error.getMessage();
+      default -> String.valueOf(thrown.getMessage());
+    };
+  }
+
+  /** Keeps both ends, since a trace's root cause comes last. */
+  private static String cut(String text) {
+    String gap = "\n...\n";
+    int half = (Limits.FAILURE_TEXT - gap.length()) / 2;
+    return text.length() <= Limits.FAILURE_TEXT
+        ? text
+        : text.substring(0, half) + gap + text.substring(text.length() - half);
+  }
+}

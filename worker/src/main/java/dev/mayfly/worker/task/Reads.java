@@ -1,0 +1,210 @@
+package dev.mayfly.worker.task;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.LostObjectException;
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.Slice;
+import dev.mayfly.storage.NoSuchObjectException;
+import dev.mayfly.storage.ObjectChangedException;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt's reads: counted, checked, and failing with the right party's fault. Thread-safe. */
+final class Reads {
+  private static final int MOST_SUSPECTS = 8;
+
+  /**
+   * Bytes to read.
+   *
+   * @param etag set for a user's file, and only then
+   */
+  private record Range(
+      String key, long offset, long length, @Nullable String etag, Checksum checksum) {}
+
+  private final ObjectStore store;
+  private final String jobFolder;
+  private final Activity activity;
+  private final Set<Stream> open = ConcurrentHashMap.newKeySet();
+
+  /** The latest reads that have a checksum, but have not reached it. Guarded by itself. */
+  private final SequencedSet<Range> suspects = new LinkedHashSet<>();
+
+  Reads(ObjectStore store, String jobFolder, Activity activity) {
+    this.store = store;
+    this.jobFolder = jobFolder;
+    this.activity = activity;
+  }
+
+  InputStream open(InputFile file, long offset, long length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, file.size());
+    return open(new Range(file.key(), offset, length, file.etag(), Checksum.NONE));
+  }
+
+  InputStream open(StoredObject object, long offset, long length) throws IOException {
+    Objects.checkFromIndexSize(offset, length, object.size());
+    Checksum checksum = length == object.size() ? Checksum.crc32c(object.crc32c()) : Checksum.NONE;
+    return open(new Range(object.key(), offset, length, null, checksum));
+  }
+
+  InputStream open(Blob blob) throws IOException {
+    return blob.hasStored() ? open(range(blob.getStored())) : blob.getInline().newInput();
+  }
+
+  private Range range(Slice slice) {
+    Checksum checksum = Checksum.sha256(slice.getSha256());
+    return new Range(
+        jobFolder + slice.getName(), slice.getOffset(), slice.getLength(), null, checksum);
+  }
+
+  private InputStream open(Range range) throws IOException {
+    activity.checkLive();
+    if (range.length() == 0) {
+      return InputStream.nullInputStream();
+    }
+    activity.read();
+    Stream stream;
+    try {
+      stream =
+          new Stream(range, store.read(range.key(), range.offset(), range.length(), range.etag()));
+    } catch (IOException e) {
+      throw blame(range, e);
+    }
+    open.add(stream);
+    if (!range.checksum().equals(Checksum.NONE)) {
+      synchronized (suspects) {
+        suspects.addLast(range);
+        if (suspects.size() > MOST_SUSPECTS) {
+          suspects.removeFirst();
+        }
+      }
+    }
+    return stream;
+  }
+
+  /**
+   * Checks the objects that were read only in part. Their reader may have acted on corrupt bytes
+   * that no checksum has covered yet.
+   */
+  void verifyUnfinished() throws IOException {
+    List<Range> ranges;
+    synchronized (suspects) {
+      ranges = new ArrayList<>(suspects);
+    }
+    for (Range range : ranges) {
+      verify(range);
+    }
+  }
+
+  void verify(Slice slice) throws IOException {
+    verify(range(slice));
+  }
+
+  private void verify(Range range) throws IOException {
+    try (InputStream in = open(range)) {
+      in.transferTo(OutputStream.nullOutputStream());
+    }
+  }
+
+  /** Whether a stream from {@link #open(Blob)} has been read up to its checksum. */
+  static boolean isVerified(InputStream stream) {
+    return !(stream instanceof Stream stored) || stored.verified;
+  }
+
+  /** Closes the streams that job code left open. */
+  void close() {
+    for (Stream stream : open) {
+      stream.close();
+    }
+  }
+
+  private static IOException blame(Range range, IOException e) {
+    boolean missing = e instanceof NoSuchObjectException;
+    if (!missing && !(e instanceof ObjectChangedException)) {
+      return new StorageException("read", range.key(), e);
+    }
+    if (range.etag() != null) {
+      String change = missing ? " was deleted" : " has changed";
+      throw new BadInputException(range.key() + change + " since the job was planned", e);
+    }
+    return new LostObjectException(range.key(), missing ? "is missing" : "is cut short");
+  }
+
+  private final class Stream extends InputStream {
+    private final Range range;
+    private final InputStream in;
+    private final Checksum.Check check;
+    private long remaining;
+    private boolean verified;
+
+    Stream(Range range, InputStream in) {
+      this.range = range;
+      this.in = in;
+      check = range.checksum().start();
+      remaining = range.length();
+    }
+
+    @Override
+    public int read() throws IOException {
+      byte[] one = new byte[1];
+      return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      activity.checkLive();
+      if (verified) {
+        return length == 0 ? 0 : -1;
+      }
+      int count = remaining == 0 ? 0 : fill(buffer, offset, (int) Math.min(length, remaining));
+      check.update(buffer, offset, count);
+      activity.moved(count);
+      remaining -= count;
+      if (remaining == 0) {
+        close();
+        if (!check.passes()) {
+          throw new LostObjectException(range.key(), "fails its checksum");
+        }
+        verified = true;
+        synchronized (suspects) {
+          suspects.remove(range);
+        }
+      }
+      return count;
+    }
+
+    private int fill(byte[] buffer, int offset, int length) throws IOException {
+      try {
+        int count = in.read(buffer, offset, length);
+        if (count < 0) {
+          throw new ObjectChangedException(range.key());
+        }
+        return count;
+      } catch (IOException e) {
+        throw blame(range, e);
+      }
+    }
+
+    @Override
+    public void close() {
+      try {
+        if (open.remove(this)) {
+          in.close();
+        }
+      } catch (IOException e) {
+        // Nothing more is wanted from it.
+      }
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.mayfly.worker.task;
+
+import dev.mayfly.proto.Grant;
+import dev.mayfly.storage.ObjectStore;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What outlives attempts and invocations: caches, and the threads that move bytes. */
+public final class Sandbox implements AutoCloseable {
+  private static final int TRANSFER_THREADS = 8;
+  private static final Duration THREAD_IDLE_TIME = Duration.ofSeconds(10);
+
+  private final ObjectStore store;
+  private final long heap;
+  private final BlobCache blobs;
+  private final JobJars jars;
+  private final ThreadPoolExecutor transfers;
+  private @Nullable WarmStage stage;
+
+  /**
+   * Creates an empty sandbox.
+   *
+   * @param engine the loader of the API and the operators, and of all code in a job with no JAR
+   * @param scratch a folder for job JARs
+   * @param heap the bytes to divide between the task, the caches and uploads
+   */
+  public Sandbox(ObjectStore store, ClassLoader engine, Path scratch, long heap) {
+    this.store = store;
+    this.heap = heap;
+    blobs = new BlobCache(heap / 24);
+    jars = new JobJars(engine, scratch);
+    // Each attempt's upload window bounds the queue.
+    transfers =
+        new ThreadPoolExecutor(
+            TRANSFER_THREADS,
+            TRANSFER_THREADS,
+            THREAD_IDLE_TIME.toMillis(),
+            TimeUnit.MILLISECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform()
+                .name("transfer")
+                .daemon()
+                .inheritInheritableThreadLocals(false)
+                .factory());
+    transfers.allowCoreThreadTimeOut(true);
+  }
+
+  /** The bucket. */
+  public ObjectStore store() {
+    return store;
+  }
+
+  /** Runs transfers in the background. */
+  public Executor transfers() {
+    return transfers;
+  }
+
+  BlobCache blobs() {
+    return blobs;
+  }
+
+  JobJars jars() {
+    return jars;
+  }
+
+  /** With the cache and the upload window, this still fits in the old generation. */
+  long taskMemory() {
+    return heap * 11 / 20;
+  }
+
+  /** The most bytes that may wait to be uploaded before the task has to wait too. */
+  long uploadWindow() {
+    return heap / 10;
+  }
+
+  /** Returns what the grant's stage has warm, and forgets any other stage. */
+  synchronized WarmStage stage(Grant grant) {
+    if (stage == null || !stage.serves(grant)) {
+      stage = new WarmStage(grant);
+    }
+    return stage;
+  }
+
+  /** Frees the memory of shared values. */
+  public synchronized void forgetStage() {
+    stage = null;
+  }
+
+  @Override
+  public void close() {
+    transfers.shutdownNow();
+    jars.close();
+  }
+}

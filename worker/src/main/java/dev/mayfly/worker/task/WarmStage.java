@@ -1,0 +1,62 @@
+package dev.mayfly.worker.task;
+
+import dev.mayfly.api.task.Segment;
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.ListedSegment;
+import dev.mayfly.proto.SegmentList;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+
+/** What the tasks of one stage share on one worker, for as long as its inputs stay the same. */
+final class WarmStage {
+  private final String job;
+  private final int stage;
+  private final List<Blob> inputBlobs;
+  private final List<List<Segment>> inputs = new ArrayList<>();
+  private final Map<String, Object> shared = new HashMap<>();
+
+  WarmStage(Grant grant) {
+    job = grant.getLease().getJob();
+    stage = grant.getLease().getStage();
+    inputBlobs = grant.getInputsList();
+  }
+
+  boolean serves(Grant grant) {
+    return grant.getLease().getJob().equals(job)
+        && grant.getLease().getStage() == stage
+        && grant.getInputsList().equals(inputBlobs);
+  }
+
+  /** The lists that are still to be fetched and passed to {@link #addInput}, in order. */
+  List<Blob> missingInputs() {
+    return inputBlobs.subList(inputs.size(), inputBlobs.size());
+  }
+
+  void addInput(byte[] segmentList) throws IOException {
+    List<Segment> segments = new ArrayList<>();
+    for (ListedSegment listed : SegmentList.parseFrom(segmentList).getSegmentsList()) {
+      segments.add(new Segment(ObjectRefs.toObject(listed.getObject()), listed.getOrigin()));
+    }
+    inputs.add(List.copyOf(segments));
+  }
+
+  List<Segment> input(int index) {
+    return inputs.get(index);
+  }
+
+  @SuppressWarnings("unchecked") // A name has one type within a stage's code.
+  synchronized <T> T shared(String name, Callable<T> loader) throws Exception {
+    // Not computeIfAbsent: a loader may ask for another shared value.
+    T value = (T) shared.get(name);
+    if (value == null) {
+      value = loader.call();
+      shared.put(name, value);
+    }
+    return value;
+  }
+}

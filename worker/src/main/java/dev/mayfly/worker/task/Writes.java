@@ -1,0 +1,296 @@
+package dev.mayfly.worker.task;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt's new objects. They upload in the background, and a writer waits only when too many
+ * bytes are queued. Thread-safe, though each writer belongs to one thread.
+ */
+final class Writes {
+  /** An object up to this size is one request. A larger one streams in chunks of this size. */
+  private static final int CHUNK = 8 << 20;
+
+  private static final int FIRST_BUFFER = 8 << 10;
+
+  /** What an object counts for at least, so that the window bounds their number too. */
+  private static final int LEAST_CHARGE = 256 << 10;
+
+  /**
+   * The objects that were finished between two checkpoints.
+   *
+   * @param durable completes when they all are
+   */
+  record Batch(List<StoredObject> segments, CompletableFuture<Void> durable) {}
+
+  @FunctionalInterface
+  private interface Transfer {
+    void run() throws IOException;
+  }
+
+  private final Sandbox sandbox;
+  private final String folder;
+  private final Activity activity;
+  private final Semaphore window;
+  private final Set<Writer> open = new HashSet<>();
+  private final Map<String, CompletableFuture<Void>> uploads = new HashMap<>();
+  private final List<StoredObject> segments = new ArrayList<>();
+  private int created;
+  private int finished;
+  private long handedOver;
+
+  Writes(Sandbox sandbox, String folder, Activity activity) {
+    this.sandbox = sandbox;
+    this.folder = folder;
+    this.activity = activity;
+    window = new Semaphore(Math.clamp(sandbox.uploadWindow(), CHUNK, Integer.MAX_VALUE));
+  }
+
+  ObjectWriter createSegment(String extension) throws IOException {
+    if (extension.isEmpty()
+        || !extension
+            .chars()
+            .allMatch(c -> c == '.' || (c < 128 && Character.isLetterOrDigit(c)))) {
+      throw new BadInputException("\"" + extension + "\" is not a file extension");
+    }
+    return create(extension, true);
+  }
+
+  ObjectWriter createState() throws IOException {
+    return create("state", false);
+  }
+
+  private synchronized ObjectWriter create(String extension, boolean segment) throws IOException {
+    activity.checkLive();
+    Writer writer = new Writer(folder + created++ + "." + extension, segment);
+    open.add(writer);
+    return writer;
+  }
+
+  /** How many objects have been finished so far. */
+  synchronized int objectCount() {
+    return finished;
+  }
+
+  /** How many bytes have been queued for upload so far. */
+  synchronized long byteCount() {
+    return handedOver;
+  }
+
+  /** Waits until an object can be read, if this attempt is still uploading it. */
+  void awaitDurable(StoredObject object) throws IOException {
+    CompletableFuture<Void> upload;
+    synchronized (this) {
+      upload = uploads.get(object.key());
+    }
+    if (upload != null) {
+      await(upload);
+    }
+  }
+
+  /** Returns the segments that are new since the last call. None may be half written. */
+  synchronized Batch takeBatch() {
+    for (Writer writer : open) {
+      if (writer.segment) {
+        throw new BadInputException(
+            "the task left a segment open: call finish() on it in snapshot() and in the last step");
+      }
+    }
+    // A failed upload stays, so no later checkpoint can pass over it.
+    uploads.values().removeIf(upload -> upload.isDone() && !upload.isCompletedExceptionally());
+    Batch batch =
+        new Batch(
+            List.copyOf(segments),
+            CompletableFuture.allOf(uploads.values().toArray(new CompletableFuture<?>[0])));
+    segments.clear();
+    return batch;
+  }
+
+  /** Discards the objects that were never finished. */
+  synchronized void close() {
+    for (Writer writer : open) {
+      writer.discard();
+    }
+    open.clear();
+  }
+
+  private static void await(CompletableFuture<Void> upload) throws IOException {
+    try {
+      upload.get();
+    } catch (InterruptedException e) {
+      throw interrupted();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    }
+  }
+
+  private static InterruptedIOException interrupted() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted while waiting for an upload");
+  }
+
+  private final class Writer extends ObjectWriter {
+    private final String key;
+    private final boolean segment;
+    private final CRC32C crc = new CRC32C();
+    private byte[] buffer = new byte[0];
+    private int count;
+    private long size;
+    private boolean done;
+
+    /** The last of this object's transfers, which run one after another. */
+    private volatile CompletableFuture<Void> tail = CompletableFuture.completedFuture(null);
+
+    /** Touched only by those transfers. */
+    private ObjectStore.@Nullable Upload upload;
+
+    Writer(String key, boolean segment) {
+      this.key = key;
+      this.segment = segment;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      if (count == buffer.length) {
+        makeRoom(1);
+      }
+      buffer[count++] = (byte) value;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      Objects.checkFromIndexSize(offset, length, bytes.length);
+      for (int copied = 0; copied < length; ) {
+        if (count == buffer.length) {
+          makeRoom(length - copied);
+        }
+        int part = Math.min(length - copied, buffer.length - count);
+        System.arraycopy(bytes, offset + copied, buffer, count, part);
+        count += part;
+        copied += part;
+      }
+    }
+
+    private void makeRoom(int wanted) throws IOException {
+      checkOpen();
+      if (buffer.length < CHUNK) {
+        long needed = Math.max(2L * count, (long) count + wanted);
+        buffer = Arrays.copyOf(buffer, Math.clamp(needed, FIRST_BUFFER, CHUNK));
+      } else {
+        byte[] chunk = buffer;
+        enqueue(() -> upload().write(chunk));
+        buffer = new byte[CHUNK];
+      }
+    }
+
+    @Override
+    public StoredObject finish(long rows) throws IOException {
+      checkOpen();
+      byte[] rest = count == buffer.length ? buffer : Arrays.copyOf(buffer, count);
+      enqueue(size == 0 ? () -> sandbox.store().put(key, rest) : () -> commit(rest));
+      done = true;
+      buffer = new byte[0];
+      StoredObject object = new StoredObject(key, size, (int) crc.getValue(), rows);
+      synchronized (Writes.this) {
+        open.remove(this);
+        uploads.put(key, tail);
+        finished++;
+        if (segment) {
+          segments.add(object);
+        }
+      }
+      return object;
+    }
+
+    private void checkOpen() throws IOException {
+      activity.checkLive();
+      if (done) {
+        throw new IllegalStateException(key + " is already finished");
+      }
+      if (tail.isCompletedExceptionally()) {
+        await(tail);
+      }
+    }
+
+    /** Passes the buffer's bytes to a transfer. */
+    private void enqueue(Transfer transfer) throws IOException {
+      int length = count;
+      int charge = Math.max(length, LEAST_CHARGE);
+      try {
+        window.acquire(charge);
+      } catch (InterruptedException e) {
+        throw interrupted();
+      }
+      crc.update(buffer, 0, length);
+      size += length;
+      count = 0;
+      synchronized (Writes.this) {
+        handedOver += length;
+      }
+      tail =
+          tail.thenRunAsync(() -> run(transfer, length), sandbox.transfers())
+              .whenComplete((_, _) -> window.release(charge));
+    }
+
+    private void run(Transfer transfer, int length) {
+      try {
+        activity.checkLive();
+        activity.wrote();
+        transfer.run();
+        activity.moved(length + 1L);
+      } catch (IOException e) {
+        abort();
+        throw new CompletionException(new StorageException("write", key, e));
+      }
+    }
+
+    private ObjectStore.Upload upload() throws IOException {
+      if (upload == null) {
+        upload = sandbox.store().upload(key);
+      }
+      return upload;
+    }
+
+    private void commit(byte[] rest) throws IOException {
+      try (ObjectStore.Upload whole = upload()) {
+        whole.write(rest);
+        whole.commit();
+      }
+      upload = null;
+    }
+
+    void discard() {
+      if (size > 0) {
+        tail = tail.thenRunAsync(this::abort, sandbox.transfers());
+      }
+    }
+
+    private void abort() {
+      try {
+        if (upload != null) {
+          upload.close();
+        }
+      } catch (IOException e) {
+        // The scheduler sweeps the parts of a dead attempt.
+      }
+    }
+  }
+}

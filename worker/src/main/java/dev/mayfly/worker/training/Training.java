@@ -1,0 +1,122 @@
+package dev.mayfly.worker.training;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.ListedSegment;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SaveNow;
+import dev.mayfly.proto.SegmentList;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.proto.Yield;
+import dev.mayfly.protocol.Invocation;
+import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.worker.lambda.RuntimeLoop;
+import dev.mayfly.worker.runner.Console;
+import dev.mayfly.worker.session.Worker;
+import dev.mayfly.worker.training.LoopbackScheduler.Peer;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
+
+/** Takes a worker through what its first seconds usually hold, so that the JVM can record it. */
+public final class Training {
+  private static final Duration HEARTBEAT = Duration.ofSeconds(1);
+  private static final int PAYLOAD_BYTES = 4 << 20;
+
+  private final MemoryStore store = new MemoryStore();
+  private final Grants grants = new Grants(store, "training");
+
+  /** Numbered across all graphs, so that none finds another's shared values. */
+  private int stages;
+
+  private Training() {}
+
+  /** Runs the training. It takes over the process's standard streams. */
+  public static void run() throws Exception {
+    new Training().serve();
+  }
+
+  private void serve() throws Exception {
+    List<TaskGraph> graphs = List.of();
+    Console console = new Console(OutputStream.nullOutputStream());
+    console.takeOverSystemStreams();
+    try (LoopbackBucket bucket = new LoopbackBucket(store);
+        LoopbackRuntimeApi api = new LoopbackRuntimeApi();
+        LoopbackScheduler scheduler = new LoopbackScheduler()) {
+      Map<String, String> environment = bucket.settings().toEnvironment();
+      S3Store client = new S3Store(StorageSettings.fromEnvironment(environment));
+      try (Worker worker = new Worker(environment, client, console)) {
+        Invocation invocation = new Invocation("training", List.of(scheduler.address()));
+        api.invoke(invocation.toJson(), Duration.ofMinutes(10));
+        var served = new FutureTask<>(() -> new RuntimeLoop(api.address()).serveNext(worker));
+        Thread.ofPlatform().daemon().start(served);
+        scheduler.welcome(HEARTBEAT).close();
+        try (Peer peer = scheduler.welcome(HEARTBEAT)) {
+          checkpointAndResume(peer);
+          for (TaskGraph graph : graphs) {
+            runGraph(peer, graph);
+          }
+          peer.dismiss();
+        }
+        api.result();
+        served.get();
+      }
+    }
+  }
+
+  private void checkpointAndResume(Peer peer) throws IOException {
+    ByteArrayOutputStream jar = new ByteArrayOutputStream();
+    try (ZipOutputStream zip = new ZipOutputStream(jar)) {
+      zip.putNextEntry(new ZipEntry("META-INF/MANIFEST.MF"));
+      zip.write("Manifest-Version: 1.0\n".getBytes(UTF_8));
+    }
+    Grant.Builder grant =
+        grants
+            .of(new WarmUpTask(), 0, 1)
+            .setJar(grants.stored(jar.toByteArray()))
+            .setPayload(grants.stored(new byte[PAYLOAD_BYTES]));
+    long token = grant.getLease().getToken();
+    peer.grant(grant);
+    peer.send(ToWorker.newBuilder().setSaveNow(SaveNow.newBuilder().setToken(token)));
+    peer.commit();
+    peer.send(ToWorker.newBuilder().setYield(Yield.newBuilder().setToken(token)));
+    peer.grant(grants.again(grant).setHead(peer.commit().getCheckpoint()));
+    peer.commit();
+  }
+
+  private void runGraph(Peer peer, TaskGraph graph) throws IOException {
+    List<Blob> outputs = new ArrayList<>();
+    for (TaskGraph.Stage stage : graph.stages()) {
+      SegmentList.Builder segments = SegmentList.newBuilder();
+      for (int origin = 0; origin < stage.tasks().size(); origin++) {
+        TaskGraph.Task task = stage.tasks().get(origin);
+        Grant.Builder grant = grants.of(stage.code(), task.start(), task.end()).setOrigin(origin);
+        grant.setLease(grant.getLease().toBuilder().setStage(stages));
+        stage.inputs().forEach(input -> grant.addInputs(outputs.get(input)));
+        peer.grant(grant.setPayload(grants.stored(task.payload())));
+        Commit commit;
+        do {
+          commit = peer.commit();
+          for (ObjectRef segment : commit.getCheckpoint().getSegmentsList()) {
+            segments.addSegments(ListedSegment.newBuilder().setObject(segment).setOrigin(origin));
+          }
+        } while (commit.getKind() == Commit.Kind.PERIODIC);
+      }
+      outputs.add(grants.stored(segments.build().toByteArray()));
+      stages++;
+    }
+  }
+}
