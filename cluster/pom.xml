@@ -19,5 +19,10 @@
       <artifactId>mayfly-client</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-http</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,55 @@
+package dev.mayfly.cli;
+
+import dev.mayfly.cli.text.Terminal;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Profile;
+import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+
+/** What every command has: a cluster folder and a terminal. A failure is thrown, not printed. */
+public abstract class Subcommand implements Callable<Integer> {
+  @Spec private CommandSpec spec;
+
+  /** Does the work, and returns whether it succeeded. If not, it has said why. */
+  protected abstract boolean run() throws IOException;
+
+  @Override
+  public final Integer call() throws IOException {
+    return run() ? 0 : 1;
+  }
+
+  protected final Terminal terminal() {
+    return root().terminal;
+  }
+
+  protected final Path folder() {
+    return root().cluster;
+  }
+
+  /** Connects for work that should ride out an outage. */
+  protected final MayflyClient connect() throws IOException {
+    return MayflyClient.connect(profile(), WaitLimits.DEFAULT, terminal()::note);
+  }
+
+  /** Connects for a quick question to the scheduler. */
+  protected final SchedulerApi api() throws IOException {
+    return new SchedulerApi(profile(), WaitLimits.BRIEF, terminal()::note);
+  }
+
+  private Profile profile() throws IOException {
+    if (LocalCluster.isShutDown(folder())) {
+      throw new IOException("the cluster in " + folder() + " is down; start it with 'mayfly up'");
+    }
+    return Profile.read(folder());
+  }
+
+  private Main root() {
+    return (Main) spec.root().userObject();
+  }
+}

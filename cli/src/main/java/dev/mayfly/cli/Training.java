@@ -1,0 +1,103 @@
+package dev.mayfly.cli;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.mayfly.cli.text.Terminal;
+import dev.mayfly.client.Profile;
+import dev.mayfly.cluster.Installation;
+import dev.mayfly.cluster.Secrets;
+import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The run that the JVM records for this command's ahead-of-time cache. It takes the everyday
+ * commands down their usual paths, against a server with fixed answers, to load their classes.
+ */
+final class Training {
+  static final String OPTION = "--train";
+
+  private static final JobStatus JOB =
+      new JobStatus(
+          "job",
+          "name",
+          "analyst",
+          "output",
+          JobState.SUCCEEDED,
+          1,
+          2,
+          3,
+          List.of(new JobStatus.Stage("stage", 1, 1, 1, 1, 1.0)),
+          null,
+          new JobStatus.Failure("message", "stage", 0, 0L, "trace"),
+          "manifest",
+          new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
+          new JobStatus.Cost(0, 0, 0, 0, 0));
+
+  private Training() {}
+
+  static void run() throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext("/", Training::answer);
+    server.start();
+    List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
+    Path folder = Files.createTempDirectory("mayfly");
+    try {
+      new Profile(urls, "token", Secrets.newStore(urls).toEnvironment()).write(folder);
+      Terminal silent =
+          new Terminal(OutputStream.nullOutputStream(), OutputStream.nullOutputStream(), 0);
+      for (List<String> line : commandLines(folder)) {
+        List<String> words = new ArrayList<>(line);
+        words.add("--cluster=" + folder);
+        Main.run(silent, words.toArray(String[]::new));
+      }
+    } finally {
+      server.stop(0);
+      Files.deleteIfExists(folder.resolve(Profile.FILE));
+      Files.delete(folder);
+    }
+  }
+
+  private static List<List<String>> commandLines(Path folder) throws IOException {
+    String jar = Installation.find().jar("cli").toString();
+    return List.of(
+        List.of("--help"),
+        List.of("jobs"),
+        List.of("jobs", "--json"),
+        List.of("status", "job"),
+        List.of("wait", "job"),
+        List.of("cancel", "job"),
+        List.of("logs", "job"),
+        List.of("nodes"),
+        List.of("put", folder.toString(), "prefix"),
+        List.of("get", "output", folder.toString()),
+        List.of("submit", jar, "dev.mayfly.cli.operate.ProbeTask", "--output=output"));
+  }
+
+  private static void answer(HttpExchange exchange) throws IOException {
+    exchange.getRequestBody().readAllBytes();
+    String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
+    Object value =
+        switch (request) {
+          case "GET /v1/jobs" -> List.of(JOB);
+          case "GET /v1/cluster" -> new ClusterStatus(1, 0, 0, 0, 0, 0, 0, 0, 0, null);
+          default -> JOB;
+        };
+    byte[] body = JsonMapper.shared().writeValueAsBytes(value);
+    exchange.sendResponseHeaders(200, body.length);
+    try (exchange) {
+      exchange.getResponseBody().write(body);
+    }
+  }
+}

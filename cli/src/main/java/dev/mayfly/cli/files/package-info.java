@@ -1,0 +1,2 @@
+/** Commands that move data in and out of storage. */
+package dev.mayfly.cli.files;

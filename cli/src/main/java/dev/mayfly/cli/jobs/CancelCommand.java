@@ -1,0 +1,27 @@
+package dev.mayfly.cli.jobs;
+
+import dev.mayfly.cli.ReportingCommand;
+import dev.mayfly.cli.text.JobText;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.io.IOException;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code mayfly cancel}. */
+@Command(description = "Stop a job and its workers. Nothing is published.")
+public final class CancelCommand extends ReportingCommand {
+  @Parameters(paramLabel = "JOB", description = "The job's id.")
+  private String id;
+
+  @Override
+  protected boolean run() throws IOException {
+    JobStatus job = api().cancel(id);
+    if (job.state() != JobState.CANCELLED) {
+      throw new IOException("it is too late to cancel: " + JobText.heading(job));
+    }
+    report(job, List.of(JobText.heading(job)));
+    return true;
+  }
+}

@@ -1,0 +1,37 @@
+package dev.mayfly.cli.jobs;
+
+import dev.mayfly.cli.ReportingCommand;
+import dev.mayfly.cli.text.JobText;
+import dev.mayfly.cli.text.ProgressDisplay;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.io.IOException;
+import java.util.List;
+
+/** A command that may stay with a job until it ends. */
+public abstract class FollowingCommand extends ReportingCommand {
+  /** Shows progress and then the outcome, and returns whether the job succeeded. */
+  protected final boolean follow(MayflyClient client, String id) throws IOException {
+    JobStatus job = client.await(id, new ProgressDisplay(terminal()));
+    if (job.state() != JobState.SUCCEEDED) {
+      report(job, List.of());
+      explain(job);
+      return false;
+    }
+    report(
+        job,
+        List.of(
+            JobText.heading(job),
+            "output: " + job.manifest(),
+            JobText.lifecycle(job.counts()),
+            JobText.cost(job.cost())));
+    return true;
+  }
+
+  /** Says why a job ended without publishing. */
+  protected final void explain(JobStatus job) {
+    terminal().note("mayfly: " + JobText.heading(job) + "; nothing was published");
+    JobText.failure(job).forEach(terminal()::note);
+  }
+}

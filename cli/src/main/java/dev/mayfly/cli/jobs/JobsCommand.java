@@ -1,0 +1,41 @@
+package dev.mayfly.cli.jobs;
+
+import dev.mayfly.cli.ReportingCommand;
+import dev.mayfly.cli.text.Amounts;
+import dev.mayfly.cli.text.JobText;
+import dev.mayfly.cli.text.Table;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.io.IOException;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.Comparator;
+import java.util.List;
+import picocli.CommandLine.Command;
+
+/** {@code mayfly jobs}. */
+@Command(description = "List jobs, the newest last.")
+public final class JobsCommand extends ReportingCommand {
+  @Override
+  protected boolean run() throws IOException {
+    List<JobStatus> jobs =
+        api().jobs().stream().sorted(Comparator.comparingLong(JobStatus::reservedAt)).toList();
+    DateTimeFormatter clock =
+        DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss").withZone(ZoneId.systemDefault());
+    Table table =
+        new Table().row("JOB", "NAME", "ANALYST", "STATE", "STARTED", "TIME", "COST", "OUTPUT");
+    for (JobStatus job : jobs) {
+      table.row(
+          job.id(),
+          job.name(),
+          job.analyst(),
+          JobText.state(job),
+          clock.format(Instant.ofEpochMilli(job.reservedAt())),
+          JobText.time(job),
+          Amounts.dollars(job.cost().dollars()),
+          job.output());
+    }
+    report(jobs, table.lines());
+    return true;
+  }
+}

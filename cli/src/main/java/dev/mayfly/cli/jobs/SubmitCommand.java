@@ -1,0 +1,27 @@
+package dev.mayfly.cli.jobs;
+
+import dev.mayfly.client.submit.Submission;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code mayfly submit}. */
+@Command(description = "Run a Java job.")
+public final class SubmitCommand extends SubmittingCommand {
+  @Parameters(index = "0", paramLabel = "JAR", description = "The job's classes and libraries.")
+  private Path jar;
+
+  @Parameters(index = "1", paramLabel = "CLASS", description = "A Job or a TaskJob in the JAR.")
+  private String className;
+
+  @Parameters(index = "2..*", paramLabel = "ARGS", description = "For the job, after '--'.")
+  private List<String> arguments = new ArrayList<>();
+
+  @Override
+  protected boolean run() throws IOException {
+    return submit(Submission.of(jar, className, arguments, output()));
+  }
+}

@@ -1,0 +1,76 @@
+package dev.mayfly.cli.jobs;
+
+import dev.mayfly.cli.text.Errors;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options and the behaviour that all ways to start a job share. */
+public abstract class SubmittingCommand extends FollowingCommand {
+  @Option(names = "--output", paramLabel = "PATH", description = "Where to publish the result.")
+  private @Nullable String output;
+
+  @Option(names = "--replace", description = "Publish a new version if PATH already has one.")
+  private boolean replace;
+
+  @Option(names = "--detach", description = "Print the job's id, and do not wait for it.")
+  private boolean detach;
+
+  @Option(
+      names = "--key",
+      paramLabel = "KEY",
+      description = "Name this submit. Repeating it returns the same job, and starts no other.")
+  private @Nullable String key;
+
+  @Option(names = "--name", paramLabel = "NAME", description = "What lists of jobs call it.")
+  private @Nullable String name;
+
+  /** The output path, which is required by whatever asks for it. */
+  protected final String output() {
+    if (output == null) {
+      throw new IllegalArgumentException("say where to publish the result, with --output PATH");
+    }
+    return output;
+  }
+
+  /** Submits with the options applied, follows unless detached, and returns whether all is well. */
+  protected final boolean submit(Submission plain) throws IOException {
+    Submission submission =
+        plain.replacing(replace).withKey(key).named(name == null ? plain.name() : name);
+    try (MayflyClient client = connect()) {
+      JobStatus job = submitOrAbandon(client, submission);
+      if (!detach) {
+        terminal().note("job " + job.id() + " is accepted, and goes on if this command ends");
+        return follow(client, job.id());
+      }
+      report(job, List.of(job.id()));
+      // A repeated key can name a job that has already gone wrong.
+      boolean wentWrong = job.state().ended() && job.state() != JobState.SUCCEEDED;
+      if (wentWrong) {
+        explain(job);
+      }
+      return !wentWrong;
+    }
+  }
+
+  /** Ctrl-C during the upload would otherwise hold the output path until the reservation ends. */
+  private JobStatus submitOrAbandon(MayflyClient client, Submission submission) throws IOException {
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  try {
+                    client.abandonSubmits();
+                  } catch (IOException e) {
+                    terminal()
+                        .note("mayfly: the output path stays reserved: " + Errors.describe(e));
+                  }
+                }));
+    return client.submit(submission);
+  }
+}

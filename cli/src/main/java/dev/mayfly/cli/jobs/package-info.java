@@ -1,0 +1,2 @@
+/** Commands that submit, follow and cancel jobs. */
+package dev.mayfly.cli.jobs;

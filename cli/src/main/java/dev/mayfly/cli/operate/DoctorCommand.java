@@ -1,0 +1,120 @@
+package dev.mayfly.cli.operate;
+
+import dev.mayfly.cli.ReportingCommand;
+import dev.mayfly.cli.text.Amounts;
+import dev.mayfly.cli.text.Errors;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Profile;
+import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.cluster.NodeStatus;
+import dev.mayfly.http.Durations;
+import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.MemberStatus;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code mayfly doctor}. */
+@Command(
+    description = "Check every part of the cluster, run a probe job, and explain what is wrong.")
+public final class DoctorCommand extends ReportingCommand {
+  @Option(
+      names = "--timeout",
+      paramLabel = "TIME",
+      description = "How long the probe job may take (default: 30s).")
+  private String timeout = "30s";
+
+  private final List<Check> checks = new ArrayList<>();
+
+  /** One thing that was looked at. */
+  record Check(String name, boolean ok, String detail) {}
+
+  /** Returns what it saw, or throws what is wrong. */
+  private interface Examination {
+    String run() throws IOException;
+  }
+
+  @Override
+  protected boolean run() throws IOException {
+    Duration limit = Durations.parse(timeout);
+    Profile profile = Profile.read(folder());
+    Optional<LocalCluster> local = LocalCluster.find(folder());
+    if (local.isPresent()) {
+      for (NodeStatus node : local.get().nodes()) {
+        check(node.name(), () -> process(node, local.get().log(node.name())));
+      }
+    }
+    try (MayflyClient client = MayflyClient.connect(profile, WaitLimits.BRIEF, _ -> {})) {
+      for (URI url : profile.schedulers()) {
+        check("api " + url.getAuthority(), () -> member(client.api().member(url)));
+      }
+      boolean storage = check("storage", () -> storage(client));
+      boolean leader = check("leader", () -> fleet(client.api().cluster()));
+      if (storage && leader) {
+        check("probe job", () -> new Probe(client).run(limit));
+      }
+    }
+    report(checks, List.of());
+    return checks.stream().allMatch(Check::ok);
+  }
+
+  private boolean check(String name, Examination examination) {
+    Check check;
+    try {
+      check = new Check(name, true, examination.run());
+    } catch (IOException e) {
+      check = new Check(name, false, Errors.describe(e));
+    }
+    checks.add(check);
+    if (!json()) {
+      terminal()
+          .print(
+              Amounts.format("%-4s  %-20s  %s", check.ok() ? "ok" : "FAIL", name, check.detail()));
+    }
+    return check.ok();
+  }
+
+  private static String process(NodeStatus node, Path log) throws IOException {
+    if (!node.up()) {
+      throw new IOException(
+          "not running; see " + log + ", then 'mayfly start " + node.name() + "'");
+    }
+    return "running as pid " + node.pid();
+  }
+
+  private static String member(MemberStatus member) throws IOException {
+    if (member.waitingFor() != null) {
+      throw new IOException(member.name() + " takes no part yet: " + member.waitingFor());
+    }
+    return Amounts.format(
+        "%s %s in term %d, at entry %d",
+        member.name(), member.leader() ? "leads" : "follows", member.term(), member.appliedIndex());
+  }
+
+  private static String storage(MayflyClient client) throws IOException {
+    String key = Probe.newPath();
+    client.store().put(key, new byte[] {1});
+    int length = client.store().get(key).length;
+    client.store().delete(List.of(key));
+    if (length != 1) {
+      throw new IOException("an object of 1 byte came back with " + length);
+    }
+    return "wrote, read and deleted an object";
+  }
+
+  private static String fleet(ClusterStatus cluster) {
+    return Amounts.format(
+        "%s, %d of %d slots busy, %s queued",
+        Amounts.count(cluster.activeJobs(), "active job"),
+        cluster.busy(),
+        cluster.slots(),
+        Amounts.count(cluster.queuedTasks(), "task"));
+  }
+}

@@ -1,0 +1,56 @@
+package dev.mayfly.cli.operate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.api.task.ResumableTask;
+import dev.mayfly.api.task.Snapshot;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.api.task.TaskJob;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The least job that needs a worker to dial in, fetch a JAR from storage and write to it. */
+public final class ProbeTask implements ResumableTask, TaskJob {
+  private static final long serialVersionUID = 1;
+
+  private transient @Nullable TaskContext context;
+  private transient long position;
+
+  @Override
+  public TaskGraph plan(Catalog catalog, List<String> arguments) {
+    var stage =
+        new TaskGraph.Stage(
+            "probe", new ProbeTask(), List.of(), List.of(new TaskGraph.Task(0, 1)), 0);
+    return new TaskGraph(List.of(stage), "txt", List.of());
+  }
+
+  @Override
+  public void restore(TaskContext restored) {
+    context = restored;
+    position = restored.position();
+  }
+
+  @Override
+  public boolean step() throws IOException {
+    if (position == 0) {
+      ObjectWriter segment = Objects.requireNonNull(context).createSegment("txt");
+      segment.write("ok\n".getBytes(UTF_8));
+      segment.finish(1);
+      position = 1;
+    }
+    return false;
+  }
+
+  @Override
+  public long position() {
+    return position;
+  }
+
+  @Override
+  public void snapshot(Snapshot snapshot) {}
+}

@@ -1,0 +1,143 @@
+package dev.mayfly.cli.operate;
+
+import dev.mayfly.cli.ReportingCommand;
+import dev.mayfly.cli.text.Amounts;
+import dev.mayfly.cli.text.Errors;
+import dev.mayfly.client.Parallel;
+import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.cluster.NodeStatus;
+import dev.mayfly.cluster.Role;
+import dev.mayfly.http.Durations;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code mayfly up}. */
+@Command(
+    description = "Start a cluster on this machine, and return when it is ready.",
+    sortOptions = false)
+public final class UpCommand extends ReportingCommand {
+  @Option(names = "--schedulers", paramLabel = "N", description = "1 or 3 (default: 3).")
+  private @Nullable Integer schedulers;
+
+  @Option(names = "--hosts", paramLabel = "N", description = "Host agents (default: 1).")
+  private int hosts = 1;
+
+  @Option(
+      names = "--storage-nodes",
+      paramLabel = "N",
+      description = "1 for the bundled store (the default), or 4 to 16 to replicate with MinIO.")
+  private @Nullable Integer storageNodes;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "The most workers at once (default: one a core, as memory allows).")
+  private @Nullable Integer workers;
+
+  @Option(names = "--lifetime", paramLabel = "TIME", description = "Of a worker (default: 10m).")
+  private @Nullable String lifetime;
+
+  @Option(
+      names = "--faults",
+      paramLabel = "RATE",
+      description = "The share of invocations that go wrong, such as 5%% (default: none).")
+  private @Nullable String faults;
+
+  @Option(names = "--profile", paramLabel = "FILE", description = "The platform's fault profile.")
+  private @Nullable Path profile;
+
+  @Option(
+      names = "--storage-profile",
+      paramLabel = "FILE",
+      description = "The bundled store's fault profile.")
+  private @Nullable Path storageProfile;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Seeds the faults.")
+  private @Nullable Long seed;
+
+  @Option(names = "--tls", description = "Generate a certificate, and use TLS everywhere.")
+  private boolean tls;
+
+  @Option(
+      names = "--base-port",
+      paramLabel = "PORT",
+      description = "The first of 32 ports (default: a free block).")
+  private int basePort;
+
+  @Mixin private ExternalStoreOptions external;
+
+  @Option(
+      names = "--set",
+      paramLabel = "ROLE.OPTION=VALUE",
+      description = "Pass an option to a role, such as scheduler.lease=5s.")
+  private Map<String, String> settings = new LinkedHashMap<>();
+
+  @Override
+  protected boolean run() throws IOException {
+    ClusterSpec spec = spec();
+    Thread caching = Thread.startVirtualThread(this::cacheThisCommand);
+    LocalCluster cluster = LocalCluster.up(folder(), spec);
+    List<NodeStatus> nodes = cluster.nodes();
+    try {
+      caching.join();
+    } catch (InterruptedException e) {
+      throw Parallel.interrupted();
+    }
+    cluster.detach();
+    List<String> lines = new ArrayList<>(NodesCommand.table(nodes));
+    lines.add("ready in " + folder() + ", for up to " + Amounts.count(spec.workers(), "worker"));
+    report(nodes, lines);
+    return true;
+  }
+
+  private ClusterSpec spec() throws IOException {
+    ClusterSpec.Builder spec = ClusterSpec.builder().hosts(hosts).basePort(basePort);
+    LocalCluster.find(folder()).map(LocalCluster::spec).ifPresent(spec::shapedLike);
+    if (storageNodes != null && external.store().isPresent()) {
+      throw new IllegalArgumentException("give --storage-nodes or --storage-endpoint, not both");
+    }
+    Optional.ofNullable(schedulers).ifPresent(spec::schedulers);
+    Optional.ofNullable(storageNodes).ifPresent(spec::storageNodes);
+    external.store().ifPresent(spec::externalStore);
+    Optional.ofNullable(workers).ifPresent(spec::workers);
+    Optional.ofNullable(lifetime).map(Durations::parse).ifPresent(spec::lifetime);
+    Optional.ofNullable(faults).ifPresent(spec::faults);
+    Optional.ofNullable(seed).ifPresent(spec::seed);
+    if (profile != null) {
+      spec.profile(profile.toRealPath());
+    }
+    if (storageProfile != null) {
+      spec.storageProfile(storageProfile.toRealPath());
+    }
+    if (tls) {
+      spec.tls(true);
+    }
+    settings.forEach(
+        (setting, value) -> {
+          String[] parts = setting.split("\\.", 2);
+          if (parts.length < 2) {
+            throw new IllegalArgumentException("--set " + setting + " does not start with ROLE.");
+          }
+          spec.option(Role.named(parts[0]), parts[1], value);
+        });
+    return spec.build();
+  }
+
+  private void cacheThisCommand() {
+    try {
+      PrepareCommand.cacheCommand();
+    } catch (IOException e) {
+      terminal().note("commands will start slowly: " + Errors.describe(e));
+    }
+  }
+}

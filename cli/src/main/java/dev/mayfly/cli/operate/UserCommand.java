@@ -1,0 +1,50 @@
+package dev.mayfly.cli.operate;
+
+import dev.mayfly.cli.ReportingCommand;
+import dev.mayfly.client.Profile;
+import dev.mayfly.cluster.Users;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code mayfly user}. */
+@Command(description = "Manage who may use the cluster.", subcommands = UserCommand.Add.class)
+public final class UserCommand {
+  @Command(name = "add", description = "Add a user, and print the token, which is not kept.")
+  static final class Add extends ReportingCommand {
+    @Parameters(paramLabel = "NAME", description = "What jobs and fair shares are counted under.")
+    private String name;
+
+    @Option(names = "--admin", description = "May cancel and replace the work of others.")
+    private boolean admin;
+
+    @Option(
+        names = "--profile-dir",
+        paramLabel = "DIR",
+        description = "Also write a folder for this user to pass as --cluster.")
+    private @Nullable Path profileFolder;
+
+    @Override
+    protected boolean run() throws IOException {
+      Profile own = Profile.read(folder());
+      if (!Files.exists(folder().resolve(Users.FILE))) {
+        throw new IOException(folder() + " has no users file; add users in the schedulers' folder");
+      }
+      if (profileFolder != null && Files.exists(profileFolder.resolve(Profile.FILE))) {
+        throw new IOException(profileFolder + " already holds a profile");
+      }
+      String token = Users.add(folder(), name, admin);
+      if (profileFolder != null) {
+        own.withToken(token).export(profileFolder);
+      }
+      report(Map.of("name", name, "token", token), List.of(token));
+      return true;
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package dev.mayfly.cli.text;
+
+import static dev.mayfly.cli.text.Amounts.count;
+import static dev.mayfly.cli.text.Amounts.format;
+
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.JobStatus.Stage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** A job's status in words. */
+public final class JobText {
+  private static final int BAR = 20;
+
+  private JobText() {}
+
+  /** All that {@code status} shows. */
+  public static List<String> full(JobStatus job) {
+    List<String> lines = new ArrayList<>(progress(job, job.stages()));
+    lines.add("analyst: " + job.analyst());
+    lines.add("output: " + (job.manifest() == null ? job.output() : job.manifest()));
+    lines.add(lifecycle(job.counts()));
+    lines.add(cost(job.cost()));
+    lines.addAll(failure(job));
+    return lines;
+  }
+
+  /** A heading, a bar for each of some stages, and why the job waits. */
+  public static List<String> progress(JobStatus job, List<Stage> stages) {
+    Table table = new Table();
+    for (Stage stage : stages) {
+      int filled = Math.clamp((long) (stage.done() * BAR), 0, BAR);
+      table.row(
+          "  " + stage.name(),
+          "[" + "#".repeat(filled) + ".".repeat(BAR - filled) + "]",
+          format("%3d%%", percent(stage)),
+          stage.finished() + "/" + stage.tasks() + " tasks",
+          activity(stage));
+    }
+    List<String> lines = new ArrayList<>(List.of(heading(job)));
+    lines.addAll(table.lines());
+    if (job.waitingFor() != null) {
+      lines.add("  waiting: " + job.waitingFor());
+    }
+    return lines;
+  }
+
+  /** The stages that are moving, on one line, for a log. */
+  public static String progressLine(JobStatus job) {
+    String stages =
+        job.stages().stream()
+            .filter(stage -> stage.running() > 0)
+            .map(
+                stage ->
+                    format(
+                        "; %s %d%%, %d/%d tasks, %s",
+                        stage.name(),
+                        percent(stage),
+                        stage.finished(),
+                        stage.tasks(),
+                        activity(stage)))
+            .collect(Collectors.joining());
+    String waiting = job.waitingFor() == null ? "" : "; waiting: " + job.waitingFor();
+    return state(job) + " for " + time(job) + stages + waiting;
+  }
+
+  /** Such as {@code job 3f2a (Nightly) succeeded in 12.0 s}. */
+  public static String heading(JobStatus job) {
+    String link =
+        job.state() == JobState.SUCCEEDED ? " in " : job.state().ended() ? " after " : " for ";
+    String name = job.name().isEmpty() ? "" : " (" + job.name() + ")";
+    return "job " + job.id() + name + " " + state(job) + link + time(job);
+  }
+
+  /** What went wrong and where, or nothing. */
+  public static List<String> failure(JobStatus job) {
+    JobStatus.Failure failure = job.failure();
+    List<String> lines = new ArrayList<>();
+    if (failure == null) {
+      return lines;
+    }
+    ("error: " + failure.message()).lines().forEach(lines::add);
+    if (failure.stage() != null) {
+      lines.add(
+          "  in stage '"
+              + failure.stage()
+              + "'"
+              + (failure.task() == null ? "" : ", task " + failure.task())
+              + (failure.position() == null ? "" : ", at input position " + failure.position()));
+    }
+    if (failure.stackTrace() != null) {
+      failure.stackTrace().lines().map(line -> "  " + line).forEach(lines::add);
+    }
+    return lines;
+  }
+
+  public static String cost(JobStatus.Cost cost) {
+    return format(
+        "cost: %s for %.1f GB-seconds, %s and %s",
+        Amounts.dollars(cost.dollars()),
+        cost.gbSeconds(),
+        count(cost.storageReads(), "storage read"),
+        count(cost.storageWrites(), "write"));
+  }
+
+  public static String lifecycle(JobStatus.Counts counts) {
+    return format(
+        "attempts: %d (%d resumed, %d handed off, %d lost, %d failed), %s, %s, %d fenced",
+        counts.grants(),
+        counts.resumes(),
+        counts.handoffs(),
+        counts.lost(),
+        counts.failures(),
+        count(counts.checkpoints(), "checkpoint"),
+        count(counts.splits(), "split"),
+        counts.fenced());
+  }
+
+  public static String state(JobStatus job) {
+    return job.state().name().toLowerCase(Locale.ROOT);
+  }
+
+  /** How long it has run, or ran. */
+  public static String time(JobStatus job) {
+    long start = job.submittedAt() == 0 ? job.reservedAt() : job.submittedAt();
+    long end = job.endedAt() == 0 ? System.currentTimeMillis() : job.endedAt();
+    return Amounts.seconds((end - start) / 1000.0);
+  }
+
+  private static int percent(Stage stage) {
+    return (int) (stage.done() * 100);
+  }
+
+  private static String activity(Stage stage) {
+    if (stage.running() == 0) {
+      return "";
+    }
+    Double left = stage.secondsLeft();
+    return stage.running()
+        + " running"
+        + (left == null ? "" : ", " + Amounts.seconds(left) + " left");
+  }
+}

@@ -1,0 +1,128 @@
+package dev.mayfly.client;
+
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.client.files.Downloads;
+import dev.mayfly.client.files.JobLogs;
+import dev.mayfly.client.files.StoreCatalog;
+import dev.mayfly.client.files.Uploads;
+import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.client.submit.Submitter;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.Patience;
+import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.StorageSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** One user's connection to one cluster. Thread-safe. */
+public final class MayflyClient implements AutoCloseable {
+  private static final Duration PROGRESS_POLL = Duration.ofMillis(250);
+  private static final Duration STORAGE_STALL = Duration.ofSeconds(5);
+  private static final Duration QUIET_POLL = Duration.ofSeconds(10);
+
+  private final SchedulerApi api;
+  private final S3Store store;
+  private final Submitter submitter;
+
+  private MayflyClient(SchedulerApi api, S3Store store) {
+    this.api = api;
+    this.store = store;
+    this.submitter = new Submitter(api, store);
+  }
+
+  /** Connects lazily, and waits silently through failovers and overload. */
+  public static MayflyClient connect(Profile profile) throws IOException {
+    return connect(profile, WaitLimits.DEFAULT, _ -> {});
+  }
+
+  /**
+   * Connects lazily.
+   *
+   * @param notices hears why a call is waiting
+   */
+  public static MayflyClient connect(Profile profile, WaitLimits limits, Consumer<String> notices)
+      throws IOException {
+    var patience = new Patience(STORAGE_STALL, limits.outage());
+    return new MayflyClient(
+        new SchedulerApi(profile, limits, notices),
+        new S3Store(StorageSettings.fromEnvironment(profile.environment()), patience));
+  }
+
+  /** The scheduler's routes. */
+  public SchedulerApi api() {
+    return api;
+  }
+
+  /** The cluster's bucket. */
+  public ObjectStore store() {
+    return store;
+  }
+
+  /** The bucket as planning sees it. */
+  public Catalog catalog() throws IOException {
+    return new StoreCatalog(store, api.cluster().slots());
+  }
+
+  /** Plans a {@code Job} or a {@code TaskJob} without submitting it. */
+  public TaskGraph plan(Path jar, String className, List<String> arguments) throws IOException {
+    return Submitter.plan(jar, className, arguments, catalog());
+  }
+
+  /** Returns once the job is durable, or with the job that an earlier submit of its key made. */
+  public JobStatus submit(Submission submission) throws IOException {
+    return submitter.submit(submission, catalog());
+  }
+
+  /** Frees the output paths of submits that are still uploading, for a process that is ending. */
+  public void abandonSubmits() throws IOException {
+    submitter.abandon();
+  }
+
+  /** Returns as soon as the job has ended, in whichever way. */
+  public JobStatus await(String job) throws IOException {
+    return await(job, QUIET_POLL, _ -> {});
+  }
+
+  /** As {@link #await(String)}, and reports a few times a second, the end included. */
+  public JobStatus await(String job, Consumer<JobStatus> progress) throws IOException {
+    return await(job, PROGRESS_POLL, progress);
+  }
+
+  private JobStatus await(String job, Duration poll, Consumer<JobStatus> progress)
+      throws IOException {
+    while (true) {
+      JobStatus status = api.status(job, poll);
+      progress.accept(status);
+      if (status.state().ended()) {
+        return status;
+      }
+    }
+  }
+
+  /** Stores a file as {@code PREFIX/NAME}, or a folder's contents under {@code PREFIX/}. */
+  public List<Uploads.Uploaded> put(Path local, String prefix) throws IOException {
+    return Uploads.put(store, local, prefix);
+  }
+
+  /** Copies the newest result at an output path: every file verified, or none at all. */
+  public List<Path> download(String output, Path folder) throws IOException {
+    return Downloads.download(store, Downloads.newest(store, output), folder);
+  }
+
+  /** Copies what a job's code printed. The text is the job's own, escapes and all. */
+  public void logs(String job, Appendable out) throws IOException {
+    JobLogs.read(store, job, piece -> out.append(piece.text()));
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}

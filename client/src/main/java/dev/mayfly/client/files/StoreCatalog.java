@@ -1,0 +1,124 @@
+package dev.mayfly.client.files;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.client.Parallel;
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.manifest.ManifestKey;
+import dev.mayfly.manifest.Manifests;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.storage.NoSuchObjectException;
+import dev.mayfly.storage.ObjectChangedException;
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Finds a job's inputs in a bucket. A location names one key, a whole folder or a glob, and never
+ * part of a name: {@code logs} does not match {@code logs2/}. A published output that it covers
+ * stands for the data files of its newest manifest.
+ */
+public final class StoreCatalog implements Catalog {
+  private final ObjectStore store;
+  private final int slots;
+
+  public StoreCatalog(ObjectStore store, int slots) {
+    this.store = store;
+    this.slots = slots;
+  }
+
+  @Override
+  public List<InputFile> resolve(String location) throws IOException {
+    String name = location.replaceFirst("^/+", "");
+    if (name.isEmpty()) {
+      throw new BadInputException("an input's location cannot be empty; '**' names every file");
+    }
+    List<ObjectInfo> found = literally(name);
+    if (found.isEmpty() && Glob.isGlob(name)) {
+      Glob glob = Glob.of(name);
+      found = files(glob.prefix()).stream().filter(file -> glob.matches(file.key())).toList();
+    }
+    if (found.isEmpty()) {
+      throw new BadInputException("there are no input files at '" + location + "'" + hint(name));
+    }
+    List<InputFile> pinned = new ArrayList<>();
+    Set<String> outputs = new HashSet<>();
+    for (ObjectInfo object : found) {
+      String folder = object.key().substring(0, Math.max(0, object.key().lastIndexOf('/')));
+      Optional<ManifestKey> manifest = ManifestKey.parse(folder, object.key());
+      if (manifest.isEmpty()) {
+        pinned.add(pin(object));
+      } else if (object.key().equals(name)) {
+        pinned.addAll(dataFiles(new Manifests(store).read(manifest.get())));
+      } else if (outputs.add(folder)) {
+        pinned.addAll(dataFiles(Downloads.newest(store, folder)));
+      }
+    }
+    return pinned;
+  }
+
+  @Override
+  public InputStream read(InputFile file, long offset, long length) throws IOException {
+    try {
+      return store.read(file.key(), offset, length, file.etag());
+    } catch (NoSuchObjectException | ObjectChangedException e) {
+      throw new BadInputException(file.key() + " changed while the job was being planned", e);
+    }
+  }
+
+  @Override
+  public int slots() {
+    return slots;
+  }
+
+  private List<ObjectInfo> literally(String name) throws IOException {
+    if (name.endsWith("/")) {
+      return files(name);
+    }
+    List<ObjectInfo> folder = files(name + "/");
+    Optional<ObjectInfo> file = store.head(name);
+    if (file.isPresent() && !folder.isEmpty()) {
+      throw new BadInputException(
+          "'%s' is both a file and a folder; write '%s/' for the folder".formatted(name, name));
+    }
+    return file.map(List::of).orElse(folder);
+  }
+
+  /** Leaves out the empty objects that stand for folders, and uncommitted output. */
+  private List<ObjectInfo> files(String prefix) throws IOException {
+    return store.list(prefix).stream()
+        .filter(object -> !object.key().endsWith("/") && !object.key().startsWith(Layout.ROOT))
+        .toList();
+  }
+
+  private String hint(String name) throws IOException {
+    return files(name).isEmpty() ? "" : "; for the names that start so, write '" + name + "*'";
+  }
+
+  private List<InputFile> dataFiles(Manifest manifest) throws IOException {
+    return Parallel.map(
+        manifest.files(),
+        Parallel.TRANSFERS,
+        file ->
+            store
+                .head(file.key())
+                .filter(object -> object.size() == file.size())
+                .map(StoreCatalog::pin)
+                .orElseThrow(
+                    () ->
+                        new BadInputException(
+                            "%s names %s, which is missing or has changed"
+                                .formatted(manifest.key(), file.key()))));
+  }
+
+  private static InputFile pin(ObjectInfo object) {
+    return new InputFile(object.key(), object.size(), object.etag());
+  }
+}

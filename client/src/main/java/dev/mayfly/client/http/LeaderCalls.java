@@ -1,0 +1,240 @@
+package dev.mayfly.client.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.mayfly.client.Parallel;
+import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.UnavailableException;
+import dev.mayfly.client.http.Transport.Reply;
+import dev.mayfly.client.http.Transport.Request;
+import dev.mayfly.scheduler.api.MemberStatus;
+import dev.mayfly.scheduler.api.Refusal;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets a request answered by whichever member leads. Every request of the API can be repeated with
+ * the same answer, so an unknown outcome is simply sent again. Thread-safe.
+ *
+ * <p>A paused member accepts connections and never answers, which looks just like a long poll or a
+ * large submit. So rather than guess with a short timeout, a pending call keeps asking the other
+ * members whether one of them has taken over.
+ */
+final class LeaderCalls {
+  private static final Duration WATCH_EVERY = Duration.ofMillis(400);
+  private static final Duration PROBE = Duration.ofSeconds(1);
+  private static final Duration LONGEST_CALL = Duration.ofMinutes(2);
+  private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(100);
+  private static final Duration QUIET_FOR = Duration.ofSeconds(3);
+
+  private final List<URI> members;
+  private final Transport transport;
+  private final WaitLimits limits;
+  private final Consumer<String> notices;
+  private volatile URI presumedLeader;
+  private volatile boolean everAnswered;
+
+  LeaderCalls(List<URI> members, Transport transport, WaitLimits limits, Consumer<String> notices) {
+    this.members = members;
+    this.transport = transport;
+    this.limits = limits;
+    this.notices = notices;
+    this.presumedLeader = members.getFirst();
+  }
+
+  /** Returns the leader's successful reply, and waits out refusals that give a time to retry. */
+  Reply call(Request request) throws IOException {
+    long deadline = System.nanoTime() + limits.overloaded().toNanos();
+    try {
+      while (true) {
+        Reply reply = reachLeader(request);
+        if (reply.succeeded()) {
+          return reply;
+        }
+        Refusal refusal = reply.refusal();
+        Duration pause = Duration.ofSeconds(refusal.retryAfterSeconds());
+        if (!pause.isPositive() || System.nanoTime() + pause.toNanos() - deadline > 0) {
+          throw new RefusedException(refusal);
+        }
+        notices.accept("%s; trying again in %d s".formatted(refusal.message(), pause.toSeconds()));
+        // The jitter keeps a refused burst from coming back as a burst.
+        Thread.sleep(pause.plusMillis(ThreadLocalRandom.current().nextLong(pause.toMillis() / 4)));
+      }
+    } catch (InterruptedException e) {
+      throw Parallel.interrupted();
+    }
+  }
+
+  MemberStatus describe(URI member) throws IOException {
+    Reply reply = transport.send(member, Request.get("/v1/member"), PROBE);
+    if (!reply.succeeded()) {
+      throw new IOException(member + " answered HTTP " + reply.status());
+    }
+    return reply.as(MemberStatus.class);
+  }
+
+  private Reply reachLeader(Request request) throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    long deadline = start + limits.outage().toNanos();
+    Map<URI, String> problems = new LinkedHashMap<>();
+    int absent = 0;
+    boolean announced = false;
+    URI target = presumedLeader;
+    for (int tries = 1; ; tries++) {
+      URI next = members.get((members.indexOf(target) + 1) % members.size());
+      try {
+        Reply reply = sendUnlessDeposed(target, request, deadline);
+        everAnswered = true;
+        String leader = reply.location();
+        if (reply.status() == 307 && leader != null) {
+          problems.put(target, "is not the leader");
+          next = follow(target, leader, problems).orElse(next);
+        } else if (reply.status() >= 500) {
+          problems.put(target, explain(reply));
+        } else {
+          presumedLeader = target;
+          return reply;
+        }
+      } catch (Deposed e) {
+        problems.put(target, "does not answer");
+        next = e.successor;
+      } catch (IOException e) {
+        problems.put(target, e instanceof UnknownHostException ? "unknown host" : e.getMessage());
+        absent += isAbsent(e) ? 1 : 0;
+      }
+      // A cluster that was never there is a mistake to report now, not an outage to wait out.
+      if (!everAnswered && absent >= members.size()) {
+        throw new UnavailableException("no scheduler can be reached: " + list(problems));
+      }
+      if (System.nanoTime() - deadline > 0) {
+        throw new UnavailableException(
+            "no scheduler led within %d s: %s"
+                .formatted(limits.outage().toSeconds(), list(problems)));
+      }
+      if (!announced && System.nanoTime() - start > QUIET_FOR.toNanos()) {
+        announced = true;
+        notices.accept("waiting for a leader: " + list(problems));
+      }
+      if (tries % (members.size() + 1) == 0) {
+        Thread.sleep(BETWEEN_ROUNDS);
+      }
+      target = next;
+    }
+  }
+
+  /** A hint is stale if its member has just failed, and must never take the token off TLS. */
+  private static Optional<URI> follow(URI from, String location, Map<URI, String> problems) {
+    URI leader = from.resolve(location).resolve("/");
+    boolean failed = problems.remove(leader) != null;
+    return failed || !from.getScheme().equals(leader.getScheme())
+        ? Optional.empty()
+        : Optional.of(leader);
+  }
+
+  private Reply sendUnlessDeposed(URI target, Request request, long deadline)
+      throws IOException, InterruptedException, Deposed {
+    FutureTask<Reply> call = new FutureTask<>(() -> transport.send(target, request, LONGEST_CALL));
+    Thread.startVirtualThread(call);
+    try {
+      while (true) {
+        try {
+          return call.get(WATCH_EVERY.toMillis(), MILLISECONDS);
+        } catch (ExecutionException e) {
+          throw Parallel.rethrown(e);
+        } catch (TimeoutException e) {
+          URI successor = otherLeader(target, call);
+          if (call.isDone()) {
+            continue;
+          }
+          if (successor != null) {
+            throw new Deposed(successor);
+          }
+          if (System.nanoTime() - deadline > 0) {
+            throw new IOException("does not answer", e);
+          }
+        }
+      }
+    } finally {
+      // Interrupting a virtual thread closes the socket that it is blocked on.
+      call.cancel(true);
+    }
+  }
+
+  /** Gives up as soon as the call ends, so that a paused follower never delays an answer. */
+  private @Nullable URI otherLeader(URI target, FutureTask<Reply> call)
+      throws InterruptedException {
+    List<URI> others = members.stream().filter(member -> !member.equals(target)).toList();
+    List<FutureTask<Boolean>> probes =
+        others.stream()
+            .map(member -> new FutureTask<>(() -> leadsInstead(member, target)))
+            .toList();
+    probes.forEach(Thread::startVirtualThread);
+    while (!call.isDone()) {
+      boolean allAnswered = probes.stream().allMatch(FutureTask::isDone);
+      for (int i = 0; i < probes.size(); i++) {
+        if (probes.get(i).state() == FutureTask.State.SUCCESS && probes.get(i).resultNow()) {
+          return others.get(i);
+        }
+      }
+      if (allAnswered) {
+        break;
+      }
+      Thread.sleep(5);
+    }
+    return null;
+  }
+
+  /** The profile may spell the target's address differently from the member itself. */
+  private boolean leadsInstead(URI member, URI target) throws IOException {
+    MemberStatus status = describe(member);
+    String url = status.leaderUrl();
+    return status.leader() && (url == null || !URI.create(url).resolve("/").equals(target));
+  }
+
+  private static boolean isAbsent(IOException failure) {
+    return failure instanceof ConnectException
+        || failure instanceof UnknownHostException
+        || failure instanceof SSLException;
+  }
+
+  private static String explain(Reply reply) {
+    try {
+      return reply.refusal().message();
+    } catch (IOException e) {
+      return "HTTP " + reply.status();
+    }
+  }
+
+  private static String list(Map<URI, String> problems) {
+    return problems.entrySet().stream()
+        .map(problem -> problem.getKey().getAuthority() + " (" + problem.getValue() + ")")
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Another member took over while a call was pending. */
+  private static final class Deposed extends Exception {
+    private static final long serialVersionUID = 1;
+
+    final URI successor;
+
+    Deposed(URI successor) {
+      super(null, null, false, false);
+      this.successor = successor;
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package dev.mayfly.client.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.client.Profile;
+import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.http.Transport.Reply;
+import dev.mayfly.client.http.Transport.Request;
+import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.MemberStatus;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.api.WorkerStatus;
+import dev.mayfly.storage.Tls;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * The scheduler's routes. Each call finds the leader and repeats itself through failovers and
+ * overload. It throws {@link RefusedException} on a final refusal, and {@link
+ * dev.mayfly.client.UnavailableException} if its outcome stays unknown. Thread-safe.
+ */
+public final class SchedulerApi {
+  private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Transport transport;
+  private final LeaderCalls leader;
+
+  /**
+   * Connects to nothing yet.
+   *
+   * @param notices hears why a call is waiting
+   */
+  public SchedulerApi(Profile profile, WaitLimits limits, Consumer<String> notices)
+      throws IOException {
+    Tls tls = Tls.fromEnvironment(profile.environment());
+    this.transport =
+        new Transport(
+            profile.token(),
+            tls.truststore() == null ? null : tls.clientContext().getSocketFactory());
+    this.leader = new LeaderCalls(profile.schedulers(), transport, limits, notices);
+  }
+
+  /** Claims an output path and a job id, or returns the job that already has the request's key. */
+  public JobStatus reserve(ReserveRequest request) throws IOException {
+    return leader.call(Request.write("POST", "/v1/jobs", request)).as(JobStatus.class);
+  }
+
+  /** Starts a reserved job. It is durable when this returns. */
+  public JobStatus submit(String job, SubmitRequest plan) throws IOException {
+    return leader.call(Request.write("PUT", path(job) + "/plan", plan)).as(JobStatus.class);
+  }
+
+  /** Describes a job now. */
+  public JobStatus status(String job) throws IOException {
+    return get(path(job), JobStatus.class);
+  }
+
+  /** Describes a job as soon as it ends, or after the wait. */
+  public JobStatus status(String job, Duration wait) throws IOException {
+    return get(path(job) + "?wait=" + wait.toMillis(), JobStatus.class);
+  }
+
+  /** Cancels a job, unless it is sealed or has ended. */
+  public JobStatus cancel(String job) throws IOException {
+    return leader.call(Request.write("POST", path(job) + "/cancel", Map.of())).as(JobStatus.class);
+  }
+
+  /** Lists active jobs and the history. */
+  public List<JobStatus> jobs() throws IOException {
+    return List.of(get("/v1/jobs", JobStatus[].class));
+  }
+
+  /** Lists a job's attempts. */
+  public List<Attempt> attempts(String job) throws IOException {
+    return List.of(get(path(job) + "/attempts", Attempt[].class));
+  }
+
+  /** Lists the live workers. */
+  public List<WorkerStatus> workers() throws IOException {
+    return List.of(get("/v1/workers", WorkerStatus[].class));
+  }
+
+  /** Describes the fleet and the queue. */
+  public ClusterStatus cluster() throws IOException {
+    return get("/v1/cluster", ClusterStatus.class);
+  }
+
+  /** Finds the API of the member that leads. */
+  public URI leader() throws IOException {
+    return leader.call(Request.get("/v1/cluster")).member();
+  }
+
+  /** Asks one member about itself, once and briefly. */
+  public MemberStatus member(URI member) throws IOException {
+    return leader.describe(member);
+  }
+
+  /** Lets a restarted member take part without hearing from every other. For administrators. */
+  public void overrideWait(URI member) throws IOException {
+    Request request = Request.write("POST", "/v1/member/override-wait", Map.of());
+    Reply reply = transport.send(member, request, ADMIN_TIMEOUT);
+    if (!reply.succeeded()) {
+      throw new RefusedException(reply.refusal());
+    }
+  }
+
+  /** Moves a member to a new host and Raft port. For administrators. */
+  public void replaceMember(String name, String host, int port) throws IOException {
+    Map<String, Object> body = Map.of("name", name, "host", host, "port", port);
+    leader.call(Request.write("POST", "/v1/members/replace", body));
+  }
+
+  private <T> T get(String path, Class<T> type) throws IOException {
+    return leader.call(Request.get(path)).as(type);
+  }
+
+  private static String path(String job) {
+    if (job.isEmpty()) {
+      throw new IllegalArgumentException("the job's id is empty");
+    }
+    return "/v1/jobs/" + URLEncoder.encode(job, UTF_8).replace(".", "%2E");
+  }
+}

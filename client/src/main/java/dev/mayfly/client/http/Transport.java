@@ -1,0 +1,94 @@
+package dev.mayfly.client.http;
+
+import dev.mayfly.scheduler.api.Refusal;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.time.Duration;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/** One HTTP exchange with one member. It uses the JDK's oldest client, which starts fastest. */
+final class Transport {
+  private static final Duration CONNECT = Duration.ofSeconds(2);
+  private static final int MAX_REPLY_BYTES = 256 << 20;
+
+  // A newer scheduler may say more than this client knows.
+  private static final JsonMapper JSON =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+
+  private final String token;
+  private final @Nullable SSLSocketFactory tls;
+
+  Transport(String token, @Nullable SSLSocketFactory tls) {
+    this.token = token;
+    this.tls = tls;
+  }
+
+  /** What to send, to whichever member. */
+  record Request(String method, String path, byte @Nullable [] body) {
+    static Request get(String path) {
+      return new Request("GET", path, null);
+    }
+
+    static Request write(String method, String path, Object body) {
+      return new Request(method, path, JSON.writeValueAsBytes(body));
+    }
+  }
+
+  /** A member's whole answer. */
+  record Reply(URI member, int status, @Nullable String location, byte[] body) {
+    boolean succeeded() {
+      return status / 100 == 2;
+    }
+
+    <T> T as(Class<T> type) throws IOException {
+      try {
+        return JSON.readValue(body, type);
+      } catch (JacksonException e) {
+        throw new IOException(
+            "%s answered HTTP %d, but not as a Mayfly scheduler does".formatted(member, status), e);
+      }
+    }
+
+    Refusal refusal() throws IOException {
+      return as(Refusal.class);
+    }
+  }
+
+  Reply send(URI member, Request request, Duration timeout) throws IOException {
+    var connection = (HttpURLConnection) member.resolve(request.path()).toURL().openConnection();
+    if (tls != null && connection instanceof HttpsURLConnection secure) {
+      secure.setSSLSocketFactory(tls);
+    }
+    connection.setConnectTimeout((int) CONNECT.toMillis());
+    connection.setReadTimeout((int) timeout.toMillis());
+    connection.setInstanceFollowRedirects(false);
+    connection.setRequestMethod(request.method());
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    connection.setRequestProperty("Accept", "application/json");
+    byte[] body = request.body();
+    if (body != null) {
+      connection.setRequestProperty("Content-Type", "application/json");
+      connection.setDoOutput(true);
+      try (OutputStream out = connection.getOutputStream()) {
+        out.write(body);
+      }
+    }
+    int status = connection.getResponseCode();
+    try (InputStream in =
+        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+      byte[] answer = in == null ? new byte[0] : in.readNBytes(MAX_REPLY_BYTES);
+      if (answer.length < connection.getContentLengthLong()) {
+        throw new IOException("the answer was cut off");
+      }
+      return new Reply(member, status, connection.getHeaderField("Location"), answer);
+    }
+  }
+}

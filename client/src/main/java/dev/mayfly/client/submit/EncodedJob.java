@@ -1,0 +1,94 @@
+package dev.mayfly.client.submit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.protocol.Hashes;
+import dev.mayfly.protocol.Limits;
+import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A planned job as bytes, ready to upload. All that can be wrong with it locally is behind it. */
+final class EncodedJob {
+  private final TaskGraph graph;
+  private final byte[] jar;
+  private final List<byte[]> code = new ArrayList<>();
+  private final Parts parts;
+
+  EncodedJob(TaskGraph graph, @Nullable JobJar jobJar) throws IOException {
+    long tasks = graph.stages().stream().mapToLong(stage -> stage.tasks().size()).sum();
+    if (graph.stages().size() > Limits.JOB_STAGES || tasks > Limits.JOB_TASKS) {
+      throw new BadInputException(
+          "the job has %d stages and %d tasks, and may have %d and %d"
+              .formatted(graph.stages().size(), tasks, Limits.JOB_STAGES, Limits.JOB_TASKS));
+    }
+    this.graph = graph;
+    this.jar = jobJar == null ? new byte[0] : jobJar.bytes();
+    for (TaskGraph.Stage stage : graph.stages()) {
+      code.add(StageCode.serialize(stage, jobJar == null ? _ -> {} : jobJar::requireShipped));
+    }
+    List<byte[]> uses = new ArrayList<>(code);
+    uses.add(jar);
+    graph.stages().forEach(stage -> stage.tasks().forEach(task -> uses.add(task.payload())));
+    this.parts = new Parts(uses);
+  }
+
+  /** Identifies the submit, by its source if it has one and otherwise by its whole plan. */
+  String requestHash(Submission submission) {
+    MessageDigest digest = Hashes.sha256();
+    add(digest, submission.output() + " " + submission.replace());
+    if (jar.length > 0) {
+      digest.update(Hashes.sha256().digest(jar));
+    }
+    submission.source().forEach(text -> add(digest, text));
+    if (submission.source().isEmpty()) {
+      add(digest, graph.format() + graph.columns());
+      for (int i = 0; i < code.size(); i++) {
+        TaskGraph.Stage stage = graph.stages().get(i);
+        add(digest, stage.inputs().toString());
+        parts.digest(code.get(i), digest);
+        for (TaskGraph.Task task : stage.tasks()) {
+          add(digest, task.start() + "-" + task.end());
+          parts.digest(task.payload(), digest);
+        }
+      }
+    }
+    return HexFormat.of().formatHex(digest.digest());
+  }
+
+  void upload(ObjectStore store, String job) throws IOException {
+    parts.upload(store, job);
+  }
+
+  SubmitRequest request(String name) {
+    List<SubmitRequest.Stage> stages = new ArrayList<>();
+    for (int i = 0; i < code.size(); i++) {
+      TaskGraph.Stage stage = graph.stages().get(i);
+      List<SubmitRequest.Task> tasks =
+          stage.tasks().stream()
+              .map(t -> new SubmitRequest.Task(t.start(), t.end(), t.weight(), part(t.payload())))
+              .toList();
+      stages.add(
+          new SubmitRequest.Stage(
+              stage.name(), parts.partFor(code.get(i)), stage.inputs(), tasks, stage.minSplit()));
+    }
+    List<SubmitRequest.Column> columns =
+        graph.columns().stream().map(c -> new SubmitRequest.Column(c.name(), c.type())).toList();
+    return new SubmitRequest(name, part(jar), stages, graph.format(), columns);
+  }
+
+  private SubmitRequest.@Nullable Part part(byte[] bytes) {
+    return bytes.length == 0 ? null : parts.partFor(bytes);
+  }
+
+  private static void add(MessageDigest digest, String text) {
+    digest.update((text.length() + ":" + text).getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,83 @@
+package dev.mayfly.client.submit;
+
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.scheduler.api.OutputPaths;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job to submit, and where to publish it.
+ *
+ * @param jar the job's classes, or null if workers have them all
+ * @param source what the plan is made from. Two submits with one key are the same job if these are
+ *     equal, even when the inputs have changed between them. If empty, the plans must be equal.
+ * @param key the analyst's name for this submit, or null for a random one. Submitting a key again
+ *     returns the job that it started.
+ */
+public record Submission(
+    String name,
+    @Nullable Path jar,
+    Work work,
+    List<String> source,
+    String output,
+    boolean replace,
+    @Nullable String key) {
+
+  public Submission {
+    source = List.copyOf(source);
+    output = OutputPaths.normalise(output);
+  }
+
+  /** Where the plan comes from. */
+  public sealed interface Work {}
+
+  /** A {@code Job} or a {@code TaskJob} in the JAR. */
+  public record JobClass(String name, List<String> arguments) implements Work {}
+
+  /** Code in this process. */
+  public non-sealed interface Planning extends Work {
+    TaskGraph plan(Catalog catalog) throws IOException;
+  }
+
+  /** A {@code Job} or a {@code TaskJob} from a JAR. */
+  public static Submission of(Path jar, String className, List<String> arguments, String output) {
+    return new Submission(
+        className.substring(className.lastIndexOf('.') + 1),
+        jar,
+        new JobClass(className, List.copyOf(arguments)),
+        Stream.concat(Stream.of(className), arguments.stream()).toList(),
+        output,
+        false,
+        null);
+  }
+
+  /** A job that is already planned. */
+  public static Submission of(String name, @Nullable Path jar, TaskGraph graph, String output) {
+    return new Submission(name, jar, (Planning) _ -> graph, List.of(), output, false, null);
+  }
+
+  /** A job that needs no JAR, such as a query, planned from its source when it is submitted. */
+  public static Submission compiled(
+      String name, List<String> source, Planning planning, String output) {
+    return new Submission(name, null, planning, source, output, false, null);
+  }
+
+  /** Whether to publish a new version if the output path already has one. */
+  public Submission replacing(boolean newVersion) {
+    return new Submission(name, jar, work, source, output, newVersion, key);
+  }
+
+  /** Sets the submit key. */
+  public Submission withKey(@Nullable String submitKey) {
+    return new Submission(name, jar, work, source, output, replace, submitKey);
+  }
+
+  /** Sets the name that lists of jobs show. */
+  public Submission named(String shown) {
+    return new Submission(shown, jar, work, source, output, replace, key);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.mayfly.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.mayfly.protocol.Hashes;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * The JVM's ahead-of-time cache for a program, kept beside its JAR. The JVM silently ignores a
+ * cache that is stale, so each is named after all that it depends on.
+ */
+public final class AotCache {
+  /** A file lock keeps out other processes, but throws at a second thread of this one. */
+  private static final Map<Path, Object> TRAINERS = new ConcurrentHashMap<>();
+
+  private AotCache() {}
+
+  /**
+   * Returns the cache, after one process of all that ask has trained it. There is none in a
+   * read-only installation, where the program just starts slower.
+   */
+  public static Optional<Path> ensure(List<String> jvm, Path jar, String training)
+      throws IOException {
+    Path cache = jar.resolveSibling("cache-" + fingerprint(jar) + ".aot");
+    if (!Files.exists(cache) && Files.isWritable(jar.resolveSibling(""))) {
+      synchronized (TRAINERS.computeIfAbsent(jar, _ -> new Object())) {
+        train(jvm, jar, training, cache);
+      }
+    }
+    return Optional.of(cache).filter(Files::exists);
+  }
+
+  private static void train(List<String> jvm, Path jar, String training, Path cache)
+      throws IOException {
+    try (FileChannel file = FileChannel.open(jar.resolveSibling("cache.lock"), CREATE, WRITE);
+        FileLock _ = file.lock()) {
+      if (Files.exists(cache)) {
+        return;
+      }
+      try (DirectoryStream<Path> stale =
+          Files.newDirectoryStream(jar.resolveSibling(""), "cache-*.aot")) {
+        for (Path old : stale) {
+          Files.delete(old);
+        }
+      }
+      Path draft = jar.resolveSibling("cache.draft");
+      Path recording = jar.resolveSibling("cache.recording");
+      List<String> program =
+          List.of("-XX:AOTConfiguration=" + recording, "-jar", jar + "", training);
+      run(jvm, List.of("-XX:AOTMode=record"), program);
+      run(jvm, List.of("-XX:AOTMode=create", "-XX:AOTCache=" + draft), program);
+      Files.delete(recording);
+      Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  private static void run(List<String> jvm, List<String> mode, List<String> program)
+      throws IOException {
+    Tools.run(Stream.of(jvm, mode, program).flatMap(List::stream).toList(), Map.of());
+  }
+
+  private static String fingerprint(Path jar) throws IOException {
+    List<Path> files = new ArrayList<>(List.of(jar));
+    try (Stream<Path> libraries = Files.list(jar.resolveSibling("lib"))) {
+      libraries.sorted().forEach(files::add);
+    }
+    MessageDigest digest = Hashes.sha256();
+    digest.update((Installation.jdkTool("java") + Runtime.version()).getBytes(UTF_8));
+    for (Path file : files) {
+      digest.update(
+          (file + " " + Files.size(file) + " " + Files.getLastModifiedTime(file)).getBytes(UTF_8));
+    }
+    return HexFormat.of().formatHex(digest.digest(), 0, 8);
+  }
+}

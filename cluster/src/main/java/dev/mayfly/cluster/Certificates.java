@@ -1,0 +1,107 @@
+package dev.mayfly.cluster;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.mayfly.client.files.PrivateFiles;
+import dev.mayfly.storage.Tls;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import javax.net.ssl.X509TrustManager;
+
+/** One self-signed certificate that every server of a cluster presents. */
+final class Certificates {
+  static final String KEYSTORE = "tls/server.p12";
+  static final String TRUSTSTORE = "tls/trust.p12";
+
+  private static final String ALIAS = "mayfly";
+
+  private Certificates() {}
+
+  /** Writes the stores, and the same in PEM with the names that MinIO looks for. */
+  static void generate(Path folder, List<String> hosts, String password) throws IOException {
+    KeyStore keys = newKey(hosts, password);
+    try {
+      byte[] certificate = pem("CERTIFICATE", keys.getCertificate(ALIAS).getEncoded());
+      byte[] key = pem("PRIVATE KEY", keys.getKey(ALIAS, password.toCharArray()).getEncoded());
+      PrivateFiles.write(folder.resolve("tls/public.crt"), certificate);
+      PrivateFiles.write(folder.resolve("tls/private.key"), key);
+      KeyStore trust = KeyStore.getInstance("PKCS12");
+      trust.load(null, null);
+      trust.setCertificateEntry(ALIAS, keys.getCertificate(ALIAS));
+      // A truststore replaces the JDK's authorities, which an external store is signed by.
+      var authorities = (X509TrustManager) Tls.NONE.trustManagers().getTrustManagers()[0];
+      int count = 0;
+      for (X509Certificate authority : authorities.getAcceptedIssuers()) {
+        trust.setCertificateEntry("authority-" + count++, authority);
+      }
+      write(keys, folder.resolve(KEYSTORE), password);
+      write(trust, folder.resolve(TRUSTSTORE), password);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot store the cluster's certificate: " + e.getMessage(), e);
+    }
+  }
+
+  /** The JDK has no public API that signs a certificate. */
+  private static KeyStore newKey(List<String> hosts, String password) throws IOException {
+    String names =
+        hosts.stream()
+            .distinct()
+            .map(host -> (host.matches("[\\d.]+|.*:.*") ? "ip:" : "dns:") + host)
+            .collect(Collectors.joining(","));
+    Path scratch = Files.createTempDirectory("mayfly");
+    Path file = scratch.resolve("server.p12");
+    try {
+      Tools.run(
+          List.of(
+              Installation.jdkTool("keytool"),
+              "-genkeypair",
+              "-alias",
+              ALIAS,
+              "-keyalg",
+              "EC",
+              "-groupname",
+              "secp256r1",
+              "-validity",
+              "3650",
+              "-startdate",
+              "-1d",
+              "-dname",
+              "CN=mayfly",
+              "-ext",
+              "san=" + names,
+              "-keystore",
+              file.toString(),
+              "-storepass:env",
+              Tls.PASSWORD),
+          Map.of(Tls.PASSWORD, password));
+      return KeyStore.getInstance(file.toFile(), password.toCharArray());
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot read the key that keytool made: " + e.getMessage(), e);
+    } finally {
+      Files.deleteIfExists(file);
+      Files.delete(scratch);
+    }
+  }
+
+  private static void write(KeyStore store, Path file, String password)
+      throws IOException, GeneralSecurityException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    store.store(bytes, password.toCharArray());
+    PrivateFiles.write(file, bytes.toByteArray());
+  }
+
+  private static byte[] pem(String kind, byte[] der) {
+    String text = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(der);
+    return ("-----BEGIN " + kind + "-----\n" + text + "\n-----END " + kind + "-----\n")
+        .getBytes(US_ASCII);
+  }
+}

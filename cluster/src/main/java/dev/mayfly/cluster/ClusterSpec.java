@@ -1,0 +1,215 @@
+package dev.mayfly.cluster;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.mayfly.http.Durations;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What to start.
+ *
+ * @param storageNodes one for the bundled store, 4 to 16 for MinIO, none for an external store
+ * @param basePort the first of {@link Ports#BLOCK} ports, or zero to find a free block
+ * @param options each role's command-line options, by name without the dashes
+ * @param javaOptions each role's JVM options, after the usual ones
+ */
+public record ClusterSpec(
+    int schedulers,
+    int hosts,
+    int storageNodes,
+    @Nullable ExternalStore externalStore,
+    boolean tls,
+    int basePort,
+    Map<Role, Map<String, String>> options,
+    Map<Role, List<String>> javaOptions) {
+
+  private static final int MAX_HOSTS = 64;
+  private static final long WORKER_BYTES = 2L << 30;
+
+  /** An S3 service that someone else runs. Its keys come from this process's environment. */
+  public record ExternalStore(List<String> endpoints, String bucket, String region) {}
+
+  public ClusterSpec {
+    require(
+        schedulers == 1 || schedulers == 3, "a cluster has 1 or 3 schedulers, not " + schedulers);
+    require(hosts >= 1 && hosts <= MAX_HOSTS, "a cluster has 1 to 64 hosts, not " + hosts);
+    require(
+        externalStore != null || storageNodes == 1 || (storageNodes >= 4 && storageNodes <= 16),
+        "a cluster has 1 storage node, or 4 to 16 to replicate, not " + storageNodes);
+    require(
+        basePort == 0 || (basePort > 0 && basePort + Ports.BLOCK <= 65_536),
+        basePort + " cannot be the first of " + Ports.BLOCK + " ports");
+    require(
+        storageNodes == 1 || !options.getOrDefault(Role.STORAGE, Map.of()).containsKey("profile"),
+        "only the bundled store takes a fault profile");
+  }
+
+  /** Starts from the production defaults, with a worker for each core that memory allows. */
+  public static Builder builder() {
+    return new Builder().workers(defaultWorkers()).lifetime(Duration.ofMinutes(10));
+  }
+
+  /** The most workers that run at once. */
+  public int workers() {
+    return Integer.parseInt(optionsOf(Role.PLATFORM).getOrDefault("workers", "0"));
+  }
+
+  Map<String, String> optionsOf(Role role) {
+    return options.getOrDefault(role, Map.of());
+  }
+
+  /** The part that a folder's data depends on, and so cannot change, as an error says it. */
+  String shape() {
+    return "%d schedulers, %s and %s"
+        .formatted(
+            schedulers,
+            externalStore == null
+                ? storageNodes + " storage nodes"
+                : "the bucket " + externalStore.bucket() + " at " + externalStore.endpoints(),
+            tls ? "TLS" : "no TLS");
+  }
+
+  private static int defaultWorkers() {
+    long memory =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp(
+        memory / WORKER_BYTES, 2, Math.max(2, Runtime.getRuntime().availableProcessors()));
+  }
+
+  private static void require(boolean condition, String message) {
+    if (!condition) {
+      throw new IllegalArgumentException(message);
+    }
+  }
+
+  /** Collects a specification. A later setting replaces an earlier one. */
+  public static final class Builder {
+    private final Map<Role, Map<String, String>> options = new EnumMap<>(Role.class);
+    private final Map<Role, List<String>> javaOptions = new EnumMap<>(Role.class);
+    private int schedulers = 3;
+    private int hosts = 1;
+    private int storageNodes = 1;
+    private @Nullable ExternalStore externalStore;
+    private boolean tls;
+    private int basePort;
+
+    private Builder() {}
+
+    /** Takes the settings that cannot change once a folder holds data. */
+    public Builder shapedLike(ClusterSpec earlier) {
+      schedulers = earlier.schedulers;
+      storageNodes = earlier.storageNodes;
+      externalStore = earlier.externalStore;
+      tls = earlier.tls;
+      return this;
+    }
+
+    public Builder schedulers(int count) {
+      schedulers = count;
+      return this;
+    }
+
+    public Builder hosts(int count) {
+      hosts = count;
+      return this;
+    }
+
+    public Builder storageNodes(int count) {
+      storageNodes = count;
+      externalStore = null;
+      return this;
+    }
+
+    public Builder externalStore(ExternalStore store) {
+      storageNodes = 0;
+      externalStore = store;
+      return this;
+    }
+
+    public Builder tls(boolean on) {
+      tls = on;
+      return this;
+    }
+
+    public Builder basePort(int port) {
+      basePort = port;
+      return this;
+    }
+
+    /** Sets both the platform's concurrency and the scheduler's slots. */
+    public Builder workers(int count) {
+      require(count >= 1, "a cluster needs at least one worker");
+      return platformOption("workers", "" + count).schedulerOption("slots", "" + count);
+    }
+
+    public Builder lifetime(Duration cap) {
+      require(cap.isPositive(), "a worker's lifetime must be more than zero");
+      String text = Durations.format(cap);
+      return platformOption("lifetime", text).schedulerOption("lifetime", text);
+    }
+
+    /** Sets the share of invocations that go wrong, such as {@code 5%}. */
+    public Builder faults(String rate) {
+      return platformOption("faults", rate);
+    }
+
+    /** Seeds the faults of the platform and of the bundled store. */
+    public Builder seed(long seed) {
+      return platformOption("seed", "" + seed).option(Role.STORAGE, "seed", "" + seed);
+    }
+
+    /** Gives the platform a fault profile. */
+    public Builder profile(Path file) {
+      return platformOption("profile", file.toAbsolutePath().toString());
+    }
+
+    /** Gives the bundled store a fault profile. */
+    public Builder storageProfile(Path file) {
+      return option(Role.STORAGE, "profile", file.toAbsolutePath().toString());
+    }
+
+    public Builder schedulerOption(String name, String value) {
+      return option(Role.SCHEDULER, name, value);
+    }
+
+    public Builder platformOption(String name, String value) {
+      return option(Role.PLATFORM, name, value);
+    }
+
+    public Builder hostOption(String name, String value) {
+      return option(Role.HOST, name, value);
+    }
+
+    /**
+     * Passes {@code --NAME VALUE} to a role's processes, or {@code --NAME} if the value is empty.
+     * In the value, <code>{name}</code> stands for each node's own name.
+     */
+    public Builder option(Role role, String name, String value) {
+      options.computeIfAbsent(role, _ -> new TreeMap<>()).put(name.replaceFirst("^--", ""), value);
+      return this;
+    }
+
+    /** Passes options to a role's JVMs. */
+    public Builder javaOptions(Role role, String... added) {
+      Stream.of(added).forEach(javaOptions.computeIfAbsent(role, _ -> new ArrayList<>())::add);
+      return this;
+    }
+
+    public ClusterSpec build() {
+      Map<Role, Map<String, String>> copied = new EnumMap<>(Role.class);
+      options.forEach((role, values) -> copied.put(role, new TreeMap<>(values)));
+      Map<Role, List<String>> java = new EnumMap<>(Role.class);
+      javaOptions.forEach((role, values) -> java.put(role, List.copyOf(values)));
+      return new ClusterSpec(
+          schedulers, hosts, storageNodes, externalStore, tls, basePort, copied, java);
+    }
+  }
+}

@@ -1,0 +1,85 @@
+package dev.mayfly.cluster;
+
+import dev.mayfly.cluster.Topology.Node;
+import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.StorageSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** How each node of a local cluster is run. */
+record CommandLines(Installation installation, Path folder, Topology topology) {
+
+  List<String> command(Node node) throws IOException {
+    if (topology.runsMinio(node)) {
+      return minio(node);
+    }
+    ClusterSpec spec = topology.spec();
+    List<String> command =
+        installation.command(node.role(), spec.javaOptions().getOrDefault(node.role(), List.of()));
+    Map<String, String> options = ownOptions(node);
+    options.putAll(spec.optionsOf(node.role()));
+    options.forEach(
+        (name, value) ->
+            command.add(
+                "--" + name + (value.isEmpty() ? "" : "=" + value.replace("{name}", node.name()))));
+    if (node.role() == Role.SCHEDULER) {
+      topology.nodes(Role.SCHEDULER).forEach(member -> command.add("--member=" + member(member)));
+    }
+    if (node.role() == Role.HOST) {
+      command.add("--");
+      command.addAll(installation.workerCommand());
+    }
+    return command;
+  }
+
+  Map<String, String> environment(Node node) throws IOException {
+    Map<String, String> secrets = new HashMap<>(Secrets.read(folder));
+    if (topology.runsMinio(node)) {
+      return Minio.environment(Credentials.fromEnvironment(secrets, StorageSettings.PREFIX));
+    }
+    secrets.keySet().removeIf(variable -> !node.role().needs(variable));
+    return secrets;
+  }
+
+  private Map<String, String> ownOptions(Node node) {
+    String platform = topology.urls(Role.PLATFORM).getFirst().toString();
+    Map<String, String> options = new LinkedHashMap<>();
+    options.put("dir", folder.resolve(node.name()).toString());
+    options.putAll(
+        switch (node.role()) {
+          case STORAGE, PLATFORM -> Map.of("port", node.ports().getFirst().toString());
+          case HOST -> Map.of("name", node.name(), "platform", platform);
+          case SCHEDULER ->
+              Map.of(
+                  "id", node.name(),
+                  "platform", platform,
+                  "users", folder.resolve(Users.FILE).toString());
+        });
+    return options;
+  }
+
+  private String member(Node scheduler) {
+    Ports ports = topology.ports();
+    int n = scheduler.number();
+    return scheduler.name()
+        + "="
+        + String.join(
+            ":", Ports.LOOPBACK, "" + ports.raft(n), "" + ports.workers(n), "" + ports.api(n));
+  }
+
+  private List<String> minio(Node node) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.addAll(List.of(Minio.require(installation).toString(), "server", "--quiet"));
+    command.addAll(List.of("--address", topology.url(node).getAuthority()));
+    command.addAll(List.of("--certs-dir", folder.resolve("tls").toString()));
+    for (Node drive : topology.nodes(Role.STORAGE)) {
+      command.add(topology.url(drive) + folder.resolve(drive.name()).toUri().getRawPath());
+    }
+    return command;
+  }
+}

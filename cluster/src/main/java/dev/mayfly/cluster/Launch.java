@@ -1,0 +1,121 @@
+package dev.mayfly.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import dev.mayfly.client.Profile;
+import dev.mayfly.storage.Patience;
+import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.StorageSettings;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** One run of {@code up}: prepares a folder, or checks the one that is there, and starts it. */
+record Launch(Path folder, ClusterSpec spec) {
+  private static final String LOCK = "up.lock";
+  private static final Patience EXTERNAL_STORE =
+      new Patience(Duration.ofSeconds(3), Duration.ofSeconds(5));
+
+  LocalCluster run() throws IOException {
+    if (spec.storageNodes() > 1) {
+      Minio.require(Installation.find());
+    }
+    if (!Files.isDirectory(folder)) {
+      Files.createDirectories(folder);
+      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    }
+    try (FileChannel file = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
+        FileLock _ = file.lock()) {
+      Optional<Topology> earlier = Topology.read(folder);
+      if (earlier.isPresent() && Secrets.existIn(folder)) {
+        requireCompatible(earlier.get());
+        return start(Topology.of(earlier.get().ports(), spec));
+      }
+      if (earlier.isEmpty() && Files.exists(folder.resolve(Profile.FILE))) {
+        throw new IOException(folder + " belongs to a cluster that runs elsewhere");
+      }
+      if (spec.basePort() != 0) {
+        return create(new Ports(spec.basePort()));
+      }
+      try (Ports.Claim claim = Ports.claim()) {
+        return create(claim.ports());
+      }
+    }
+  }
+
+  private void requireCompatible(Topology earlier) throws IOException {
+    if (!earlier.spec().shape().equals(spec.shape())) {
+      throw new IOException(
+          "%s holds the data of a cluster with %s; use another folder for one with %s"
+              .formatted(folder, earlier.spec().shape(), spec.shape()));
+    }
+    if (spec.basePort() != 0 && spec.basePort() != earlier.ports().base()) {
+      throw new IOException(
+          "the ports of %s are fixed, from %d".formatted(folder, earlier.ports().base()));
+    }
+    boolean running =
+        new LocalCluster(folder, earlier).processes().stopped().size() < earlier.nodes().size();
+    if (running && !earlier.spec().equals(spec)) {
+      throw new IOException(
+          "the cluster in " + folder + " is running with other options; run 'mayfly down' first");
+    }
+  }
+
+  private LocalCluster create(Ports ports) throws IOException {
+    Topology topology = Topology.of(ports, spec);
+    ClusterSpec.ExternalStore external = spec.externalStore();
+    StorageSettings storage =
+        external == null
+            ? Secrets.newStore(topology.urls(Role.STORAGE))
+            : Secrets.existingStore(external);
+    // Before anything is recorded, so that a wrong port, address or key can still be corrected.
+    Nodes.requireFreePorts(topology.nodes());
+    if (external != null) {
+      ensureBucket(storage, EXTERNAL_STORE);
+    }
+    topology.write(folder);
+    Secrets.generate(
+        folder,
+        topology.urls(Role.SCHEDULER),
+        storage,
+        spec.tls() ? List.of(Ports.LOOPBACK, "localhost") : List.of());
+    return start(topology);
+  }
+
+  private LocalCluster start(Topology topology) throws IOException {
+    topology.write(folder);
+    LocalCluster cluster = new LocalCluster(folder, topology);
+    List<Topology.Node> stopped = cluster.processes().stopped();
+    if (stopped.size() == topology.nodes().size()) {
+      cluster.stopWithThisJvm();
+    }
+    try {
+      cluster
+          .processes()
+          .start(
+              stopped,
+              () -> {
+                ensureBucket(
+                    StorageSettings.fromEnvironment(Secrets.read(folder)), Patience.DEFAULT);
+                cluster.leader();
+              });
+    } catch (IOException | RuntimeException e) {
+      cluster.detach();
+      throw e;
+    }
+    return cluster;
+  }
+
+  private static void ensureBucket(StorageSettings settings, Patience patience) throws IOException {
+    try (S3Store store = new S3Store(settings, patience)) {
+      store.ensureBucket();
+    }
+  }
+}

@@ -1,0 +1,262 @@
+package dev.mayfly.cluster;
+
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Parallel;
+import dev.mayfly.client.Profile;
+import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.cluster.Topology.Node;
+import dev.mayfly.scheduler.api.MemberStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The processes of one cluster folder. Thread-safe, as long as no two threads start or stop the
+ * same node at once.
+ *
+ * <p>A cluster from {@link #up} stops when this JVM exits, unless it is {@link #detach detached}.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration ELECTION = Duration.ofSeconds(60);
+
+  private final Path folder;
+  private final Topology topology;
+  private final Nodes nodes;
+  private final Thread stopOnExit = new Thread(this::stopForExit, "stop-cluster");
+  private @Nullable MayflyClient client;
+  private @Nullable SchedulerApi members;
+
+  LocalCluster(Path folder, Topology topology) {
+    this.folder = folder;
+    this.topology = topology;
+    this.nodes = new Nodes(new CommandLines(Installation.find(), folder, topology));
+  }
+
+  /**
+   * Starts every node that is not running, and returns when the cluster takes jobs. A folder that
+   * held a cluster keeps its data, secrets and ports. A failure leaves nothing new running.
+   */
+  public static LocalCluster up(Path folder, ClusterSpec spec) throws IOException {
+    return new Launch(folder.toAbsolutePath().normalize(), spec).run();
+  }
+
+  /** Takes charge of the cluster in a folder, whether or not it is running. */
+  public static LocalCluster open(Path folder) throws IOException {
+    return find(folder)
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "there is no local cluster in " + folder + "; start one with 'mayfly up'"));
+  }
+
+  /** As {@link #open}, if {@link #up} ever made a cluster in the folder. */
+  public static Optional<LocalCluster> find(Path folder) throws IOException {
+    Path absolute = folder.toAbsolutePath().normalize();
+    return Topology.read(absolute).map(topology -> new LocalCluster(absolute, topology));
+  }
+
+  /** Whether a folder holds a local cluster that was stopped with {@link #down}. It is quick. */
+  public static boolean isShutDown(Path folder) throws IOException {
+    Path pids = folder.resolve(Nodes.PID_FOLDER);
+    if (!Files.isDirectory(pids)) {
+      return false;
+    }
+    try (Stream<Path> files = Files.list(pids)) {
+      return files.findAny().isEmpty();
+    }
+  }
+
+  /** What it was last started with. */
+  public ClusterSpec spec() {
+    return topology.spec();
+  }
+
+  /** The administrator's profile. */
+  public Profile profile() throws IOException {
+    return Profile.read(folder);
+  }
+
+  /** The administrator's client. It is shared, and closed with the cluster. */
+  public synchronized MayflyClient client() throws IOException {
+    if (client == null) {
+      client = MayflyClient.connect(profile());
+    }
+    return client;
+  }
+
+  /** The cluster's secrets, as the environment variables that its processes read. */
+  public Map<String, String> environment() throws IOException {
+    return Secrets.read(folder);
+  }
+
+  /** Adds a user, and returns the token. */
+  public String addUser(String name, boolean admin) throws IOException {
+    return Users.add(folder, name, admin);
+  }
+
+  /** A node's data. */
+  public Path folder(String name) {
+    return process(name).data();
+  }
+
+  /** What a node has printed, in all its runs. */
+  public Path log(String name) {
+    return process(name).log();
+  }
+
+  /** The URL of a scheduler's API, the platform or a storage node. */
+  public URI url(String name) {
+    return topology.url(topology.node(name));
+  }
+
+  /** Describes every node. */
+  public List<NodeStatus> nodes() throws IOException {
+    Optional<String> leader = currentLeader();
+    List<NodeStatus> statuses = new ArrayList<>();
+    for (Node node : topology.nodes()) {
+      Optional<Long> pid = nodes.process(node).running().map(ProcessIdentity::pid);
+      statuses.add(
+          new NodeStatus(
+              node.name(),
+              node.role().toString(),
+              pid.orElse(null),
+              node.ports().isEmpty() ? Ports.LOOPBACK : topology.url(node).toString(),
+              nodes.process(node).data().toString(),
+              pid.isPresent(),
+              leader.filter(node.name()::equals).isPresent()));
+    }
+    return statuses;
+  }
+
+  /** Waits until a scheduler leads, and returns its name. */
+  public String leader() throws IOException {
+    List<String> found = new ArrayList<>();
+    if (!Waits.until(ELECTION, () -> found.addAll(currentLeader().stream().toList()))) {
+      List<String> reasons =
+          askMembers().stream().map(member -> member.name() + ": " + member.waitingFor()).toList();
+      throw new IOException("no scheduler led within " + ELECTION.toSeconds() + " s " + reasons);
+    }
+    return found.getFirst();
+  }
+
+  /** Starts a stopped node, and returns when it listens. */
+  public void start(String name) throws IOException {
+    if (process(name).running().isPresent()) {
+      throw new IOException(name + " is already running");
+    }
+    nodes.start(List.of(topology.node(name)), () -> {});
+  }
+
+  /** Ends a node in an orderly way. */
+  public void stop(String name) throws IOException {
+    process(name).stop();
+  }
+
+  /** Ends a node with SIGKILL, and returns once it is gone. A host's workers are left running. */
+  public void kill(String name) throws IOException {
+    process(name).kill();
+  }
+
+  /** Freezes a node with SIGSTOP. A host's workers go on. */
+  public void pause(String name) throws IOException {
+    process(name).signal("STOP");
+  }
+
+  /** Wakes a paused node. */
+  public void resume(String name) throws IOException {
+    process(name).signal("CONT");
+  }
+
+  /** Lets the cluster outlive this JVM. */
+  public void detach() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(stopOnExit);
+    } catch (IllegalStateException exiting) {
+      // Too late: the hook is running, and stopping twice does no harm.
+    }
+  }
+
+  /** Ends every process of the cluster, and no other. Its data stays. */
+  public void down() throws IOException {
+    nodes.stop(topology.nodes());
+    detach();
+    synchronized (this) {
+      if (client != null) {
+        client.close();
+        client = null;
+      }
+    }
+  }
+
+  /** As {@link #down}. */
+  @Override
+  public void close() throws IOException {
+    down();
+  }
+
+  Nodes processes() {
+    return nodes;
+  }
+
+  void stopWithThisJvm() {
+    Runtime.getRuntime().addShutdownHook(stopOnExit);
+  }
+
+  private void stopForExit() {
+    try {
+      nodes.forbidStarts();
+      nodes.stop(topology.nodes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private NodeProcess process(String name) {
+    return nodes.process(topology.node(name));
+  }
+
+  /** A leader that was just deposed may not know it yet, so the highest term wins. */
+  private Optional<String> currentLeader() throws IOException {
+    return askMembers().stream()
+        .filter(MemberStatus::leader)
+        .max(Comparator.comparingLong(MemberStatus::term))
+        .map(MemberStatus::name);
+  }
+
+  private List<MemberStatus> askMembers() throws IOException {
+    List<Node> schedulers = topology.nodes(Role.SCHEDULER);
+    return Parallel.map(schedulers, schedulers.size(), this::ask).stream()
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private Optional<MemberStatus> ask(Node scheduler) throws IOException {
+    if (nodes.process(scheduler).running().isEmpty()) {
+      return Optional.empty();
+    }
+    SchedulerApi api = members();
+    try {
+      return Optional.of(api.member(topology.url(scheduler)));
+    } catch (IOException startingOrPaused) {
+      return Optional.empty();
+    }
+  }
+
+  private synchronized SchedulerApi members() throws IOException {
+    if (members == null) {
+      members = new SchedulerApi(profile(), WaitLimits.BRIEF, _ -> {});
+    }
+    return members;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.mayfly.cluster;
+
+import dev.mayfly.storage.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The replicated store that a cluster of four or more storage nodes runs. */
+public final class Minio {
+  private Minio() {}
+
+  /** Finds the program on the PATH, or under the installation's {@code .tools} folder. */
+  public static Optional<Path> find(Installation installation) throws IOException {
+    Optional<Path> onPath = Tools.onPath("minio");
+    Path tools = installation.home().resolve(".tools");
+    if (onPath.isPresent() || !Files.isDirectory(tools)) {
+      return onPath;
+    }
+    try (Stream<Path> folders = Files.list(tools)) {
+      return folders.map(tool -> tool.resolve("bin/minio")).filter(Files::isExecutable).findFirst();
+    }
+  }
+
+  static Path require(Installation installation) throws IOException {
+    return find(installation)
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "replicated storage needs MinIO; put 'minio' on the PATH, or run: micromamba"
+                        + " create -y -p '%s' -c conda-forge minio-server"
+                            .formatted(installation.home().resolve(".tools/minio"))));
+  }
+
+  static Map<String, String> environment(Credentials keys) {
+    return Map.of(
+        "MINIO_ROOT_USER", keys.accessKey(),
+        "MINIO_ROOT_PASSWORD", keys.secretKey(),
+        // Lets it use folders on the system's own disk.
+        "MINIO_CI_CD", "1",
+        "MINIO_UPDATE", "off",
+        "MINIO_BROWSER", "off",
+        "MINIO_CALLHOME_ENABLE", "off");
+  }
+}

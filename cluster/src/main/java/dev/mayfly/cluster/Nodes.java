@@ -1,0 +1,125 @@
+package dev.mayfly.cluster;
+
+import dev.mayfly.client.Parallel;
+import dev.mayfly.cluster.Topology.Node;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+
+/** Starts and stops groups of a cluster's nodes, all at once. */
+final class Nodes {
+  static final String PID_FOLDER = "run";
+
+  private final CommandLines lines;
+  private boolean startsForbidden;
+
+  Nodes(CommandLines lines) {
+    this.lines = lines;
+  }
+
+  /** What else must succeed for a start to count. */
+  interface Check {
+    void run() throws IOException;
+  }
+
+  NodeProcess process(Node node) {
+    Path folder = lines.folder();
+    return new NodeProcess(
+        node.name(),
+        folder.resolve(node.name()),
+        folder.resolve(PID_FOLDER).resolve(node.name() + ".pid"),
+        folder.resolve("logs").resolve(node.name() + ".log"));
+  }
+
+  List<Node> stopped() throws IOException {
+    List<Node> stopped = new ArrayList<>();
+    for (Node node : lines.topology().nodes()) {
+      if (process(node).running().isEmpty()) {
+        stopped.add(node);
+      }
+    }
+    return stopped;
+  }
+
+  static void requireFreePorts(List<Node> nodes) throws IOException {
+    for (Node node : nodes) {
+      for (int port : node.ports()) {
+        if (!Ports.isFree(port)) {
+          throw new IOException(
+              "%s needs port %d, which another program is using".formatted(node.name(), port));
+        }
+      }
+    }
+  }
+
+  /** Starts all of the nodes or none. */
+  void start(List<Node> nodes, Check afterwards) throws IOException {
+    requireFreePorts(nodes);
+    // A host that found no platform would only back off, and join later than this.
+    var platform =
+        new CountDownLatch(nodes.stream().anyMatch(node -> node.role() == Role.PLATFORM) ? 1 : 0);
+    try {
+      Parallel.map(nodes, Math.max(1, nodes.size()), node -> start(node, platform));
+      afterwards.run();
+    } catch (IOException | RuntimeException e) {
+      boolean interrupted = Thread.interrupted();
+      try {
+        stop(nodes);
+      } catch (IOException alsoFailed) {
+        e.addSuppressed(alsoFailed);
+      }
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+      throw e;
+    }
+  }
+
+  private Node start(Node node, CountDownLatch platform) throws IOException, InterruptedException {
+    List<String> command = lines.command(node);
+    if (node.role() == Role.HOST) {
+      platform.await();
+    }
+    NodeProcess.Starting starting = spawn(node, command);
+    starting.await(lines.topology().runsMinio(node) ? () -> listens(node) : starting::saidReady);
+    if (node.role() == Role.PLATFORM) {
+      platform.countDown();
+    }
+    return node;
+  }
+
+  void stop(List<Node> nodes) throws IOException {
+    Parallel.map(
+        nodes,
+        Math.max(1, nodes.size()),
+        node -> {
+          process(node).stop();
+          return node;
+        });
+  }
+
+  /** Keeps a start that races with this JVM's exit from leaving a process behind. */
+  synchronized void forbidStarts() {
+    startsForbidden = true;
+  }
+
+  private synchronized NodeProcess.Starting spawn(Node node, List<String> command)
+      throws IOException {
+    if (startsForbidden) {
+      throw new IOException("the cluster is stopping");
+    }
+    return process(node).spawn(command, lines.environment(node));
+  }
+
+  private static boolean listens(Node node) {
+    try (Socket _ = new Socket(InetAddress.ofLiteral(Ports.LOOPBACK), node.ports().getFirst())) {
+      return true;
+    } catch (IOException notYet) {
+      return false;
+    }
+  }
+}

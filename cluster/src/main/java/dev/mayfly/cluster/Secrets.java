@@ -1,0 +1,90 @@
+package dev.mayfly.cluster;
+
+import dev.mayfly.client.Profile;
+import dev.mayfly.client.files.PrivateFiles;
+import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.Tls;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+
+/** The variables that a cluster's processes share, as a file in its folder. */
+public final class Secrets {
+  /** Their file's name in a cluster folder. */
+  public static final String FILE = "secrets.properties";
+
+  /** The bucket of a store that the cluster runs itself. */
+  public static final String BUCKET = "mayfly";
+
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private Secrets() {}
+
+  /**
+   * Writes all that a new cluster needs: its secrets, an administrator and that user's profile.
+   *
+   * @param tlsNames the hosts that the certificate is good for, or none to do without TLS
+   */
+  public static void generate(
+      Path folder, List<URI> schedulers, StorageSettings storage, List<String> tlsNames)
+      throws IOException {
+    Map<String, String> client = new HashMap<>(storage.toEnvironment());
+    Map<String, String> secrets = new HashMap<>();
+    Files.createDirectories(folder);
+    if (!tlsNames.isEmpty()) {
+      String password = random();
+      Certificates.generate(folder, tlsNames, password);
+      client.put(Tls.TRUSTSTORE, Certificates.TRUSTSTORE);
+      client.put(Tls.PASSWORD, password);
+      secrets.put(Tls.KEYSTORE, Certificates.KEYSTORE);
+    }
+    secrets.putAll(client);
+    secrets.put("MAYFLY_CLUSTER_SECRET", random());
+    secrets.put("MAYFLY_PLATFORM_ACCESS_KEY", "mayfly");
+    secrets.put("MAYFLY_PLATFORM_SECRET_KEY", random());
+    Files.deleteIfExists(folder.resolve(Users.FILE));
+    new Profile(schedulers, Users.add(folder, "admin", true), client).write(folder);
+    // Last, because its presence says that the rest is there.
+    PrivateFiles.writeSettings(folder.resolve(FILE), secrets);
+  }
+
+  /** Settings with fresh keys, for a store that has yet to start. */
+  public static StorageSettings newStore(List<URI> endpoints) {
+    return new StorageSettings(endpoints, BUCKET, new Credentials("mayfly", random()));
+  }
+
+  /** Settings for someone else's store, with the keys in this process's environment. */
+  public static StorageSettings existingStore(ClusterSpec.ExternalStore store) {
+    return new StorageSettings(
+        store.endpoints().stream().map(URI::create).toList(),
+        store.bucket(),
+        store.region(),
+        Credentials.fromEnvironment(System.getenv(), StorageSettings.PREFIX),
+        null,
+        Tls.NONE);
+  }
+
+  /** Whether a folder has them. */
+  public static boolean existIn(Path folder) {
+    return Files.exists(folder.resolve(FILE));
+  }
+
+  /** Reads them, as environment variables. */
+  public static Map<String, String> read(Path folder) throws IOException {
+    return PrivateFiles.readSettings(folder.resolve(FILE));
+  }
+
+  /** 160 random bits, which is as long as MinIO lets a secret key be. */
+  static String random() {
+    byte[] bytes = new byte[20];
+    RANDOM.nextBytes(bytes);
+    return HexFormat.of().formatHex(bytes);
+  }
+}
