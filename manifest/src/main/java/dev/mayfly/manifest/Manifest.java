@@ -1,7 +1,6 @@
 package dev.mayfly.manifest;
 
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
-import java.io.IOException;
 import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -85,21 +84,21 @@ public record Manifest(
    *
    * @param name what to call the bytes in an error
    */
-  public static Manifest parse(String name, byte[] bytes) throws IOException {
+  public static Manifest parse(String name, byte[] bytes) throws NotAManifestException {
     try {
       JsonNode tree = JSON.readTree(bytes);
       JsonNode format = tree.path("formatVersion");
       if (!format.isInt()) {
-        throw new IOException(name + " is not a manifest: it has no formatVersion");
+        throw new NotAManifestException(name + " is not a manifest: it has no formatVersion");
       }
       if (format.intValue() != FORMAT_VERSION) {
-        throw new IOException(
+        throw new NotAManifestException(
             "%s has manifest format %d, and this build reads only format %d"
                 .formatted(name, format.intValue(), FORMAT_VERSION));
       }
       return JSON.treeToValue(tree, Manifest.class);
     } catch (JacksonException e) {
-      throw new IOException(name + " is not a manifest: " + e.getOriginalMessage(), e);
+      throw new NotAManifestException(name + " is not a manifest: " + e.getOriginalMessage());
     }
   }
 }

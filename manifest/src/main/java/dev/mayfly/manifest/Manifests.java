@@ -115,7 +115,8 @@ public final class Manifests {
   private Manifest readUnder(String root, ManifestKey key) throws IOException {
     Manifest manifest = Manifest.parse(root + key, store.get(root + key));
     if (!manifest.key().equals(key)) {
-      throw new IOException(root + key + " is a copy of " + manifest.key() + ", not a manifest");
+      throw new NotAManifestException(
+          root + key + " is a copy of " + manifest.key() + ", not a manifest");
     }
     return manifest;
   }

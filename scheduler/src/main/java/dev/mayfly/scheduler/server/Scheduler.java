@@ -1,0 +1,201 @@
+package dev.mayfly.scheduler.server;
+
+import dev.mayfly.http.HttpServer;
+import dev.mayfly.protocol.Invocation;
+import dev.mayfly.protocol.Tickets;
+import dev.mayfly.replication.LogSettings;
+import dev.mayfly.replication.LogTls;
+import dev.mayfly.replication.ReplicatedLog;
+import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.server.chores.Chores;
+import dev.mayfly.scheduler.server.chores.OutputCheck;
+import dev.mayfly.scheduler.server.http.Api;
+import dev.mayfly.scheduler.server.http.Users;
+import dev.mayfly.scheduler.server.invoker.LambdaInvoker;
+import dev.mayfly.scheduler.server.invoker.PlatformSettings;
+import dev.mayfly.scheduler.server.loop.AuditTrail;
+import dev.mayfly.scheduler.server.loop.Driver;
+import dev.mayfly.scheduler.server.loop.Outside;
+import dev.mayfly.scheduler.server.members.Directory;
+import dev.mayfly.scheduler.server.members.MemberAddress;
+import dev.mayfly.scheduler.server.metrics.MeteredStore;
+import dev.mayfly.scheduler.server.metrics.Metrics;
+import dev.mayfly.scheduler.server.workers.WorkerPort;
+import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.Tls;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import javax.net.ssl.KeyManagerFactory;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running member: builds the parts, joins them, and closes them in reverse. */
+final class Scheduler implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
+  private static final String SECRET = "MAYFLY_CLUSTER_SECRET";
+
+  private final SchedulerOptions options;
+  private final Settings settings;
+  private final String secret;
+  private final Tickets tickets;
+  private final Tls tls;
+  private final Credentials platformKeys;
+  private final Directory directory;
+  private final InstantSource clock = monotonicClock();
+  private final Metrics metrics = new Metrics();
+
+  /** The log is opened with the driver, whose invoker needs the log's list of members. */
+  private final CompletableFuture<ReplicatedLog> openLog = new CompletableFuture<>();
+
+  private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+
+  private Scheduler(SchedulerOptions options, Map<String, String> environment) {
+    this.options = options;
+    settings = options.settings.toSettings();
+    secret = environment.getOrDefault(SECRET, "");
+    if (secret.isEmpty()) {
+      throw new IllegalArgumentException("the environment variable " + SECRET + " is not set");
+    }
+    tickets = new Tickets(secret);
+    tls = Tls.fromEnvironment(environment);
+    platformKeys = Credentials.fromEnvironment(environment, "MAYFLY_PLATFORM");
+    directory =
+        new Directory(
+            options.self().name(),
+            options.members,
+            options.dialAddresses(),
+            tls.keystore() != null,
+            () -> openLog.join().status());
+  }
+
+  /**
+   * Returns once every port listens, which may be before any member leads.
+   *
+   * @param fatal is called if the member can no longer be trusted, and must stop it
+   */
+  static Scheduler start(
+      SchedulerOptions options,
+      Map<String, String> environment,
+      ObjectStore store,
+      Consumer<Throwable> fatal)
+      throws IOException {
+    Scheduler scheduler = new Scheduler(options, environment);
+    try {
+      scheduler.startParts(new MeteredStore(store, scheduler.metrics), fatal);
+    } catch (IOException | RuntimeException e) {
+      scheduler.close();
+      throw e;
+    }
+    return scheduler;
+  }
+
+  private void startParts(ObjectStore store, Consumer<Throwable> fatal) throws IOException {
+    Users users = new Users(options.users);
+    Files.createDirectories(options.dir);
+    LambdaInvoker invoker = own(new LambdaInvoker(platform(), settings, this::invocation));
+    Outside outside = new Outside(invoker::invoke, own(new Chores(store))::start);
+    AuditTrail audit = options.audit == null ? null : own(new AuditTrail(options.audit));
+    Driver driver = own(new Driver(settings, clock, outside, metrics, audit, fatal));
+    ReplicatedLog log = own(ReplicatedLog.open(logSettings(), driver.listener()));
+    openLog.complete(log);
+    own(
+        WorkerPort.open(
+            workerPort(), new WorkerPort.Services(driver, tickets, directory, clock, metrics)));
+    Api.Services services =
+        new Api.Services(driver, log, directory, new OutputCheck(store), metrics);
+    own(
+        HttpServer.start(
+            HttpServer.Options.of("api", options.bind, options.self().httpPort())
+                .withTls(tls.serverContext()),
+            own(new Api(services, users, tls))));
+    driver.start(log);
+  }
+
+  /** The address of this member's API and web page. */
+  String url() {
+    return directory.ownUrl();
+  }
+
+  private Invocation invocation(long number) {
+    Instant expires = clock.instant().plus(settings.dialTimeout());
+    return new Invocation(
+        tickets.sign(new Tickets.Ticket(number, expires)), directory.forWorkers());
+  }
+
+  private PlatformSettings platform() throws IOException {
+    return new PlatformSettings(
+        options.platform,
+        options.platformRegion,
+        options.function,
+        options.invocationType == SchedulerOptions.InvocationType.EVENT,
+        platformKeys,
+        tls.trustManagers());
+  }
+
+  private LogSettings logSettings() throws IOException {
+    return new LogSettings(
+        options.id,
+        options.members.stream().map(MemberAddress::log).toList(),
+        options.dir.resolve("raft"),
+        options.bind,
+        secret,
+        logTls(),
+        options.logTuning());
+  }
+
+  private @Nullable LogTls logTls() throws IOException {
+    KeyManagerFactory keys = tls.keyManagers();
+    return keys == null
+        ? null
+        : new LogTls(keys.getKeyManagers()[0], tls.trustManagers().getTrustManagers()[0]);
+  }
+
+  private WorkerPort.Options workerPort() throws IOException {
+    // Room for duplicates, zombies, and the dead connections that a silent cut leaves behind.
+    int maxConnections = 4 * settings.slots() + 1024;
+    Duration silence =
+        Collections.max(List.of(options.silenceTimeout, settings.lease().multipliedBy(3)));
+    return new WorkerPort.Options(
+        new InetSocketAddress(options.bind, options.self().workerPort()),
+        tls.serverContext(),
+        maxConnections,
+        options.helloTimeout,
+        silence);
+  }
+
+  /** Wall time at the start, and steady from there, so that a stepped clock ends no lease. */
+  private static InstantSource monotonicClock() {
+    Instant start = Instant.now();
+    long startNanos = System.nanoTime();
+    return () -> start.plusNanos(System.nanoTime() - startNanos);
+  }
+
+  private <T extends AutoCloseable> T own(T part) {
+    parts.push(part);
+    return part;
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!parts.isEmpty()) {
+      try {
+        parts.pop().close();
+      } catch (Exception e) {
+        LOG.warn("while stopping", e);
+      }
+    }
+  }
+}

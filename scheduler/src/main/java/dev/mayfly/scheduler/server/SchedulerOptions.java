@@ -1,0 +1,150 @@
+package dev.mayfly.scheduler.server;
+
+import dev.mayfly.http.Durations;
+import dev.mayfly.replication.LogTuning;
+import dev.mayfly.scheduler.server.members.MemberAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The scheduler's command line. */
+@Command(
+    name = "mayfly scheduler",
+    description = "Runs one member of a cluster's scheduler.",
+    sortOptions = false,
+    showDefaultValues = true,
+    abbreviateSynopsis = true,
+    footer =
+        "%nIt needs MAYFLY_CLUSTER_SECRET, MAYFLY_PLATFORM_ACCESS_KEY, MAYFLY_PLATFORM_SECRET_KEY"
+            + " and MAYFLY_STORAGE_* in its environment. MAYFLY_TLS_* turn on TLS.")
+final class SchedulerOptions {
+  /** Lambda's names for its two ways to invoke. */
+  enum InvocationType {
+    REQUESTRESPONSE,
+    EVENT
+  }
+
+  @Option(names = "--dir", required = true, description = "This member's folder, for its log.")
+  Path dir;
+
+  @Option(names = "--id", required = true, description = "Which of the members this is.")
+  String id;
+
+  @Option(
+      names = "--member",
+      required = true,
+      paramLabel = "NAME=HOST:RAFTPORT:WORKERPORT:HTTPPORT",
+      description = "Once for each of the one or three members, the same on all of them.")
+  List<MemberAddress> members;
+
+  @Option(names = "--bind", description = "The address to listen on.")
+  String bind = "127.0.0.1";
+
+  @Option(
+      names = "--dial",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "Where workers reach each member, in order, if not at its own address.")
+  @Nullable List<String> dial;
+
+  @Option(names = "--users", required = true, description = "The users file.")
+  Path users;
+
+  @Option(names = "--platform", required = true, description = "The URL of the Lambda API.")
+  URI platform;
+
+  @Option(names = "--platform-region", description = "The region to sign invocations for.")
+  String platformRegion = "us-east-1";
+
+  @Option(names = "--function", description = "The name of the worker function.")
+  String function = "mayfly-worker";
+
+  @Option(
+      names = "--invocation-type",
+      defaultValue = "RequestResponse",
+      description = "RequestResponse, or Event, with which the platform reports no deaths.")
+  InvocationType invocationType;
+
+  @Option(names = "--audit", description = "Append a JSON line here for every applied record.")
+  @Nullable Path audit;
+
+  @Mixin SettingsOptions settings;
+
+  @Option(names = "--hello-timeout", description = "How long a connection has to show a ticket.")
+  Duration helloTimeout = Duration.ofSeconds(30);
+
+  @Option(
+      names = "--silence-timeout",
+      description = "When a silent worker's connection is closed; at least three leases.")
+  Duration silenceTimeout = Duration.ofMinutes(2);
+
+  @Option(names = "--election-timeout", description = "The silence that starts an election.")
+  Duration electionTimeout = LogTuning.DEFAULT.electionTimeout();
+
+  @Option(names = "--snapshot-entries", description = "Log entries between snapshots.")
+  long snapshotEntries = LogTuning.DEFAULT.snapshotEntries();
+
+  @Option(names = "--snapshot-bytes", description = "Bytes of log between snapshots.")
+  long snapshotBytes = LogTuning.DEFAULT.snapshotBytes();
+
+  @Option(
+      names = "--disk-reserve-bytes",
+      description = "Free space on the log's disk below which new jobs are refused.")
+  long diskReserveBytes = LogTuning.DEFAULT.reserveBytes();
+
+  @Option(names = "--help", usageHelp = true, description = "Show this help.")
+  boolean help;
+
+  /** Returns a parser that fills in these options. */
+  CommandLine parser() {
+    CommandLine parser =
+        new CommandLine(this)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setOverwrittenOptionsAllowed(true)
+            .registerConverter(Duration.class, converter(Durations::parse))
+            .registerConverter(MemberAddress.class, converter(MemberAddress::parse));
+    // Help would otherwise show a default as PT10M.
+    return parser.setDefaultValueProvider(
+        option ->
+            option.initialValue() instanceof Duration duration ? Durations.format(duration) : null);
+  }
+
+  private static <T> CommandLine.ITypeConverter<T> converter(Function<String, T> parse) {
+    return text -> {
+      try {
+        return parse.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new CommandLine.TypeConversionException(e.getMessage());
+      }
+    };
+  }
+
+  MemberAddress self() {
+    return members.stream()
+        .filter(member -> member.name().equals(id))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException("no --member is named " + id));
+  }
+
+  List<String> dialAddresses() {
+    if (dial == null) {
+      return List.of();
+    }
+    if (dial.size() != members.size()
+        || !dial.stream().allMatch(address -> address.matches("[\\w.:\\[\\]-]+:\\d{1,5}"))) {
+      throw new IllegalArgumentException("--dial needs one HOST:PORT for each --member");
+    }
+    return dial;
+  }
+
+  LogTuning logTuning() {
+    return new LogTuning(electionTimeout, snapshotEntries, snapshotBytes, diskReserveBytes);
+  }
+}

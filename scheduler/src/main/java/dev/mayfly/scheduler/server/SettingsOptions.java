@@ -1,0 +1,68 @@
+package dev.mayfly.scheduler.server;
+
+import static dev.mayfly.scheduler.core.Settings.DEFAULTS;
+
+import dev.mayfly.scheduler.core.Settings;
+import java.time.Duration;
+import picocli.CommandLine.Option;
+
+/** An option for each of the core's {@link Settings}. */
+final class SettingsOptions {
+  @Option(names = "--slots", description = "The most workers to run at once.")
+  int slots = DEFAULTS.slots();
+
+  @Option(names = "--heartbeat", description = "How often a worker reports.")
+  Duration heartbeat = DEFAULTS.heartbeat();
+
+  @Option(names = "--lease", description = "The silence after which a worker loses its task.")
+  Duration lease = DEFAULTS.lease();
+
+  @Option(
+      names = {"--lifetime", "--worker-lifetime"},
+      description = "The platform's cap on an invocation.")
+  Duration lifetime = DEFAULTS.workerLifetime();
+
+  @Option(names = "--idle-timeout", description = "How long an idle worker is kept.")
+  Duration idleTimeout = DEFAULTS.idleTimeout();
+
+  @Option(names = "--dial-timeout", description = "How long an invocation has to dial in.")
+  Duration dialTimeout = DEFAULTS.dialTimeout();
+
+  @Option(names = "--stuck-after", description = "How long a task may first make no progress.")
+  Duration stuckAfter = DEFAULTS.stuckAfter();
+
+  @Option(names = "--reservation", description = "How long a client has to upload and submit.")
+  Duration reservation = DEFAULTS.reservation();
+
+  @Option(names = "--history", description = "How long ended jobs and their keys are kept.")
+  Duration history = DEFAULTS.history();
+
+  @Option(names = "--max-history", description = "The most ended jobs that are kept.")
+  int maxHistory = DEFAULTS.maxHistory();
+
+  @Option(names = "--max-jobs", description = "The most jobs that are reserved or running.")
+  int maxJobs = DEFAULTS.maxJobs();
+
+  @Option(names = "--max-jobs-per-analyst", description = "The same, for one analyst.")
+  int maxJobsPerAnalyst = DEFAULTS.maxJobsPerAnalyst();
+
+  @Option(names = "--max-tasks", description = "The most planned tasks in running jobs.")
+  long maxTasks = DEFAULTS.maxTasks();
+
+  Settings toSettings() {
+    return new Settings(
+        slots,
+        heartbeat,
+        lease,
+        lifetime,
+        idleTimeout,
+        dialTimeout,
+        stuckAfter,
+        reservation,
+        history,
+        maxHistory,
+        maxJobs,
+        maxJobsPerAnalyst,
+        maxTasks);
+  }
+}

@@ -1,0 +1,211 @@
+package dev.mayfly.scheduler.server.http;
+
+import dev.mayfly.http.BodySink;
+import dev.mayfly.http.Exchange;
+import dev.mayfly.http.Handler;
+import dev.mayfly.http.Response;
+import dev.mayfly.replication.ReplicatedLog;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.Refusal.Reason;
+import dev.mayfly.scheduler.core.Event.Caller;
+import dev.mayfly.scheduler.server.chores.OutputCheck;
+import dev.mayfly.scheduler.server.loop.Driver;
+import dev.mayfly.scheduler.server.loop.RefusedException;
+import dev.mayfly.scheduler.server.members.Directory;
+import dev.mayfly.scheduler.server.metrics.Metrics;
+import dev.mayfly.storage.Tls;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Routes and admits requests. A request shows its token and its size before a byte of its body is
+ * kept, and then runs on a virtual thread.
+ */
+public final class Api implements Handler, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Api.class);
+  private static final int SMALL_BODY = 16 << 10;
+  private static final int PLAN_BODY = 64 << 20;
+
+  /**
+   * The heap that open requests may hold. Each counts as at least a small body, so this also limits
+   * their number, to 8,192.
+   */
+  private static final int BUDGET_BYTES = 2 * PLAN_BODY;
+
+  private static final String JOB = "/v1/jobs/([^/]{1,64})";
+  private static final String BEARER = "Bearer ";
+  private static final String METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  /** What the routes use. */
+  public record Services(
+      Driver driver,
+      ReplicatedLog log,
+      Directory directory,
+      OutputCheck outputs,
+      Metrics metrics) {}
+
+  private record Route(Pattern request, int maxBody, Function<Call, Response> action) {
+    Route(String request, int maxBody, Function<Call, Response> action) {
+      this(Pattern.compile(request), maxBody, action);
+    }
+  }
+
+  private final Services services;
+  private final Users users;
+  private final Follower follower;
+  private final MemberRoutes member;
+  private final List<Route> routes;
+  private final WebPage page = new WebPage();
+  private final Semaphore budget = new Semaphore(BUDGET_BYTES);
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  public Api(Services services, Users users, Tls tls) throws IOException {
+    this.services = services;
+    this.users = users;
+    follower = new Follower(services.directory(), tls);
+    member = new MemberRoutes(services.driver(), services.log(), services.directory());
+    JobRoutes jobs = new JobRoutes(services.driver(), services.log(), services.outputs());
+    routes =
+        List.of(
+            new Route("GET " + JOB, 0, onLeader(jobs::status)),
+            new Route("POST /v1/jobs", SMALL_BODY, onLeader(jobs::reserve)),
+            new Route("PUT " + JOB + "/plan", PLAN_BODY, onLeader(jobs::submit)),
+            new Route("POST " + JOB + "/cancel", SMALL_BODY, onLeader(jobs::cancel)),
+            new Route("GET /v1/jobs", 0, onLeader(jobs::list)),
+            new Route("GET " + JOB + "/attempts", 0, onLeader(jobs::attempts)),
+            new Route("GET /v1/workers", 0, onLeader(_ -> jobs.workers())),
+            new Route("GET /v1/cluster", 0, onLeader(_ -> jobs.cluster())),
+            new Route(
+                "POST /v1/members/replace", SMALL_BODY, call -> Json.ok(member.replace(call))),
+            new Route(
+                "POST /v1/member/override-wait",
+                SMALL_BODY,
+                call -> Json.ok(member.overrideWait(call))),
+            new Route("GET /metrics", 0, _ -> scrape()));
+  }
+
+  private Function<Call, Response> onLeader(Function<Call, Object> action) {
+    return call ->
+        services.driver().leads() ? Json.ok(action.apply(call)) : follower.answer(call.exchange());
+  }
+
+  private Response scrape() {
+    return Response.of(
+        200, METRICS_TYPE, services.metrics().scrape().getBytes(StandardCharsets.UTF_8));
+  }
+
+  @Override
+  public @Nullable BodySink begin(Exchange exchange) {
+    // Answering before the end of a request costs its connection, so only bodies are met early.
+    boolean hasBody =
+        exchange.header("Transfer-Encoding") != null
+            || !Optional.ofNullable(exchange.header("Content-Length")).orElse("0").equals("0");
+    return hasBody ? admit(exchange).orElse(null) : null;
+  }
+
+  @Override
+  public void handle(Exchange exchange) {
+    boolean get = exchange.method().equals("GET");
+    Response file = get ? page.file(exchange.path()) : null;
+    if (file != null) {
+      respond(exchange, file);
+    } else if (get && exchange.path().equals("/v1/member")) {
+      respond(exchange, Json.ok(member.status()));
+    } else {
+      admit(exchange).ifPresent(Body::finish);
+    }
+  }
+
+  /** Returns what will take the body and run the request, unless the request has been refused. */
+  private Optional<Body> admit(Exchange exchange) {
+    try {
+      Caller caller = authenticate(exchange);
+      String request = exchange.method() + " " + exchange.path();
+      for (Route route : routes) {
+        Matcher matcher = route.request().matcher(request);
+        if (matcher.matches()) {
+          String job = matcher.groupCount() == 0 ? "" : matcher.group(1);
+          return Optional.of(admit(exchange, route, body -> new Call(exchange, caller, job, body)));
+        }
+      }
+      throw new RefusedException(Reason.NOT_FOUND, "there is no route " + request);
+    } catch (RefusedException e) {
+      respond(exchange, Json.refusal(e.refusal()));
+      return Optional.empty();
+    }
+  }
+
+  private Body admit(Exchange exchange, Route route, Function<byte[], Call> call) {
+    int length = bodyLength(exchange, route.maxBody());
+    int cost = Math.max(length, SMALL_BODY);
+    if (!budget.tryAcquire(cost)) {
+      throw new RefusedException(
+          new Refusal(Reason.OVERLOADED, "the scheduler has too many requests open", 1));
+    }
+    Runnable release = () -> budget.release(cost);
+    return new Body(
+        length, body -> threads.execute(() -> run(route, call.apply(body), release)), release);
+  }
+
+  private Caller authenticate(Exchange exchange) {
+    String header = exchange.header("Authorization");
+    if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
+      throw new RefusedException(
+          Reason.UNAUTHENTICATED, "send a token, as 'Authorization: Bearer TOKEN'");
+    }
+    return users
+        .find(header.substring(BEARER.length()).strip())
+        .orElseThrow(
+            () -> new RefusedException(Reason.UNAUTHENTICATED, "the token is not a known user's"));
+  }
+
+  private static int bodyLength(Exchange exchange, int max) {
+    Json.check(exchange.header("Transfer-Encoding") == null, "a body needs a Content-Length");
+    String header = exchange.header("Content-Length");
+    long length = header == null ? 0 : Long.parseLong(header.strip());
+    if (length > max) {
+      throw new RefusedException(
+          Reason.TOO_LARGE, "this route takes at most " + max + " bytes, not " + length);
+    }
+    return (int) length;
+  }
+
+  private void run(Route route, Call call, Runnable release) {
+    try {
+      respond(call.exchange(), route.action().apply(call));
+    } catch (RefusedException e) {
+      respond(call.exchange(), Json.refusal(e.refusal()));
+    } catch (RuntimeException e) {
+      LOG.error("{} {} failed", call.exchange().method(), call.exchange().rawPath(), e);
+      RefusedException unknown = RefusedException.unavailable("the scheduler failed: " + e);
+      respond(call.exchange(), Json.refusal(unknown.refusal()));
+    } finally {
+      release.run();
+    }
+  }
+
+  private void respond(Exchange exchange, Response response) {
+    services.metrics().httpAnswered(response.status());
+    exchange.respond(
+        response
+            .withHeader("Cache-Control", "no-store")
+            .withHeader("X-Content-Type-Options", "nosniff"));
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    follower.close();
+  }
+}

@@ -1,0 +1,89 @@
+package dev.mayfly.scheduler.server.http;
+
+import dev.mayfly.http.Exchange;
+import dev.mayfly.http.Response;
+import dev.mayfly.scheduler.server.loop.RefusedException;
+import dev.mayfly.scheduler.server.members.Directory;
+import dev.mayfly.storage.Tls;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers the leader's routes on a member that does not lead: with a redirect, or for the web page
+ * by asking the leader itself. A browser would not carry its token to another origin, and a page
+ * that stays with its member outlives the leader.
+ */
+final class Follower implements AutoCloseable {
+  private static final String RELAY_HEADER = "Mayfly-Relay";
+  private static final Duration RELAY_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Directory directory;
+  private final Tls tls;
+  private @Nullable HttpClient client;
+
+  Follower(Directory directory, Tls tls) {
+    this.directory = directory;
+    this.tls = tls;
+  }
+
+  Response answer(Exchange exchange) {
+    String leader =
+        directory
+            .otherLeaderUrl()
+            .orElseThrow(() -> RefusedException.unavailable("no scheduler leads at the moment"));
+    String query = exchange.rawQuery().isEmpty() ? "" : "?" + exchange.rawQuery();
+    String target = leader + exchange.rawPath() + query;
+    if (exchange.method().equals("GET") && exchange.header(RELAY_HEADER) != null) {
+      return relay(target, exchange.header("Authorization"));
+    }
+    return Response.empty(307).withHeader("Location", target);
+  }
+
+  /** The relayed request lacks the relay header, so it goes one hop at most. */
+  private Response relay(String target, @Nullable String authorization) {
+    try {
+      HttpRequest request =
+          HttpRequest.newBuilder(URI.create(target))
+              .header("Authorization", String.valueOf(authorization))
+              .timeout(RELAY_TIMEOUT)
+              .build();
+      HttpResponse<byte[]> answer = client().send(request, HttpResponse.BodyHandlers.ofByteArray());
+      if (answer.statusCode() == 307) {
+        throw RefusedException.unavailable("the leader is changing");
+      }
+      return Response.json(answer.statusCode(), answer.body());
+    } catch (IllegalArgumentException e) {
+      throw Json.invalid("the request cannot be relayed: its URL or token is malformed");
+    } catch (IOException e) {
+      throw RefusedException.unavailable("the leader does not answer: " + e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw RefusedException.unavailable("the scheduler is stopping");
+    }
+  }
+
+  private synchronized HttpClient client() throws IOException {
+    if (client == null) {
+      client =
+          HttpClient.newBuilder()
+              .version(HttpClient.Version.HTTP_1_1)
+              .proxy(HttpClient.Builder.NO_PROXY)
+              .connectTimeout(RELAY_TIMEOUT)
+              .sslContext(tls.clientContext())
+              .build();
+    }
+    return client;
+  }
+
+  @Override
+  public synchronized void close() {
+    if (client != null) {
+      client.shutdownNow();
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package dev.mayfly.scheduler.server.http;
+
+import static dev.mayfly.scheduler.server.http.Call.await;
+
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.replication.ReplicatedLog;
+import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.OutputPaths;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.api.WorkerStatus;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.server.chores.OutputCheck;
+import dev.mayfly.scheduler.server.loop.Driver;
+import dev.mayfly.scheduler.server.loop.RefusedException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** What the leader answers about jobs and the fleet. Each method blocks its caller. */
+final class JobRoutes {
+  private static final Duration LONGEST_POLL = Duration.ofMinutes(1);
+  private static final int KEY_CHARACTERS = 200;
+  private static final int FULL_DISK_RETRY_SECONDS = 30;
+
+  private final Driver driver;
+  private final ReplicatedLog log;
+  private final OutputCheck outputs;
+
+  JobRoutes(Driver driver, ReplicatedLog log, OutputCheck outputs) {
+    this.driver = driver;
+    this.log = log;
+    this.outputs = outputs;
+  }
+
+  JobStatus reserve(Call call) {
+    ReserveRequest body = checked(call.json(ReserveRequest.class));
+    requireDiskSpace();
+    PublishedVersion seen;
+    try {
+      seen = outputs.published(body.output());
+    } catch (IOException e) {
+      throw RefusedException.unavailable("cannot look at the output path: " + e.getMessage());
+    }
+    return await(driver.request(number -> new Event.Reserve(number, call.caller(), body, seen)));
+  }
+
+  private static ReserveRequest checked(ReserveRequest body) {
+    Json.check(!Json.text(body.key(), "key", KEY_CHARACTERS).isEmpty(), "key is empty");
+    Json.check(body.firstTriedAt() > 0, "firstTriedAt must be a time in Unix milliseconds");
+    try {
+      return new ReserveRequest(
+          body.key(),
+          Json.text(body.requestHash(), "requestHash", KEY_CHARACTERS),
+          body.firstTriedAt(),
+          OutputPaths.normalise(Json.required(body.output(), "output")),
+          body.replace());
+    } catch (IllegalArgumentException e) {
+      throw Json.invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  JobStatus submit(Call call) {
+    JobSpec spec = Plans.encode(call.json(SubmitRequest.class));
+    // A repeat of a submit that was accepted gets its answer even on a full disk.
+    if (log.diskShortage().isPresent() && job(call.job()).state() == JobState.RESERVED) {
+      requireDiskSpace();
+    }
+    return await(
+        driver.request(number -> new Event.Submit(number, call.caller(), call.job(), spec)));
+  }
+
+  private void requireDiskSpace() {
+    Optional<String> shortage = log.diskShortage();
+    if (shortage.isPresent()) {
+      throw new RefusedException(
+          new Refusal(Refusal.Reason.OVERLOADED, shortage.get(), FULL_DISK_RETRY_SECONDS));
+    }
+  }
+
+  JobStatus cancel(Call call) {
+    return await(driver.request(number -> new Event.Cancel(number, call.caller(), call.job())));
+  }
+
+  JobStatus status(Call call) {
+    Duration wait = Duration.ofMillis(Math.min(call.number("wait", 0), LONGEST_POLL.toMillis()));
+    JobStatus status = job(call.job());
+    if (status.state().ended() || wait.isZero()) {
+      return status;
+    }
+    // An end is final, so one that this member has applied needs no second barrier.
+    CompletableFuture<JobStatus> end = driver.endOf(call.job());
+    call.exchange().onAbandoned(() -> end.cancel(false));
+    return await(end, wait).orElseGet(() -> job(call.job()));
+  }
+
+  List<JobStatus> list(Call call) {
+    long limit = call.number("limit", Long.MAX_VALUE);
+    return read(SchedulerCore::jobs).stream()
+        .sorted(
+            Comparator.comparing((JobStatus job) -> job.state().ended())
+                .thenComparing(JobStatus::reservedAt, Comparator.reverseOrder()))
+        .limit(limit)
+        .toList();
+  }
+
+  List<Attempt> attempts(Call call) {
+    return read(core -> core.attempts(call.job())).orElseThrow(() -> unknown(call.job()));
+  }
+
+  List<WorkerStatus> workers() {
+    return read(SchedulerCore::workers);
+  }
+
+  ClusterStatus cluster() {
+    return read(SchedulerCore::cluster);
+  }
+
+  private JobStatus job(String id) {
+    return read(core -> core.job(id)).orElseThrow(() -> unknown(id));
+  }
+
+  private static RefusedException unknown(String job) {
+    return new RefusedException(Refusal.Reason.NOT_FOUND, "there is no job " + job);
+  }
+
+  /** A deposed leader that has not yet heard would otherwise answer from stale state. */
+  private <T> T read(Function<SchedulerCore, T> question) {
+    if (!await(log.readBarrier())) {
+      throw RefusedException.unavailable("this member could not confirm that it leads");
+    }
+    return await(driver.query(question));
+  }
+}

@@ -1,0 +1,53 @@
+package dev.mayfly.scheduler.server.http;
+
+import dev.mayfly.http.Response;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The static files of the web page. They hold no data, so they need no token. */
+final class WebPage {
+  private static final List<String> FILES =
+      List.of(
+          "index.html",
+          "style.css",
+          "icon.svg",
+          "app.js",
+          "api.js",
+          "dom.js",
+          "views.js",
+          "timeline.js");
+
+  private static final Map<String, String> TYPES =
+      Map.of(
+          "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
+
+  /** Trusted Types make the browser refuse to turn any string into markup. */
+  private static final String POLICY =
+      "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
+          + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'; trusted-types 'none'";
+
+  private final Map<String, Response> byPath = new HashMap<>();
+
+  WebPage() throws IOException {
+    for (String name : FILES) {
+      try (InputStream in = WebPage.class.getResourceAsStream("/web/" + name)) {
+        String type = TYPES.get(name.substring(name.indexOf('.') + 1)) + "; charset=utf-8";
+        byPath.put(
+            name.equals("index.html") ? "/" : "/" + name,
+            Response.of(200, type, Objects.requireNonNull(in, name).readAllBytes())
+                .withHeader("Content-Security-Policy", POLICY)
+                .withHeader("Referrer-Policy", "no-referrer"));
+      }
+    }
+  }
+
+  @Nullable Response file(String path) {
+    return byPath.get(path);
+  }
+}

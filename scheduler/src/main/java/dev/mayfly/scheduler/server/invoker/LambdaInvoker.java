@@ -1,0 +1,198 @@
+package dev.mayfly.scheduler.server.invoker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.protocol.Invocation;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.Event.InvocationResult;
+import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.storage.Credentials;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.SdkBytes;
+import software.amazon.awssdk.core.client.config.SdkAdvancedAsyncClientOption;
+import software.amazon.awssdk.http.nio.netty.NettyNioAsyncHttpClient;
+import software.amazon.awssdk.http.nio.netty.ProxyConfiguration;
+import software.amazon.awssdk.http.nio.netty.SdkEventLoopGroup;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.lambda.LambdaAsyncClient;
+import software.amazon.awssdk.services.lambda.model.InvocationType;
+import software.amazon.awssdk.services.lambda.model.InvokeResponse;
+
+/**
+ * Invokes the worker function, once for each request: the core decides what to retry.
+ *
+ * <p>A synchronous call stays open for as long as its worker lives. That costs a socket a worker,
+ * and in return the platform reports a death at once, and throttles where the scheduler can see it.
+ */
+public final class LambdaInvoker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(LambdaInvoker.class);
+  private static final int THROTTLED = 429;
+  private static final int DETAIL_CHARACTERS = 2000;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final PlatformSettings platform;
+  private final LongFunction<Invocation> payloads;
+
+  /** Signing and encoding happen on the caller's thread. The core bounds the queue by its slots. */
+  private final ExecutorService callers =
+      Executors.newFixedThreadPool(2, Thread.ofPlatform().name("invoker-", 1).daemon().factory());
+
+  private final CompletableFuture<LambdaAsyncClient> client;
+
+  /**
+   * Returns at once, and loads the SDK in the background.
+   *
+   * @param payloads makes the payload for an invocation's number, just before it is sent
+   */
+  public LambdaInvoker(
+      PlatformSettings platform, Settings settings, LongFunction<Invocation> payloads) {
+    this.platform = platform;
+    this.payloads = payloads;
+    client = CompletableFuture.supplyAsync(() -> connect(platform, settings), callers);
+    // A dry run loads the rest of the call's path, and shows a wrong address or key early.
+    var _ =
+        client
+            .thenCompose(lambda -> call(lambda, InvocationType.DRY_RUN, "null"))
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure != null) {
+                    LOG.warn("a dry run failed: {}", explain(unwrap(failure)));
+                  }
+                });
+  }
+
+  private static LambdaAsyncClient connect(PlatformSettings platform, Settings settings) {
+    Credentials keys = platform.credentials();
+    Duration longestCall =
+        platform.asEvent()
+            ? settings.dialTimeout()
+            : settings.workerLifetime().plus(settings.dialTimeout()).plusSeconds(30);
+    return LambdaAsyncClient.builder()
+        .endpointOverride(platform.endpoint())
+        .region(Region.of(platform.region()))
+        .defaultsMode(DefaultsMode.LEGACY)
+        .credentialsProvider(
+            StaticCredentialsProvider.create(
+                keys.sessionToken() == null
+                    ? AwsBasicCredentials.create(keys.accessKey(), keys.secretKey())
+                    : AwsSessionCredentials.create(
+                        keys.accessKey(), keys.secretKey(), keys.sessionToken())))
+        .overrideConfiguration(
+            overrides ->
+                overrides
+                    .retryStrategy(AwsRetryStrategy.doNotRetry())
+                    .defaultProfileFile(ProfileFile.aggregator().build()))
+        .asyncConfiguration(
+            async ->
+                async.advancedOption(
+                    SdkAdvancedAsyncClientOption.FUTURE_COMPLETION_EXECUTOR, Runnable::run))
+        .httpClientBuilder(
+            NettyNioAsyncHttpClient.builder()
+                .eventLoopGroupBuilder(SdkEventLoopGroup.builder().numberOfThreads(2))
+                // Zombies and the workers of earlier terms keep their calls, beyond the slots.
+                .maxConcurrency(4 * settings.slots() + 64)
+                .maxPendingConnectionAcquires(settings.slots() + 64)
+                .connectionTimeout(CONNECT_TIMEOUT)
+                .connectionAcquisitionTimeout(CONNECT_TIMEOUT.multipliedBy(2))
+                .readTimeout(longestCall)
+                .tcpKeepAlive(true)
+                .tlsTrustManagersProvider(platform.trust()::getTrustManagers)
+                .proxyConfiguration(
+                    ProxyConfiguration.builder().useEnvironmentVariableValues(false).build()))
+        .build();
+  }
+
+  /** Starts a worker, and reports how the call ended. An accepted event is not reported. */
+  public void invoke(Effect.Invoke invoke, Consumer<Event> report) {
+    long number = invoke.invocation();
+    InvocationType type =
+        platform.asEvent() ? InvocationType.EVENT : InvocationType.REQUEST_RESPONSE;
+    var _ =
+        client
+            .thenComposeAsync(
+                lambda -> call(lambda, type, payloads.apply(number).toJson()), callers)
+            .whenComplete(
+                (response, failure) -> {
+                  if (failure != null) {
+                    report.accept(failed(number, unwrap(failure)));
+                  } else if (!platform.asEvent()) {
+                    report.accept(ended(number, response));
+                  }
+                });
+  }
+
+  private CompletableFuture<InvokeResponse> call(
+      LambdaAsyncClient lambda, InvocationType type, String payload) {
+    return lambda.invoke(
+        request ->
+            request
+                .functionName(platform.function())
+                .invocationType(type)
+                .payload(SdkBytes.fromUtf8String(payload)));
+  }
+
+  private static Event ended(long number, InvokeResponse response) {
+    String result =
+        response.payload() == null ? "" : new String(response.payload().asByteArray(), UTF_8);
+    return new Event.InvocationEnded(
+        number,
+        response.functionError() == null ? InvocationResult.RETURNED : InvocationResult.DIED,
+        shorten(result));
+  }
+
+  private Event failed(long number, Throwable failure) {
+    boolean throttled = failure instanceof AwsServiceException e && e.statusCode() == THROTTLED;
+    return new Event.InvocationEnded(
+        number,
+        throttled ? InvocationResult.THROTTLED : InvocationResult.UNKNOWN,
+        shorten(explain(failure)));
+  }
+
+  private String explain(Throwable failure) {
+    if (failure instanceof AwsServiceException refusal) {
+      return "the platform at %s answered %d %s: %s"
+          .formatted(
+              platform.endpoint(),
+              refusal.statusCode(),
+              refusal.awsErrorDetails().errorCode(),
+              refusal.awsErrorDetails().errorMessage());
+    }
+    Throwable root = failure;
+    while (root.getCause() != null) {
+      root = root.getCause();
+    }
+    String cause = root.getMessage() == null ? root.getClass().getSimpleName() : root.getMessage();
+    return "the call to the platform at " + platform.endpoint() + " failed: " + cause;
+  }
+
+  private static Throwable unwrap(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? cause : failure;
+  }
+
+  private static String shorten(String detail) {
+    return detail.substring(0, Math.min(detail.length(), DETAIL_CHARACTERS));
+  }
+
+  @Override
+  public void close() {
+    callers.shutdownNow();
+    var _ = client.thenAccept(LambdaAsyncClient::close);
+  }
+}

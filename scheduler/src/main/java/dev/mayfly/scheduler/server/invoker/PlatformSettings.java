@@ -1,0 +1,26 @@
+package dev.mayfly.scheduler.server.invoker;
+
+import dev.mayfly.storage.Credentials;
+import java.net.URI;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * Where the worker function is, and how to call it.
+ *
+ * @param asEvent whether to invoke without waiting for the result, and so without hearing of deaths
+ * @param trust whom to trust at an {@code https} endpoint
+ */
+public record PlatformSettings(
+    URI endpoint,
+    String region,
+    String function,
+    boolean asEvent,
+    Credentials credentials,
+    TrustManagerFactory trust) {
+  public PlatformSettings {
+    if (endpoint.getHost() == null || !String.valueOf(endpoint.getScheme()).matches("https?")) {
+      throw new IllegalArgumentException(
+          "the platform's address must look like http://host:port, not " + endpoint);
+    }
+  }
+}

@@ -1,0 +1,327 @@
+package dev.mayfly.scheduler.server.loop;
+
+import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.LogEntry;
+import dev.mayfly.replication.AppendOutcome;
+import dev.mayfly.replication.LogListener;
+import dev.mayfly.replication.ReplicatedLog;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.server.metrics.Metrics;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the core on the loop. Public methods are thread-safe and only post; private ones, and those
+ * that {@link LogFeed} posts, run on the loop.
+ */
+public final class Driver implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
+  private static final Duration TICK = Duration.ofMillis(50);
+  private static final int TICKS_PER_GAUGE_READING = 5;
+
+  /**
+   * Everything that belongs to one spell as leader. Dropping it drops the lot, and a late result is
+   * stale if the spell that asked for it is not the current one.
+   */
+  private record Reign(long term, Proposals proposals, Links links, Waiters waiters) {}
+
+  private final InstantSource clock;
+  private final Outside outside;
+  private final Metrics metrics;
+  private final @Nullable AuditTrail audit;
+  private final SchedulerCore core;
+  private final Loop loop;
+  private final LogFeed feed;
+  private final ScheduledExecutorService ticker =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("ticker").daemon().factory());
+  private final AtomicBoolean tickQueued = new AtomicBoolean();
+  private final AtomicLong lastRequest = new AtomicLong();
+  private final List<String> endedJobs = new ArrayList<>();
+  private volatile @Nullable ReplicatedLog log;
+  private @Nullable Reign reign;
+  private long ticks;
+
+  /**
+   * @param fatal must stop the process: the core or the log has failed
+   */
+  public Driver(
+      Settings settings,
+      InstantSource clock,
+      Outside outside,
+      Metrics metrics,
+      @Nullable AuditTrail audit,
+      Consumer<Throwable> fatal) {
+    this.clock = clock;
+    this.outside = outside;
+    this.metrics = metrics;
+    this.audit = audit;
+    core = new SchedulerCore(settings, new SecureRandom(), this::perform);
+    loop = new Loop(metrics, this::flush, fatal);
+    feed = new LogFeed(this, loop, fatal);
+    loop.start();
+  }
+
+  /** What to open the log with. */
+  public LogListener listener() {
+    return feed;
+  }
+
+  /** Lets time pass and proposals flow, once the log is open. */
+  public void start(ReplicatedLog openLog) {
+    log = openLog;
+    var _ =
+        ticker.scheduleWithFixedDelay(this::postTick, 0, TICK.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  /** Whether this member leads, as of the log's last word, which the loop may not have reached. */
+  public boolean leads() {
+    return feed.leads();
+  }
+
+  /** Hands over a connection whose first frame has been checked. */
+  public void dialled(Event.Dialled event, WorkerLink link) {
+    loop.post(
+        () -> {
+          if (reign == null) {
+            link.redirect();
+          } else {
+            reign.links().add(event.connection(), link);
+            handle(event);
+          }
+        });
+  }
+
+  /** Passes on a frame. The supplier is called exactly once, when its turn comes. */
+  public void received(long connection, Supplier<FromWorker> frame) {
+    loop.post(
+        () -> {
+          FromWorker message = frame.get();
+          if (reign != null && reign.links().isOpen(connection)) {
+            handle(new Event.Received(connection, message));
+          }
+        });
+  }
+
+  public void disconnected(long connection) {
+    loop.post(
+        () -> {
+          if (reign != null && reign.links().remove(connection)) {
+            handle(new Event.Disconnected(connection));
+          }
+        });
+  }
+
+  /** Sends the core a request, given its number. Fails with a {@link RefusedException}. */
+  public CompletableFuture<JobStatus> request(LongFunction<Event> request) {
+    long number = lastRequest.incrementAndGet();
+    CompletableFuture<JobStatus> answer = new CompletableFuture<>();
+    asLeader(
+        answer,
+        current -> {
+          current.waiters().awaitAnswer(number, answer);
+          handle(request.apply(number));
+        });
+    return answer;
+  }
+
+  /** Asks the leader's core something, after every entry that the log has delivered so far. */
+  public <T> CompletableFuture<T> query(Function<SchedulerCore, T> question) {
+    CompletableFuture<T> answer = new CompletableFuture<>();
+    asLeader(answer, _ -> answer.complete(question.apply(core)));
+    return answer;
+  }
+
+  /** Completes when a job has ended. A caller that stops waiting must cancel the future. */
+  public CompletableFuture<JobStatus> endOf(String job) {
+    CompletableFuture<JobStatus> end = new CompletableFuture<>();
+    asLeader(
+        end,
+        current ->
+            core.job(job)
+                .filter(status -> status.state().ended())
+                .ifPresentOrElse(end::complete, () -> current.waiters().awaitEnd(job, end)));
+    return end;
+  }
+
+  private void asLeader(CompletableFuture<?> answer, Consumer<Reign> step) {
+    loop.post(
+        () -> {
+          if (reign == null) {
+            answer.completeExceptionally(RefusedException.unavailable("this member does not lead"));
+          } else {
+            step.accept(reign);
+          }
+        });
+  }
+
+  void apply(long index, LogEntry entry) {
+    if (audit != null) {
+      audit.beginEntry(index);
+    }
+    core.apply(entry, clock.instant());
+  }
+
+  byte[] snapshot() {
+    // Entries behind a snapshot are not replayed, so their lines must be out first.
+    flushAudit();
+    return core.snapshot();
+  }
+
+  void restore(byte[] snapshot) {
+    core.restore(snapshot);
+    if (audit != null) {
+      audit.restored();
+    }
+  }
+
+  void lead(long term) {
+    follow();
+    LOG.info("leading in term {}", term);
+    reign = new Reign(term, new Proposals(), new Links(), new Waiters());
+    core.lead(clock.instant());
+  }
+
+  void follow() {
+    Reign ended = reign;
+    if (ended == null) {
+      return;
+    }
+    LOG.info("no longer leading in term {}", ended.term());
+    flushAudit();
+    core.follow();
+    reign = null;
+    metrics.showCluster(null);
+    ended.links().closeAll();
+    ended.links().flush();
+    ended.waiters().failAll(RefusedException.unavailable("the leader changed; repeat the request"));
+  }
+
+  private void postTick() {
+    if (leads() && tickQueued.compareAndSet(false, true)) {
+      loop.post(this::tick);
+    }
+  }
+
+  private void tick() {
+    tickQueued.set(false);
+    handle(new Event.Tick());
+    if (reign != null && ticks++ % TICKS_PER_GAUGE_READING == 0) {
+      metrics.showCluster(core.cluster());
+    }
+  }
+
+  private void handle(Event event) {
+    core.handle(event, clock.instant());
+  }
+
+  private void perform(Effect effect) {
+    switch (effect) {
+      case Effect.Measured(var metric, var label, var value) -> metrics.add(metric, label, value);
+      case Effect.Applied applied -> {
+        if (audit != null) {
+          audit.add(applied);
+        }
+      }
+      case Effect.JobEnded(var job) -> endedJobs.add(job);
+      case Effect _ when reign == null -> {}
+      case Effect.Propose(var record) -> reign().proposals().add(record);
+      case Effect.Send(var connection, var message) -> reign().links().send(connection, message);
+      case Effect.Close(var connection) -> reign().links().close(connection);
+      case Effect.Answer(var request, var status) -> reign().waiters().answer(request, status);
+      case Effect.Refuse(var request, var refusal) -> reign().waiters().refuse(request, refusal);
+      case Effect.Invoke invoke -> outside.invoker().accept(invoke, handlerFor(reign().term()));
+      case Effect.Chore chore -> outside.chores().accept(chore, handlerFor(reign().term()));
+    }
+  }
+
+  private Reign reign() {
+    return Objects.requireNonNull(reign);
+  }
+
+  private Consumer<Event> handlerFor(long term) {
+    return event -> postDuring(term, () -> handle(event));
+  }
+
+  private void postDuring(long term, Runnable step) {
+    loop.post(
+        () -> {
+          if (reign != null && reign.term() == term) {
+            step.run();
+          }
+        });
+  }
+
+  /** Ends a batch: what it proposed shares an entry, and what it sends shares a wake-up. */
+  private void flush() {
+    flushAudit();
+    Reign current = reign;
+    ReplicatedLog openLog = log;
+    if (current != null) {
+      while (openLog != null && current.proposals().ready()) {
+        append(openLog, current);
+      }
+      current.links().flush();
+      for (String job : endedJobs) {
+        if (current.waiters().isWatched(job)) {
+          core.job(job).ifPresent(current.waiters()::ended);
+        }
+      }
+    }
+    endedJobs.clear();
+  }
+
+  private void append(ReplicatedLog openLog, Reign current) {
+    LogEntry entry = current.proposals().next();
+    long started = System.nanoTime();
+    var _ =
+        openLog
+            .append(current.term(), entry.toByteArray())
+            .whenComplete(
+                (outcome, failure) -> {
+                  if (failure != null) {
+                    feed.failed("an append failed: " + failure);
+                  } else if (outcome == AppendOutcome.DONE) {
+                    metrics.appended(entry.getRecordsCount(), System.nanoTime() - started);
+                    postDuring(current.term(), current.proposals()::appended);
+                  } else {
+                    // The log reports the lost lead as well, but nothing more may be decided on
+                    // the strength of a record that might not be there.
+                    postDuring(current.term(), this::follow);
+                  }
+                });
+  }
+
+  private void flushAudit() {
+    if (audit != null) {
+      audit.flush();
+    }
+  }
+
+  @Override
+  public void close() {
+    ticker.shutdownNow();
+    loop.close();
+  }
+}

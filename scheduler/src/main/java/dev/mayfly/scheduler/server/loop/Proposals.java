@@ -1,0 +1,49 @@
+package dev.mayfly.scheduler.server.loop;
+
+import dev.mayfly.proto.LogEntry;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.scheduler.core.SchedulerCore;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Group commit for one term. An idle log takes a record at once; a busy one takes everything that
+ * gathered while earlier entries were in flight. Owned by the loop.
+ *
+ * <p>The core bounds the backlog: a few records for each worker and each open request.
+ */
+final class Proposals {
+  private static final int MAX_IN_FLIGHT = 4;
+
+  /** An entry passes this only when one record does, as a large job's plan can. */
+  private static final int ENTRY_BYTES = 1 << 20;
+
+  private final Queue<LogRecord> waiting = new ArrayDeque<>();
+  private int inFlight;
+
+  void add(LogRecord record) {
+    waiting.add(record);
+  }
+
+  /** Whether {@link #next} has an entry to append now. */
+  boolean ready() {
+    return !waiting.isEmpty() && inFlight < MAX_IN_FLIGHT;
+  }
+
+  /** Takes the oldest records. The entry is in flight until {@link #appended}. */
+  LogEntry next() {
+    LogEntry.Builder entry = LogEntry.newBuilder().setFormatVersion(SchedulerCore.LOG_FORMAT);
+    long bytes = 0;
+    do {
+      LogRecord record = waiting.remove();
+      bytes += record.getSerializedSize();
+      entry.addRecords(record);
+    } while (!waiting.isEmpty() && bytes + waiting.element().getSerializedSize() <= ENTRY_BYTES);
+    inFlight++;
+    return entry.build();
+  }
+
+  void appended() {
+    inFlight--;
+  }
+}

@@ -1,0 +1,57 @@
+package dev.mayfly.scheduler.server.loop;
+
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.Refusal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** The clients that wait in one term: for a request's answer, or for a job's end. Loop only. */
+final class Waiters {
+  private final Map<Long, CompletableFuture<JobStatus>> requests = new HashMap<>();
+  private final Map<String, List<CompletableFuture<JobStatus>>> watchers = new HashMap<>();
+
+  void awaitAnswer(long request, CompletableFuture<JobStatus> answer) {
+    requests.put(request, answer);
+  }
+
+  void answer(long request, JobStatus status) {
+    CompletableFuture<JobStatus> answer = requests.remove(request);
+    if (answer != null) {
+      answer.complete(status);
+    }
+  }
+
+  void refuse(long request, Refusal refusal) {
+    CompletableFuture<JobStatus> answer = requests.remove(request);
+    if (answer != null) {
+      answer.completeExceptionally(new RefusedException(refusal));
+    }
+  }
+
+  void awaitEnd(String job, CompletableFuture<JobStatus> end) {
+    List<CompletableFuture<JobStatus>> others =
+        watchers.computeIfAbsent(job, _ -> new ArrayList<>());
+    // Polls that timed out would otherwise pile up for as long as the job runs.
+    others.removeIf(CompletableFuture::isDone);
+    others.add(end);
+  }
+
+  boolean isWatched(String job) {
+    return watchers.containsKey(job);
+  }
+
+  void ended(JobStatus status) {
+    List<CompletableFuture<JobStatus>> ends = watchers.remove(status.id());
+    if (ends != null) {
+      ends.forEach(end -> end.complete(status));
+    }
+  }
+
+  void failAll(RefusedException cause) {
+    requests.values().forEach(answer -> answer.completeExceptionally(cause));
+    watchers.values().forEach(ends -> ends.forEach(end -> end.completeExceptionally(cause)));
+  }
+}

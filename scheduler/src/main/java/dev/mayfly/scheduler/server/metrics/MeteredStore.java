@@ -1,0 +1,90 @@
+package dev.mayfly.scheduler.server.metrics;
+
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Counts and times the calls to a store. */
+public final class MeteredStore implements ObjectStore {
+  private interface Call<T> {
+    T run() throws IOException;
+  }
+
+  private interface Action {
+    void run() throws IOException;
+  }
+
+  private final ObjectStore store;
+  private final Metrics metrics;
+
+  public MeteredStore(ObjectStore store, Metrics metrics) {
+    this.store = store;
+    this.metrics = metrics;
+  }
+
+  @Override
+  public void put(String key, byte[] bytes) throws IOException {
+    act("put", () -> store.put(key, bytes));
+  }
+
+  @Override
+  public Upload upload(String key) throws IOException {
+    return call("upload", () -> store.upload(key));
+  }
+
+  @Override
+  public InputStream read(String key, long offset, long length, @Nullable String etag)
+      throws IOException {
+    return call("get", () -> store.read(key, offset, length, etag));
+  }
+
+  @Override
+  public byte[] get(String key) throws IOException {
+    return call("get", () -> store.get(key));
+  }
+
+  @Override
+  public Optional<ObjectInfo> head(String key) throws IOException {
+    return call("head", () -> store.head(key));
+  }
+
+  @Override
+  public List<ObjectInfo> list(String prefix) throws IOException {
+    return call("list", () -> store.list(prefix));
+  }
+
+  @Override
+  public void delete(List<String> keys) throws IOException {
+    act("delete", () -> store.delete(keys));
+  }
+
+  @Override
+  public void abortUploads(String prefix) throws IOException {
+    act("abort_uploads", () -> store.abortUploads(prefix));
+  }
+
+  private void act(String operation, Action action) throws IOException {
+    call(
+        operation,
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  private <T> T call(String operation, Call<T> call) throws IOException {
+    long started = System.nanoTime();
+    boolean failed = true;
+    try {
+      T result = call.run();
+      failed = false;
+      return result;
+    } finally {
+      metrics.storageCalled(operation, failed, System.nanoTime() - started);
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The Prometheus metrics of docs/metrics.md. */
+package dev.mayfly.scheduler.server.metrics;

@@ -1,0 +1,24 @@
+// Elements and formats. Strings only ever become text nodes, so a user's text stays text.
+
+export function el(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children.flat().filter((child) => child != null && child !== false));
+  return element;
+}
+
+export const count = (number) => number.toLocaleString('en-US');
+
+export const words = (name) => name.toLowerCase().replaceAll('_', ' ');
+
+export const dollars = (amount) => `$${amount.toFixed(amount < 1 ? 4 : 2)}`;
+
+export const moment = (ms) =>
+  new Date(ms).toLocaleString([], { dateStyle: 'medium', timeStyle: 'medium' });
+
+export function span(ms) {
+  const seconds = Math.max(0, ms) / 1000;
+  if (seconds < 59.95) return `${Number(seconds.toFixed(seconds < 1 ? 3 : 1))} s`;
+  const whole = Math.round(seconds);
+  const [hours, minutes] = [Math.floor(whole / 3600), Math.floor(whole / 60) % 60];
+  return hours > 0 ? `${hours} h ${minutes} min` : `${minutes} min ${whole % 60} s`;
+}

@@ -1,0 +1,239 @@
+package dev.mayfly.scheduler.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.protocol.Hashes;
+import dev.mayfly.protocol.Tickets;
+import dev.mayfly.scheduler.api.MemberStatus;
+import dev.mayfly.scheduler.server.members.MemberAddress;
+import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.Tls;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** Schedulers in this process, on real ports and real logs, with a store in memory. */
+final class Rig implements AutoCloseable {
+  static final Duration PATIENCE = Duration.ofSeconds(30);
+  static final String SECRET = "the cluster's secret";
+  static final String ANA = "token-of-ana";
+  static final String BEN = "token-of-ben";
+  static final String ADMIN = "token-of-root";
+  static final String HOST = "127.0.0.1";
+
+  final MemoryStore store = new MemoryStore();
+  final ScriptedPlatform platform = new ScriptedPlatform();
+  final Map<String, String> environment = new HashMap<>();
+  final Path users;
+  private final Path dir;
+  private final List<String> options;
+  private final List<String> members = new ArrayList<>();
+  private final Scheduler[] running;
+  private final Queue<Throwable> fatal = new ConcurrentLinkedQueue<>();
+  private final Queue<ScriptedWorker> workers = new ConcurrentLinkedQueue<>();
+  private HttpClient http;
+
+  /** Prepares a cluster without starting it. */
+  Rig(Path dir, int size, String... options) throws IOException {
+    this.dir = dir;
+    this.options = List.of(options);
+    running = new Scheduler[size];
+    environment.put("MAYFLY_CLUSTER_SECRET", SECRET);
+    environment.put("MAYFLY_PLATFORM_ACCESS_KEY", "platform-access");
+    environment.put("MAYFLY_PLATFORM_SECRET_KEY", "platform-secret");
+    users =
+        Files.write(
+            dir.resolve("users"),
+            List.of("# users", user("ana", ANA), user("ben", BEN), user("root", ADMIN) + " admin"));
+    for (int i = 0; i < size; i++) {
+      members.add("s%d=%s:%d:%d:%d".formatted(i, HOST, freePort(), freePort(), freePort()));
+    }
+  }
+
+  static Rig started(Path dir, int size, String... options) throws Exception {
+    return new Rig(dir, size, options).startAll();
+  }
+
+  static String user(String name, String token) {
+    return name + " " + HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
+  }
+
+  private static int nextPort = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+
+  /** Below the ephemeral range, so that no outgoing connection takes it before it is used. */
+  static synchronized int freePort() throws IOException {
+    for (int tries = 1; ; tries++) {
+      try (ServerSocket socket = new ServerSocket(nextPort++, 1, InetAddress.ofLiteral(HOST))) {
+        return socket.getLocalPort();
+      } catch (IOException busy) {
+        if (tries == 100) {
+          throw busy;
+        }
+      }
+    }
+  }
+
+  Rig startAll() throws Exception {
+    for (int i = 0; i < running.length; i++) {
+      start(i);
+    }
+    leader();
+    return this;
+  }
+
+  List<String> arguments(int member) {
+    List<String> arguments = new ArrayList<>();
+    members.forEach(address -> arguments.add("--member=" + address));
+    arguments.add("--id=s" + member);
+    arguments.add("--dir=" + dir.resolve("s" + member));
+    arguments.add("--audit=" + auditFile(member));
+    arguments.add("--users=" + users);
+    arguments.add("--platform=" + platform.uri());
+    // Scripted workers speak only when a test tells them to.
+    arguments.addAll(List.of("--lease=5m", "--idle-timeout=5m", "--stuck-after=5m"));
+    arguments.add("--disk-reserve-bytes=1");
+    arguments.addAll(options);
+    return arguments;
+  }
+
+  void start(int member, String... more) throws IOException {
+    SchedulerOptions parsed = new SchedulerOptions();
+    List<String> arguments = arguments(member);
+    arguments.addAll(List.of(more));
+    parsed.parser().parseArgs(arguments.toArray(String[]::new));
+    running[member] = Scheduler.start(parsed, environment, store, fatal::add);
+  }
+
+  void stop(int member) {
+    running[member].close();
+    running[member] = null;
+  }
+
+  /** Waits until a member leads. */
+  int leader() throws Exception {
+    int[] found = {-1};
+    eventually(
+        "a leader",
+        () -> {
+          found[0] =
+              IntStream.range(0, running.length)
+                  .filter(member -> running[member] != null && status(member).leader())
+                  .findAny()
+                  .orElse(-1);
+          return found[0] >= 0;
+        });
+    return found[0];
+  }
+
+  MemberStatus status(int member) {
+    return api(member).as(null).get("/v1/member", MemberStatus.class);
+  }
+
+  synchronized ApiClient api(int member) {
+    if (http == null) {
+      try {
+        http =
+            HttpClient.newBuilder()
+                .version(HttpClient.Version.HTTP_1_1)
+                .sslContext(Tls.fromEnvironment(environment).clientContext())
+                .build();
+      } catch (IOException e) {
+        throw new AssertionError(e);
+      }
+    }
+    return new ApiClient(http, running[member].url(), ANA);
+  }
+
+  MemberAddress address(int member) {
+    return MemberAddress.parse(members.get(member));
+  }
+
+  Socket dial(int member) throws IOException {
+    return new Socket(InetAddress.ofLiteral(HOST), address(member).workerPort());
+  }
+
+  /** A worker that has not dialled yet. The rig closes it. */
+  ScriptedWorker worker(String ticket) {
+    ScriptedWorker worker = new ScriptedWorker(ticket);
+    workers.add(worker);
+    return worker;
+  }
+
+  /** A worker with a good ticket, which nobody invoked. */
+  ScriptedWorker worker() {
+    return worker(ticket(SECRET, Instant.now().plusSeconds(600)));
+  }
+
+  ScriptedWorker welcomedWorker(int member) throws IOException {
+    ScriptedWorker worker = worker();
+    assertThat(worker.greet(dial(member)).hasWelcome()).isTrue();
+    return worker;
+  }
+
+  static String ticket(String secret, Instant expires) {
+    long invocation = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
+    return new Tickets(secret).sign(new Tickets.Ticket(invocation, expires));
+  }
+
+  Path auditFile(int member) {
+    return dir.resolve("audit-" + member);
+  }
+
+  /** A member's audit lines of one kind. */
+  List<JsonNode> audit(int member, String record) throws IOException {
+    return Files.readAllLines(auditFile(member)).stream()
+        .map(ApiClient.JSON::readTree)
+        .filter(line -> line.get("record").asString().equals(record))
+        .toList();
+  }
+
+  /**
+   * Takes what members have reported as fatal. Anything left fails the test when the rig closes.
+   */
+  Throwable takeFatal() {
+    return fatal.poll();
+  }
+
+  static void eventually(String what, Callable<Boolean> condition) throws Exception {
+    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    while (!condition.call()) {
+      assertThat(System.nanoTime() - deadline).as("waiting for " + what).isNegative();
+      Thread.sleep(20);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    List<Throwable> failures = List.copyOf(fatal);
+    for (ScriptedWorker worker : workers) {
+      worker.close();
+    }
+    IntStream.range(0, running.length)
+        .parallel()
+        .filter(i -> running[i] != null)
+        .forEach(this::stop);
+    platform.close();
+    if (http != null) {
+      http.shutdownNow();
+    }
+    assertThat(failures).isEmpty();
+  }
+}
