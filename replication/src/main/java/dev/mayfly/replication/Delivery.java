@@ -64,12 +64,16 @@ final class Delivery {
     }
   }
 
-  synchronized void fail(String cause) {
-    if (!stopped) {
+  void fail(String cause) {
+    synchronized (this) {
+      if (stopped) {
+        return;
+      }
       endLeadership(leadingTerm);
       stop();
-      listener.failed(cause);
     }
+    // Without the lock, so that the listener may close the log or exit from here.
+    listener.failed(cause);
   }
 
   /** The listener gets no new call after this. */

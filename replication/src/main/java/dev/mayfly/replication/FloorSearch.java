@@ -16,7 +16,7 @@ final class FloorSearch {
   private final List<Prober> probers;
   private volatile String waitingFor = "waiting to hear from both other members";
   private volatile boolean overridden;
-  private boolean caughtUp;
+  private volatile boolean caughtUp;
 
   FloorSearch(VoteFloor floor, LocalRaft raft, List<Prober> probers) {
     this.floor = floor;
@@ -26,7 +26,7 @@ final class FloorSearch {
 
   /** Called over and over by one thread. */
   void step() {
-    caughtUp = caughtUp || (floor.isKnown() && !isBehind());
+    caughtUp = caughtUp || (floor.isKnown() && !raft.last().isBefore(floor.last()));
     if (caughtUp) {
       return;
     }
@@ -64,10 +64,6 @@ final class FloorSearch {
     if (!floor.isKnown()) {
       return waitingFor;
     }
-    return isBehind() ? "catching up; votes only for a member that has " + floor.last() : null;
-  }
-
-  private boolean isBehind() {
-    return raft.last().isBefore(floor.last());
+    return caughtUp ? null : "catching up; votes only for a member that has " + floor.last();
   }
 }

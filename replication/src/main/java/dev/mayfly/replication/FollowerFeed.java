@@ -196,12 +196,15 @@ final class FollowerFeed extends LogAppenderBase {
     return reply;
   }
 
+  /**
+   * Does not wait for the threads, which can send nothing once their links are closed. Ratis waits
+   * up to 5 s for this future while it holds a lock that they may need in order to end.
+   */
   @Override
   public CompletableFuture<LifeCycle.State> stopAsync() {
-    CompletableFuture<LifeCycle.State> stopped = super.stopAsync();
     entryLink.close();
     pulseLink.close();
-    return stopped;
+    return CompletableFuture.completedFuture(super.stopAsync().getNow(LifeCycle.State.CLOSING));
   }
 
   @Override

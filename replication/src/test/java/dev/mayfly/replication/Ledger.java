@@ -11,6 +11,7 @@ final class Ledger implements LogListener {
   volatile boolean restored;
   volatile boolean snapshotted;
   volatile String failure;
+  volatile boolean broken;
 
   synchronized List<String> entries() {
     return List.copyOf(entries);
@@ -18,6 +19,9 @@ final class Ledger implements LogListener {
 
   @Override
   public synchronized void apply(long index, byte[] entry) {
+    if (broken) {
+      throw new IllegalStateException("a bug in the listener");
+    }
     // Padding is not kept, so that the state can stay small while the log grows.
     entries.add(new String(entry, StandardCharsets.UTF_8).trim());
   }

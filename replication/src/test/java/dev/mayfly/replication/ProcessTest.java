@@ -47,6 +47,7 @@ class ProcessTest {
       signal("KILL", second);
       awaitWriterOtherThan(second);
       killAll();
+      assertThat(root.resolve(first + ".log")).content().doesNotContain("Failed to step down");
 
       for (Member member : members.addresses) {
         members.start(member.name());

@@ -80,6 +80,41 @@ class ReplicatedLogTest {
     }
   }
 
+  @Test
+  void anEntryThatTheListenerCannotApplyStopsTheMemberAndIsNotSkipped() throws IOException {
+    try (Members members = new Members(root, "a")) {
+      members.startAll();
+      Members.Node node = members.leader();
+      node.ledger().broken = true;
+      assertThat(node.log().append(node.ledger().leadingTerm, new byte[] {'x'}).join())
+          .isEqualTo(AppendOutcome.UNKNOWN);
+      Members.await("the failure", () -> node.ledger().failure != null);
+      assertThat(node.ledger().failure).contains("a bug in the listener");
+      members.stop("a");
+      members.start("a");
+      assertThat(members.leader().ledger().entries()).containsExactly("x");
+    }
+  }
+
+  @Test
+  void aLeaderWithTooManyOpenAppendsStepsDownAndLeadsAgain() throws IOException {
+    try (Members members = new Members(root, "a")) {
+      members.startAll();
+      Members.Node node = members.leader();
+      long term = node.ledger().leadingTerm;
+      // Holding the ledger's lock keeps every append open.
+      synchronized (node.ledger()) {
+        for (int i = 0; i < Appends.MAX_OPEN; i++) {
+          assertThat(node.log().append(term, new byte[] {'x'}).isDone()).isFalse();
+        }
+        assertThat(node.log().append(term, new byte[] {'y'}).join())
+            .isEqualTo(AppendOutcome.NOT_LEADER);
+      }
+      Members.await("a later term", () -> node.ledger().leadingTerm > term);
+      assertThat(node.ledger().entries()).doesNotContain("y");
+    }
+  }
+
   private static long bytesIn(File file) {
     File[] children = file.listFiles();
     return children == null
