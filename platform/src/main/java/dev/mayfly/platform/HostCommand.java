@@ -1,0 +1,43 @@
+package dev.mayfly.platform;
+
+import dev.mayfly.platform.host.HostSettings;
+import dev.mayfly.platform.host.Uplink;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "host", description = "Join a platform and run its workers on this machine.")
+final class HostCommand implements Callable<Integer> {
+  @Option(names = "--name", required = true, description = "What reports call this host.")
+  String name;
+
+  @Option(names = "--dir", required = true, description = "For workers' output and folders.")
+  Path folder;
+
+  @Option(names = "--platform", required = true, paramLabel = "URL")
+  URI platform;
+
+  @Option(names = "--slots", description = "Invocations at once. Default: ${DEFAULT-VALUE}.")
+  int slots = 2000;
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "WORKER",
+      description = "After --, the worker's command line. {tmp} stands for its own folder.")
+  List<String> worker;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (slots < 1) {
+      throw new IllegalArgumentException("--slots must be at least 1");
+    }
+    HostSettings settings = new HostSettings(name, folder, slots, worker, System.getenv());
+    new Uplink(platform, settings, () -> System.out.println("ready " + name)).run();
+    return 0;
+  }
+}

@@ -1,0 +1,166 @@
+package dev.mayfly.platform.host;
+
+import dev.mayfly.platform.admin.Ending;
+import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.link.ToHost;
+import dev.mayfly.platform.link.ToPlatform;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A host's sandboxes and invocations. They don't depend on the link: while the platform is away,
+ * running workers carry on under the same caps.
+ */
+final class HostAgent implements Sandbox.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(HostAgent.class);
+  private static final long LOG_FILE_BYTES = 32L << 20;
+  private static final Duration MEMORY_CHECK_PERIOD = Duration.ofMillis(250);
+
+  private record Watched(Sandbox sandbox, WorkerProcess process) {}
+
+  private final Loop loop;
+  private final Launcher launcher;
+  private final WorkerLog log;
+  private final Map<String, Sandbox> sandboxes = new HashMap<>();
+  private final Map<String, Invocation> invocations = new HashMap<>();
+  private Consumer<ToPlatform> platform = _ -> {};
+  private boolean linked;
+
+  HostAgent(Loop loop, HostSettings settings) throws IOException {
+    this.loop = loop;
+    Files.createDirectories(settings.folder());
+    launcher = new Launcher(settings);
+    log = new WorkerLog(settings.folder().resolve("workers.log"), LOG_FILE_BYTES);
+    loop.after(MEMORY_CHECK_PERIOD, this::checkMemory);
+  }
+
+  void linked(Consumer<ToPlatform> link) {
+    platform = link;
+    linked = true;
+    invocations.values().forEach(Invocation::introduce);
+  }
+
+  /** The platform forgets a lost host's warm sandboxes, so nothing would ever reap them. */
+  void unlinked() {
+    platform = _ -> {};
+    linked = false;
+    sandboxes.values().stream().filter(Sandbox::idle).forEach(Sandbox::retire);
+  }
+
+  void received(ToHost order) {
+    switch (order) {
+      case ToHost.Welcome _ -> LOG.info("Joined the platform");
+      case ToHost.Invoke invoke -> {
+        Invocation invocation = new Invocation(loop, invoke, sandboxFor(invoke), this::report);
+        invocations.put(invoke.run(), invocation);
+        invocation.sandbox.run(invocation);
+      }
+      case ToHost.Arm arm ->
+          ifRunning(arm.run(), run -> run.activity.arm(arm.fault(), arm.after()));
+      case ToHost.Disarm(String id) -> ifRunning(id, run -> run.activity.disarm());
+      case ToHost.Strike strike -> strike(strike);
+      case ToHost.Retire(String id) -> {
+        Sandbox sandbox = sandboxes.get(id);
+        if (sandbox != null) {
+          sandbox.retire();
+        }
+      }
+    }
+  }
+
+  private void report(ToPlatform message) {
+    platform.accept(message);
+  }
+
+  private void ifRunning(String id, Consumer<Invocation> action) {
+    Invocation invocation = invocations.get(id);
+    if (invocation != null) {
+      action.accept(invocation);
+    }
+  }
+
+  private void strike(ToHost.Strike strike) {
+    Invocation victim = invocations.get(strike.run());
+    if (victim != null && (victim.activity.working() || !strike.onlyMidTask())) {
+      victim.strike(strike.fault());
+    } else {
+      report(new ToPlatform.Progress(strike.run(), new ToPlatform.Missed(strike.fault())));
+    }
+  }
+
+  private Sandbox sandboxFor(ToHost.Invoke order) {
+    Sandbox warm = sandboxes.get(order.sandbox());
+    if (warm != null) {
+      if (warm.canRun(order)) {
+        return warm;
+      }
+      warm.retire();
+    }
+    Sandbox fresh = new Sandbox(order, loop, launcher, log, this);
+    sandboxes.put(fresh.id, fresh);
+    return fresh;
+  }
+
+  @Override
+  public void finished(Invocation invocation, Ending ending, byte[] payload) {
+    invocations.remove(invocation.order.run());
+    invocation.finish(ending, payload);
+    if (!ending.keepsSandbox()) {
+      LOG.info("Sandbox {} ended: {}", invocation.sandbox.id, ending);
+    } else if (!linked) {
+      invocation.sandbox.retire();
+    }
+  }
+
+  @Override
+  public void neverTook(Invocation invocation) {
+    invocation.sandbox = sandboxFor(invocation.order);
+    invocation.sandbox.run(invocation);
+  }
+
+  @Override
+  public void gone(Sandbox sandbox) {
+    if (sandboxes.remove(sandbox.id, sandbox) && sandbox.idle()) {
+      report(new ToPlatform.SandboxGone(sandbox.id));
+    }
+  }
+
+  /** Reads /proc off the loop, since a read can wait for a busy process's memory lock. */
+  private void checkMemory() {
+    List<Watched> busy =
+        invocations.values().stream()
+            .<Watched>mapMulti(
+                (invocation, keep) -> {
+                  WorkerProcess process = invocation.sandbox.liveProcess();
+                  if (process != null) {
+                    keep.accept(new Watched(invocation.sandbox, process));
+                  }
+                })
+            .toList();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            busy.forEach(this::killIfOverCap);
+          } finally {
+            loop.after(MEMORY_CHECK_PERIOD, this::checkMemory);
+          }
+        });
+  }
+
+  private void killIfOverCap(Watched watched) {
+    int capMb = watched.sandbox().spec.memoryMb();
+    if (watched.process().residentBytes() > (long) capMb << 20) {
+      String cause =
+          "Runtime exited with error: signal: killed (it used more than " + capMb + " MB)";
+      loop.execute(
+          () -> watched.sandbox().destroy(Ending.OUT_OF_MEMORY, "Runtime.OutOfMemory", cause));
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package dev.mayfly.platform.host;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How a host agent is set up.
+ *
+ * @param slots how many invocations it takes at once
+ * @param command the worker's command line, in which {@code {tmp}} stands for its own folder
+ * @param environment the agent's variables, of which workers get a chosen few
+ */
+public record HostSettings(
+    String name, Path folder, int slots, List<String> command, Map<String, String> environment) {}

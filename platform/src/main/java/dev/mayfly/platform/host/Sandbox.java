@@ -1,0 +1,284 @@
+package dev.mayfly.platform.host;
+
+import dev.mayfly.platform.admin.Ending;
+import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.link.SandboxSpec;
+import dev.mayfly.platform.link.ToHost;
+import dev.mayfly.platform.link.ToPlatform;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker process, from its spawning to its exit, and the invocations that pass through it one
+ * at a time. It is frozen while it waits for the next.
+ */
+final class Sandbox {
+  /** Lambda's limit on initialisation. Here it also bounds the gap after a response. */
+  private static final Duration TIME_TO_ASK = Duration.ofSeconds(10);
+
+  /** Hears when a sandbox is done with an invocation, or done altogether. */
+  interface Owner {
+    void finished(Invocation invocation, Ending ending, byte[] payload);
+
+    /** A warm sandbox died before it took the invocation, which another can still run. */
+    void neverTook(Invocation invocation);
+
+    void gone(Sandbox sandbox);
+  }
+
+  private record Doom(Ending ending, byte[] payload) {}
+
+  final String id;
+  final SandboxSpec spec;
+  private final String folderName = UUID.randomUUID().toString();
+  private final Loop loop;
+  private final Launcher launcher;
+  private final WorkerLog log;
+  private final Owner owner;
+  private final List<Runnable> closers = new ArrayList<>();
+  private @Nullable WorkerProcess process;
+  private @Nullable Relay controlRelay;
+  private @Nullable Invocation invocation;
+
+  /** The worker's unanswered {@code invocation/next}. It is frozen for as long as this is set. */
+  private @Nullable Channel waiting;
+
+  /** Set when the host decides to end the process, to what its invocation's caller will be told. */
+  private @Nullable Doom doom;
+
+  private Loop.Timer deadline = Loop.Timer.NONE;
+  private boolean used;
+
+  /** Written by the thread that reads the worker's output. */
+  private volatile String lastLine = "";
+
+  Sandbox(ToHost.Invoke first, Loop loop, Launcher launcher, WorkerLog log, Owner owner) {
+    this.id = first.sandbox();
+    this.spec = first.spec();
+    this.loop = loop;
+    this.launcher = launcher;
+    this.log = log;
+    this.owner = owner;
+  }
+
+  boolean canRun(ToHost.Invoke order) {
+    return idle() && doom == null && spec.equals(order.spec());
+  }
+
+  boolean idle() {
+    return invocation == null;
+  }
+
+  @Nullable WorkerProcess liveProcess() {
+    return doom == null ? process : null;
+  }
+
+  @Nullable Relay controlRelay() {
+    return controlRelay;
+  }
+
+  void run(Invocation next) {
+    invocation = next;
+    if (process == null) {
+      loop.after(next.order.coldStart(), () -> listen(next));
+    } else {
+      next.report(new ToPlatform.Started(process.pid(), false));
+      deliverIfAsked();
+    }
+  }
+
+  private void listen(Invocation first) {
+    ChannelFuture bound = RuntimeApi.listen(loop, this);
+    closers.add(
+        () -> {
+          var _ = bound.channel().close();
+        });
+    var _ =
+        bound.addListener(
+            _ -> {
+              if (bound.isSuccess()) {
+                launch(first, ((InetSocketAddress) bound.channel().localAddress()).getPort());
+              } else {
+                loop.execute(() -> exited(bound.cause().toString()));
+              }
+            });
+  }
+
+  private void launch(Invocation first, int runtimePort) {
+    Map<String, String> addresses = new HashMap<>();
+    addresses.put("AWS_LAMBDA_RUNTIME_API", loopback(runtimePort));
+    try {
+      if (spec.relay()) {
+        controlRelay = openRelay(0);
+        addresses.put("MAYFLY_DIAL_PROXY", loopback(controlRelay.port()));
+      }
+      if (spec.bandwidthMbit() > 0) {
+        addresses.put("MAYFLY_STORAGE_PROXY", loopback(openRelay(spec.bandwidthMbit()).port()));
+      }
+    } catch (IOException e) {
+      exited(e.toString());
+      return;
+    }
+    var _ =
+        launcher
+            .launch(folderName, first.order, addresses)
+            .whenCompleteAsync(
+                (spawned, failure) -> {
+                  if (failure == null) {
+                    launched(first, spawned);
+                  } else {
+                    exited(String.valueOf(failure.getMessage()));
+                  }
+                },
+                loop);
+  }
+
+  private Relay openRelay(double mbit) throws IOException {
+    Relay relay = new Relay(mbit);
+    closers.add(relay::close);
+    return relay;
+  }
+
+  private static String loopback(int port) {
+    return "127.0.0.1:" + port;
+  }
+
+  private void launched(Invocation first, WorkerProcess spawned) {
+    process = spawned;
+    first.report(new ToPlatform.Started(spawned.pid(), true));
+    // Lambda gives an initialisation that overruns a second chance, within the function's timeout.
+    expireAfter(TIME_TO_ASK.plus(first.order.lifetime()));
+    spawned.watch(this::printed, how -> loop.execute(() -> exited(how)));
+    if (doom != null) {
+      spawned.kill();
+    } else if (waiting != null) {
+      spawned.hold();
+      deliverIfAsked();
+    }
+  }
+
+  /** Runs on the thread that reads the worker's output. */
+  private void printed(String line) {
+    int mark = line.indexOf(Activity.MARK);
+    if (mark < 0) {
+      lastLine = line;
+    } else {
+      String[] words = line.substring(mark + Activity.MARK.length()).split(" ", 6);
+      loop.execute(
+          () -> {
+            if (invocation != null) {
+              invocation.activity.heard(words);
+            }
+          });
+    }
+    log.write(id, line);
+  }
+
+  /** A worker that asks again without having answered gets the same invocation. */
+  void askedForNext(Channel connection) {
+    if (waiting == null && process != null) {
+      process.hold();
+    }
+    waiting = connection;
+    if (invocation == null) {
+      deadline.cancel();
+    }
+    deliverIfAsked();
+  }
+
+  private void deliverIfAsked() {
+    if (invocation == null || waiting == null || process == null || doom != null) {
+      return;
+    }
+    if (!invocation.delivered) {
+      invocation.delivered = true;
+      used = true;
+      invocation.report(new ToPlatform.Delivered());
+      expireAfter(invocation.order.lifetime());
+    }
+    process.release();
+    RuntimeApi.deliver(waiting, invocation.order);
+    waiting = null;
+  }
+
+  boolean isRunning(String requestId) {
+    return invocation != null
+        && invocation.delivered
+        && invocation.order.requestId().equals(requestId);
+  }
+
+  void answered(Ending ending, byte[] payload) {
+    Invocation done = invocation;
+    if (done != null && done.delivered && doom == null) {
+      invocation = null;
+      expireAfter(TIME_TO_ASK);
+      owner.finished(done, ending, payload);
+    }
+  }
+
+  private void expireAfter(Duration time) {
+    deadline.cancel();
+    deadline =
+        loop.after(
+            time,
+            () -> {
+              double seconds = time.toMillis() / 1000.0;
+              String cause =
+                  String.format(Locale.ROOT, "Task timed out after %.2f seconds", seconds);
+              destroy(Ending.TIMED_OUT, "Sandbox.Timedout", cause);
+            });
+  }
+
+  void destroy(Ending ending, String errorType, String cause) {
+    destroy(ending, invocation == null ? new byte[0] : invocation.error(errorType, cause));
+  }
+
+  /** The ending is reported only once the process is dead, so that a caller can rely on it. */
+  void destroy(Ending ending, byte[] payload) {
+    if (doom == null) {
+      doom = new Doom(ending, payload);
+      if (process != null) {
+        process.kill();
+      }
+    }
+  }
+
+  void retire() {
+    destroy(Ending.EXITED, "Sandbox.Failure", "The sandbox was shut down");
+  }
+
+  private void exited(String how) {
+    deadline.cancel();
+    closers.forEach(Runnable::run);
+    launcher.deleteFolder(folderName);
+    owner.gone(this);
+    Invocation last = invocation;
+    invocation = null;
+    if (last == null) {
+      return;
+    }
+    String cause = "Runtime exited with error: " + how;
+    String output = lastLine.isBlank() ? "" : ". Its last output: " + lastLine;
+    Doom end =
+        doom != null
+            ? doom
+            : new Doom(Ending.EXITED, last.error("Runtime.ExitError", cause + output));
+    if (last.delivered || end.ending() == Ending.KILLED) {
+      owner.finished(last, end.ending(), end.payload());
+    } else if (used) {
+      owner.neverTook(last);
+    } else {
+      owner.finished(last, Ending.NOT_STARTED, end.payload());
+    }
+  }
+}

@@ -1,0 +1,9 @@
+package dev.mayfly.platform.link;
+
+/**
+ * What is fixed when a sandbox is made. A warm sandbox with another spec is replaced, not reused.
+ *
+ * @param relay whether the control connection goes through a relay that can cut it
+ * @param bandwidthMbit the cap on storage traffic each way, or 0 for none
+ */
+public record SandboxSpec(int memoryMb, boolean relay, double bandwidthMbit) {}

@@ -1,0 +1,106 @@
+package dev.mayfly.platform.server;
+
+import dev.mayfly.http.Exchange;
+import dev.mayfly.http.Response;
+import dev.mayfly.platform.dispatch.Dispatcher;
+import dev.mayfly.platform.dispatch.Request;
+import dev.mayfly.platform.dispatch.Throttle;
+import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.link.Payloads;
+import dev.mayfly.platform.profile.Json;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+
+/** Lambda's Invoke. Every function name stands for the one function that the hosts run. */
+final class InvokeApi {
+  /** A name, or an ARN, with or without a version or an alias. */
+  private static final Pattern PATH =
+      Pattern.compile(
+          "/2015-03-31/functions/(?:[\\w:-]*:function:)?([\\w.-]{1,170})(?::[\\w$.-]+)?/invocations");
+
+  private final Loop loop;
+  private final Dispatcher dispatcher;
+
+  InvokeApi(Loop loop, Dispatcher dispatcher) {
+    this.loop = loop;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Returns null if the request is not an Invoke. */
+  static @Nullable String functionOf(Exchange exchange) {
+    Matcher path = PATH.matcher(exchange.path());
+    return exchange.method().equals("POST") && path.matches() ? path.group(1) : null;
+  }
+
+  static Response tooLarge(int limit) {
+    return Errors.of(
+        413, "RequestTooLargeException", "The request may hold at most " + limit + " bytes");
+  }
+
+  /** The run does not depend on the exchange, so a caller that goes away stops nothing. */
+  void invoke(Exchange exchange, String function) {
+    byte[] payload =
+        exchange.body().length == 0 ? "{}".getBytes(StandardCharsets.UTF_8) : exchange.body();
+    Request request = new Request(UUID.randomUUID().toString(), function, payload);
+    Consumer<Response> answer =
+        response -> exchange.respond(response.withHeader("x-amzn-RequestId", request.id()));
+    String type =
+        Objects.requireNonNullElse(exchange.header("X-Amz-Invocation-Type"), "RequestResponse");
+    Response problem =
+        check(payload, type.equals("Event") ? Payloads.MAX_EVENT_BYTES : Payloads.MAX_BYTES);
+    if (problem != null) {
+      answer.accept(problem);
+      return;
+    }
+    switch (type) {
+      case "RequestResponse" -> loop.execute(() -> call(request, answer));
+      case "Event" -> loop.execute(() -> enqueue(request, answer));
+      case "DryRun" -> answer.accept(Response.empty(204));
+      default -> answer.accept(Errors.invalid("Unknown invocation type '" + type + "'"));
+    }
+  }
+
+  private static @Nullable Response check(byte[] payload, int limit) {
+    if (payload.length > limit) {
+      return tooLarge(limit);
+    }
+    try {
+      Json.MAPPER.readTree(payload);
+      return null;
+    } catch (JacksonException e) {
+      return Errors.of(
+          400, "InvalidRequestContentException", "The payload is not JSON: " + Json.explain(e));
+    }
+  }
+
+  private void call(Request request, Consumer<Response> answer) {
+    Throttle throttle = dispatcher.call(request, result -> answer.accept(responseTo(result)));
+    if (throttle != null) {
+      answer.accept(Errors.throttled(throttle));
+    }
+  }
+
+  private void enqueue(Request request, Consumer<Response> answer) {
+    Throttle throttle = dispatcher.enqueue(request);
+    answer.accept(throttle == null ? Response.empty(202) : Errors.throttled(throttle));
+  }
+
+  /** A function error says that the run is over. Where that is not known, the answer is a 500. */
+  private static Response responseTo(Request.Result result) {
+    Response ran =
+        Response.json(200, result.payload()).withHeader("X-Amz-Executed-Version", "$LATEST");
+    return switch (result.ending()) {
+      case RESPONDED -> ran;
+      case FUNCTION_ERROR, TIMED_OUT, OUT_OF_MEMORY, KILLED, EXITED, NOT_STARTED, HOST_LOST ->
+          ran.withHeader("X-Amz-Function-Error", "Unhandled");
+      case DROPPED, HOST_SILENT ->
+          Errors.of(500, "ServiceException", "The platform lost track of the invocation");
+    };
+  }
+}

@@ -1,0 +1,130 @@
+package dev.mayfly.platform;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.URI;
+import java.util.Arrays;
+import java.util.TreeMap;
+
+/** A worker for tests. Its payload is a JSON string that holds a command and a number. */
+public final class FakeFunction {
+  private static final String RUNTIME =
+      "http://" + System.getenv("AWS_LAMBDA_RUNTIME_API") + "/2018-06-01/runtime/invocation/";
+  private static int tokens;
+
+  private FakeFunction() {}
+
+  public static void main(String[] arguments) throws Exception {
+    while (true) {
+      HttpURLConnection next = open("next");
+      String[] words =
+          new String(next.getInputStream().readAllBytes(), UTF_8).replace("\"", "").split(" ", -1);
+      String id = next.getHeaderField("Lambda-Runtime-Aws-Request-Id");
+      if (words[0].equals("fail")) {
+        post(id + "/error", "{\"errorType\":\"Asked\"}");
+      } else {
+        post(id + "/response", run(words[0], words.length > 1 ? Integer.parseInt(words[1]) : 0));
+      }
+    }
+  }
+
+  private static String run(String command, int number) throws Exception {
+    return switch (command) {
+      case "pid" -> String.valueOf(ProcessHandle.current().pid());
+      case "env" -> new TreeMap<>(System.getenv()).toString();
+      case "forge" -> String.valueOf(post("someone-else/response", "forged"));
+      case "big" -> "x".repeat(number);
+      case "work" -> work(number);
+      case "talk" -> talk(number);
+      case "download" -> download(number);
+      case "hog" -> {
+        byte[] memory = new byte[number << 20];
+        Arrays.fill(memory, (byte) 1);
+        yield work(60_000) + memory[0];
+      }
+      case "exit" -> {
+        System.out.println("last words");
+        Runtime.getRuntime().halt(number);
+        yield "";
+      }
+      default -> command;
+    };
+  }
+
+  /** Works in steps of 10 ms, and returns how many milliseconds they really took. */
+  private static String work(int millis) throws InterruptedException {
+    long start = System.nanoTime();
+    int token = startAttempt();
+    for (int done = 0; done < millis; done += 10) {
+      Thread.sleep(10);
+    }
+    System.out.println("mayfly attempt-end " + token + " done");
+    return String.valueOf((System.nanoTime() - start) / 1_000_000);
+  }
+
+  /** Pings an echo server, redialling after errors, until it answers 0. Returns the failures. */
+  private static String talk(int port) throws InterruptedException {
+    int failures = 0;
+    while (true) {
+      try (Socket socket = dial("MAYFLY_DIAL_PROXY", port)) {
+        startAttempt();
+        while (true) {
+          socket.getOutputStream().write(1);
+          if (socket.getInputStream().read() == 0) {
+            return String.valueOf(failures);
+          }
+          Thread.sleep(10);
+        }
+      } catch (IOException e) {
+        failures++;
+        Thread.sleep(20);
+      }
+    }
+  }
+
+  private static String download(int port) throws IOException {
+    long start = System.nanoTime();
+    try (Socket socket = dial("MAYFLY_STORAGE_PROXY", port)) {
+      long bytes = socket.getInputStream().transferTo(OutputStream.nullOutputStream());
+      return bytes + " " + (System.nanoTime() - start) / 1_000_000;
+    }
+  }
+
+  private static int startAttempt() {
+    int token = ++tokens;
+    System.out.println("mayfly attempt-start job 0 7 " + token);
+    System.out.println("mayfly attempt-running " + token);
+    return token;
+  }
+
+  private static Socket dial(String variable, int port) throws IOException {
+    URI proxy = URI.create("socks://" + System.getenv(variable));
+    Socket socket =
+        new Socket(
+            new Proxy(Proxy.Type.SOCKS, new InetSocketAddress(proxy.getHost(), proxy.getPort())));
+    socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    return socket;
+  }
+
+  private static int post(String path, String body) throws IOException {
+    HttpURLConnection connection = open(path);
+    connection.setDoOutput(true);
+    connection.getOutputStream().write(body.getBytes(UTF_8));
+    int status = connection.getResponseCode();
+    if (status == 202) {
+      connection.getInputStream().transferTo(OutputStream.nullOutputStream());
+    }
+    return status;
+  }
+
+  private static HttpURLConnection open(String path) throws IOException {
+    return (HttpURLConnection) URI.create(RUNTIME + path).toURL().openConnection();
+  }
+}
