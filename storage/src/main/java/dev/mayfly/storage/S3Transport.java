@@ -104,8 +104,10 @@ final class S3Transport {
         String what = request.method + " s3://" + settings.bucket() + "/" + request.key;
         throw new S3Exception(what, reply.status, text);
       }
-      if (completion && !text.contains("MultipartUploadResult>")) {
-        throw new IOException("the reply ended before its result");
+      // S3 may cut the XML of a 200 short, and half a listing would pass for a whole one.
+      boolean listing = request.method.equals("GET") && request.key.isEmpty();
+      if ((completion || listing) && !text.strip().endsWith("Result>")) {
+        throw new IOException("the reply is not a whole result from an S3 server");
       }
       return new Answer(reply, text);
     }

@@ -1,0 +1,90 @@
+package dev.mayfly.storage.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.StorageSettings;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BundledContractTest extends StoreContract {
+  @TempDir Path folder;
+  StorageServer server;
+  S3Store store;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = Fixtures.server(folder, "{}");
+    store = new S3Store(Fixtures.settings(server.uri()));
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    store.close();
+    server.close();
+  }
+
+  @Override
+  ObjectStore store() {
+    return store;
+  }
+
+  @Test
+  void keysAreNotPaths() throws IOException {
+    List<String> keys = List.of("../../../out", "/", "a", "a/", "a//b", "a/b", "x".repeat(1024));
+    for (String key : keys) {
+      store.put(key, key.getBytes(UTF_8));
+    }
+    assertThat(Fixtures.keys(store, "")).isEqualTo(keys);
+    for (String key : keys) {
+      assertThat(store.get(key)).asString(UTF_8).isEqualTo(key);
+    }
+  }
+
+  @Test
+  void aMissingBucketOrAWrongSecretIsNotAMissingObject() {
+    List<URI> at = List.of(server.uri());
+    Map.of(
+            "NoSuchBucket",
+            new StorageSettings(at, "other", Fixtures.KEYS),
+            "SignatureDoesNotMatch",
+            new StorageSettings(at, Fixtures.BUCKET, new Credentials("tester", "wrong")))
+        .forEach(
+            (code, settings) -> {
+              try (S3Store other = new S3Store(settings)) {
+                assertThatThrownBy(() -> other.get("k")).hasMessageContaining(code);
+                assertThatThrownBy(() -> other.head("k")).hasMessageContaining(code);
+              }
+            });
+  }
+
+  @Test
+  void abortingRemovesOnlyThePartsUnderThePrefix() throws IOException {
+    try (var doomed = store.upload("job1/a");
+        var spared = store.upload("job2/a")) {
+      doomed.write(new byte[17 << 20]);
+      spared.write(new byte[17 << 20]);
+      store.abortUploads("job1/");
+      spared.commit();
+      assertThatThrownBy(doomed::commit).isInstanceOf(IOException.class);
+    }
+    assertThat(Fixtures.keys(store, "")).containsExactly("job2/a");
+    assertThat(folder.resolve("buckets/bucket/uploads")).isEmptyDirectory();
+  }
+
+  @Test
+  void aSecondServerCannotShareTheFolder() {
+    assertThatThrownBy(() -> Fixtures.server(folder, "{}")).hasMessageContaining("in use");
+  }
+}

@@ -1,0 +1,59 @@
+package dev.mayfly.storage.server;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.mayfly.storage.S3Store;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What survives the loss of one of four MinIO nodes. */
+@Timeout(300)
+class MinioNodeLossTest {
+  @TempDir Path folder;
+  private Minio minio;
+  private S3Store store;
+
+  @BeforeEach
+  void start() throws IOException {
+    minio = new Minio(folder);
+    assumeTrue(
+        Files.notExists(Path.of("/.dockerenv")), "MinIO refuses loopback peers in a container");
+    store = minio.startAll(4);
+    Minio.writeAndCheck(store, "", 0, 8);
+  }
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    minio.stopAll();
+  }
+
+  @Test
+  void aNodeIsKilledAndComesBackEmpty() throws Exception {
+    minio.killAndEmpty(0);
+    Minio.writeAndCheck(store, "", 8, 16);
+    minio.start(0);
+    try (var emptied = new S3Store(Fixtures.settings(minio.endpoints.getFirst()))) {
+      emptied.ensureBucket();
+    }
+    Minio.writeAndCheck(store, "", 16, 24);
+  }
+
+  @Test
+  void aNodeIsPaused() throws Exception {
+    signal("-STOP");
+    Minio.writeAndCheck(store, "", 8, 16);
+    signal("-CONT");
+    Minio.writeAndCheck(store, "", 16, 24);
+  }
+
+  private void signal(String signal) throws Exception {
+    Fixtures.run(
+        new ProcessBuilder("sh", "-c", "kill " + signal + " " + minio.processes.get(1).pid()));
+  }
+}

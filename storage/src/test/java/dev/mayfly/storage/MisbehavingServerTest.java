@@ -1,0 +1,135 @@
+package dev.mayfly.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Replies that S3 may give but that no real server gives on demand. */
+@Timeout(60)
+class MisbehavingServerTest {
+  private record Scripted(int status, String body) {}
+
+  private final BlockingQueue<Scripted> script = new LinkedBlockingQueue<>();
+  private final List<String> seen = new CopyOnWriteArrayList<>();
+  private volatile String mark = "";
+  private HttpServer server;
+  private S3Store store;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::answer);
+    server.start();
+    store = client(Duration.ofSeconds(10), server.getAddress().getPort());
+  }
+
+  @AfterEach
+  void stop() {
+    store.close();
+    server.stop(0);
+  }
+
+  @Test
+  void aCompletionIsRepeatedAfterAnErrorInA200AndRecognisedAfterALostReply() throws IOException {
+    ok(
+        "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>",
+        "",
+        "");
+    ok("<Error><Code>InternalError</Code></Error>", "   ");
+    script.add(new Scripted(404, "<Error><Code>NoSuchUpload</Code></Error>"));
+    ok("");
+    try (ObjectStore.Upload upload = store.upload("k")) {
+      upload.write(new byte[S3Upload.PART_BYTES + 1]);
+      upload.commit();
+    }
+    assertThat(seen).containsExactly("POST", "PUT", "PUT", "POST", "POST", "POST", "HEAD");
+    assertThat(store.requests()).isEqualTo(new RequestCounts(1, 6));
+  }
+
+  @Test
+  void anIgnoredRangeIsAnError() {
+    ok("the whole object");
+    assertThatThrownBy(() -> store.read("k", 4, 5, null)).hasMessageContaining("another range");
+  }
+
+  @Test
+  void neitherAnEmptyPageNorACutOneEndsAListing() throws IOException {
+    String last = "<ListBucketResult><IsTruncated>false</IsTruncated>";
+    ok(
+        "<ListBucketResult><IsTruncated>true</IsTruncated><NextContinuationToken>t</NextContinuationToken></ListBucketResult>",
+        last,
+        last
+            + "<Contents><Key>a&amp;b</Key><Size>1</Size><ETag>&quot;e&#34;</ETag></Contents></ListBucketResult>");
+    assertThat(store.list("")).containsExactly(new ObjectInfo("a&b", 1, "\"e\""));
+  }
+
+  @Test
+  void aKeyThatFailsInABatchIsDeletedAlone() throws IOException {
+    ok("<DeleteResult><Error><Key>a</Key><Code>InternalError</Code></Error></DeleteResult>", "");
+    store.delete(List.of("a", "b"));
+    assertThat(seen).containsExactly("POST", "DELETE");
+  }
+
+  @Test
+  void aWriteToAPausedEndpointMovesOnAndTheEndpointIsAvoided() throws IOException {
+    try (var paused = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        var spread =
+            client(Duration.ofSeconds(1), paused.getLocalPort(), server.getAddress().getPort())) {
+      for (int i = 0; i < 4; i++) {
+        ok("");
+        spread.put("k", new byte[32 << 20]);
+      }
+      assertThat(spread.requests().writes()).isEqualTo(5);
+    }
+  }
+
+  private void ok(String... bodies) {
+    Stream.of(bodies).forEach(body -> script.add(new Scripted(200, body)));
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+      seen.add(exchange.getRequestMethod());
+      mark =
+          exchange
+              .getRequestHeaders()
+              .getOrDefault("x-amz-meta-mayfly-upload", List.of(mark))
+              .getFirst();
+      exchange.getResponseHeaders().add("x-amz-meta-mayfly-upload", mark);
+      Scripted next = script.remove();
+      exchange.sendResponseHeaders(next.status(), next.body().isEmpty() ? -1 : 0);
+      if (!next.body().isEmpty()) {
+        exchange.getResponseBody().write(next.body().getBytes(UTF_8));
+      }
+    }
+  }
+
+  private static S3Store client(Duration stall, int... ports) {
+    List<URI> endpoints =
+        IntStream.of(ports).mapToObj(port -> URI.create("http://127.0.0.1:" + port)).toList();
+    return new S3Store(
+        new StorageSettings(endpoints, "bucket", new Credentials("a", "s")),
+        new Patience(stall, Duration.ZERO));
+  }
+}
