@@ -31,3 +31,6 @@ made in a scratch copy.
 | Nothing | passes | passes |
 | The checks on votes and leaders | fails: A never holds its 20 acknowledged entries again | fails: C leads without them |
 | Only the check on the member's own vote | fails: B leads without them | fails: B leads without them |
+
+`PartitionTest` also isolates, restarts or empties a random member under pipelined appends, and checks
+that each term applied a prefix of them. Seeds 2, 3 and 4 passed with 36 faults each.
