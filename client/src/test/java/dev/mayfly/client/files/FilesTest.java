@@ -1,0 +1,139 @@
+package dev.mayfly.client.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.manifest.Manifests;
+import dev.mayfly.storage.MemoryStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FilesTest {
+  private final MemoryStore store = new MemoryStore();
+
+  @TempDir Path scratch;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          logs              | logs/a.csv logs/d1/b.csv logs/d2/é.tsv
+          /logs/            | logs/a.csv logs/d1/b.csv logs/d2/é.tsv
+          logs/a.csv        | logs/a.csv
+          logs/*.csv        | logs/a.csv
+          logs/**/*.csv     | logs/a.csv logs/d1/b.csv
+          logs/d[!1]        | logs/d2/é.tsv
+          logs/d?/?.{tsv,x} | logs/d2/é.tsv
+          log*/a.csv        | logs/a.csv logs2/a.csv
+          odd/x[1].csv      | odd/x[1].csv
+          **/a.csv          | logs/a.csv logs2/a.csv
+          """)
+  void resolvesLocations(String location, String expected) throws IOException {
+    put("logs/", "logs/a.csv", "logs/d1/b.csv", "logs/d2/é.tsv", "logs2/a.csv", "odd/x[1].csv");
+    put("odd/x1.csv", "_mayfly/jobs/j/1-w/a.csv");
+    assertThat(resolve(location)).containsExactly(expected.split(" ", -1));
+  }
+
+  @Test
+  void refusesPartOfANameAndSaysWhatWouldMatch() throws IOException {
+    put("logs2/a.csv");
+    assertThatThrownBy(() -> resolve("logs"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContainingAll("no input files at 'logs'", "'logs*'");
+  }
+
+  @Test
+  void aPublishedOutputIsItsNewestVersionsFiles() throws IOException {
+    Manifest old = publish(1, "old");
+    List<String> newest = keys(publish(2, "b", "a"));
+    assertThat(resolve("results/daily")).isEqualTo(newest);
+    assertThat(resolve("results/*")).isEqualTo(newest);
+    assertThat(resolve(old.key().toString())).isEqualTo(keys(old));
+    publish(3);
+    assertThat(resolve("results/daily")).isEmpty();
+  }
+
+  @Test
+  void downloadsInOrderAndNeverMixesTwoResults() throws IOException {
+    Manifest manifest = publish(1, "b", "a");
+    List<Path> files = Downloads.download(store, manifest, scratch.resolve("new/out"));
+    assertThat(files.get(0)).hasFileName("part-00000.csv.gz").hasContent("b");
+    assertThat(files.get(1)).hasContent("a");
+    assertThatThrownBy(() -> Downloads.download(store, manifest, scratch.resolve("new/out")))
+        .hasMessageContaining("already holds");
+  }
+
+  @Test
+  void oneCorruptFileLeavesNothing() throws IOException {
+    Manifest manifest = publish(1, "good", "fine");
+    store.put(keys(manifest).getLast(), "foul".getBytes(UTF_8));
+    for (Path target : List.of(scratch, scratch.resolve("new"))) {
+      assertThatThrownBy(() -> Downloads.download(store, manifest, target))
+          .hasMessageContainingAll(keys(manifest).getLast(), "corrupt");
+      assertThat(scratch).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void putsAFileOrAFoldersContents() throws IOException {
+    Path file = Files.writeString(Files.createDirectory(scratch.resolve("d")).resolve("a b"), "x");
+    assertThat(Uploads.put(store, scratch, "/in//"))
+        .containsExactly(new Uploads.Uploaded("in/d/a b", 1));
+    assertThat(Uploads.put(store, file, "one")).containsExactly(new Uploads.Uploaded("one/a b", 1));
+    assertThatThrownBy(() -> Uploads.put(store, file, "_mayfly"))
+        .hasMessageContaining("own folder");
+  }
+
+  @Test
+  void readsLogsByAttemptAndThenByTime() throws IOException {
+    List<String> inOrder =
+        List.of(
+            "_mayfly/logs/j/9-w-2.log", "_mayfly/logs/j/9-w-10.log", "_mayfly/logs/j/10-w-1.log");
+    put(inOrder.toArray(String[]::new));
+    List<String> read = new ArrayList<>();
+    JobLogs.read(store, "j", piece -> read.add(piece.text()));
+    assertThat(read).isEqualTo(inOrder);
+  }
+
+  private List<String> resolve(String location) throws IOException {
+    return new StoreCatalog(store, 1).resolve(location).stream().map(InputFile::key).toList();
+  }
+
+  private void put(String... keys) throws IOException {
+    for (String key : keys) {
+      store.put(key, key.getBytes(UTF_8));
+    }
+  }
+
+  private static List<String> keys(Manifest manifest) {
+    return manifest.files().stream().map(Manifest.DataFile::key).toList();
+  }
+
+  private Manifest publish(int version, String... contents) throws IOException {
+    List<Manifest.DataFile> files = new ArrayList<>();
+    for (String content : contents) {
+      String key = "_mayfly/jobs/j" + version + "/1-w/" + content + ".csv.gz";
+      CRC32C checksum = new CRC32C();
+      checksum.update(content.getBytes(UTF_8));
+      store.put(key, content.getBytes(UTF_8));
+      files.add(new Manifest.DataFile(key, content.length(), 1, checksum.getValue()));
+    }
+    var manifest =
+        new Manifest(1, "results/daily", version, "j" + version, "a", 0, "csv", List.of(), files);
+    new Manifests(store).write(manifest);
+    return manifest;
+  }
+}
