@@ -11,6 +11,9 @@ public final class Batch {
   /** The usual number of rows, chosen so that a few columns stay in the processor's cache. */
   public static final int ROWS = 2048;
 
+  /** The size past which a batch of wide rows should end early. */
+  public static final int BYTES = 1 << 20;
+
   private final Vector[] columns;
   private int size;
 
@@ -43,6 +46,29 @@ public final class Batch {
 
   public Vector column(int index) {
     return columns[index];
+  }
+
+  /** A new, empty batch with the same types. */
+  public Batch emptyCopy() {
+    Vector[] empty = new Vector[columns.length];
+    for (int index = 0; index < empty.length; index++) {
+      empty[index] = new Vector(columns[index].type());
+    }
+    return new Batch(empty, 0);
+  }
+
+  /** A view of some of the columns. */
+  public Batch select(int[] indexes) {
+    Vector[] chosen = new Vector[indexes.length];
+    for (int index = 0; index < chosen.length; index++) {
+      chosen[index] = columns[indexes[index]];
+    }
+    return new Batch(chosen, size);
+  }
+
+  /** How many rows to put in a batch, if {@code rows} of them take {@code bytes}. */
+  public static int rowsThatFit(long bytes, int rows) {
+    return Math.clamp((long) BYTES * rows / Math.max(1, bytes), 1, ROWS);
   }
 
   /** Empties the batch and keeps its arrays. */

@@ -79,6 +79,15 @@ public record Type(Kind kind, int precision, int scale) implements Serializable 
     return isIntegral() || kind == Kind.DECIMAL;
   }
 
+  /** The most digits that an exact number has before the point. */
+  public int wholeDigits() {
+    return switch (kind) {
+      case INTEGER -> 10;
+      case BIGINT -> 19;
+      default -> precision - scale;
+    };
+  }
+
   public boolean isNumeric() {
     return isExact() || kind == Kind.DOUBLE;
   }

@@ -207,6 +207,13 @@ public final class Vector {
     offsets[++size] = end;
   }
 
+  /** Appends empty strings. */
+  public void appendEmpty(int rows) {
+    reserve(size + rows);
+    Arrays.fill(offsets, size + 1, size + rows + 1, offsets[size]);
+    size += rows;
+  }
+
   public void appendString(String value) {
     byte[] utf8 = value.getBytes(UTF_8);
     appendUtf8(utf8, 0, utf8.length);
@@ -230,6 +237,10 @@ public final class Vector {
   public void appendRows(Vector source, int[] rows, int from, int to) {
     int at = size;
     reserve(at + to - from);
+    if (source.isAllEmpty()) {
+      appendEmpty(to - from);
+      return;
+    }
     if (text || source.nulls != null || source.highs != null || highs != null) {
       for (int index = from; index < to; index++) {
         appendFrom(source, rows[index]);
@@ -247,6 +258,10 @@ public final class Vector {
   /** Appends the rows {@code [from, to)} of another vector of the same type. */
   public void appendRange(Vector source, int from, int to) {
     reserve(size + to - from);
+    if (source.isAllEmpty()) {
+      appendEmpty(to - from);
+      return;
+    }
     if (text || source.nulls != null || source.highs != null || highs != null) {
       for (int row = from; row < to; row++) {
         appendFrom(source, row);
@@ -287,6 +302,10 @@ public final class Vector {
       throw new IllegalArgumentException(
           "Expected " + type + " but got the " + value.getClass().getSimpleName() + " " + value);
     }
+  }
+
+  private boolean isAllEmpty() {
+    return text && nulls == null && offsets[size] == 0;
   }
 
   private void appendWhole(long value) {

@@ -65,7 +65,7 @@ public final class Exprs {
       return Type.BIGINT;
     }
     return decimal(
-        Math.max(wholeDigits(left), wholeDigits(right)), Math.max(left.scale(), right.scale()));
+        Math.max(left.wholeDigits(), right.wholeDigits()), Math.max(left.scale(), right.scale()));
   }
 
   /** Arithmetic whose result is wide enough to be exact, up to 38 digits. */
@@ -80,12 +80,12 @@ public final class Exprs {
     }
     Type type =
         switch (operator) {
-          case ADD, SUBTRACT -> decimal(wholeDigits(common) + 1, common.scale());
+          case ADD, SUBTRACT -> decimal(common.wholeDigits() + 1, common.scale());
           case MULTIPLY ->
-              decimal(wholeDigits(first) + wholeDigits(second), first.scale() + second.scale());
+              decimal(first.wholeDigits() + second.wholeDigits(), first.scale() + second.scale());
           case DIVIDE ->
               decimal(
-                  wholeDigits(first) + second.scale(), Math.max(QUOTIENT_SCALE, common.scale()));
+                  first.wholeDigits() + second.scale(), Math.max(QUOTIENT_SCALE, common.scale()));
           case MODULO -> common;
         };
     return new Expr.Arithmetic(operator, left, right, type);
@@ -166,14 +166,6 @@ public final class Exprs {
       columns.or(columns(children(expr)));
     }
     return columns;
-  }
-
-  private static int wholeDigits(Type type) {
-    return switch (type.kind()) {
-      case INTEGER -> 10;
-      case BIGINT -> 19;
-      default -> type.precision() - type.scale();
-    };
   }
 
   private static Type decimal(int wholeDigits, int scale) {

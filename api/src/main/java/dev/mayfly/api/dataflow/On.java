@@ -1,0 +1,77 @@
+package dev.mayfly.api.dataflow;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** How two dataflows are joined: which columns must be equal, and how the rows meet. */
+public final class On {
+  private final List<String> left;
+  private final List<String> right;
+  private final Plan.JoinStrategy strategy;
+
+  private On(List<String> left, List<String> right, Plan.JoinStrategy strategy) {
+    this.left = left;
+    this.right = right;
+    this.strategy = strategy;
+  }
+
+  /** Columns that both sides have. The result has only the left side's copy of each. */
+  public static On columns(String... names) {
+    return new On(List.of(names), List.of(names), Plan.JoinStrategy.AUTO);
+  }
+
+  /** A column of the left side and one of the right. */
+  public static On pair(String leftColumn, String rightColumn) {
+    return columns().and(leftColumn, rightColumn);
+  }
+
+  public On and(String leftColumn, String rightColumn) {
+    return new On(append(left, leftColumn), append(right, rightColumn), strategy);
+  }
+
+  /** Sends the whole right side to every task of the left, whatever its size. */
+  public On broadcast() {
+    return new On(left, right, Plan.JoinStrategy.BROADCAST);
+  }
+
+  /** Divides both sides by key, whatever their sizes. */
+  public On partitioned() {
+    return new On(left, right, Plan.JoinStrategy.PARTITIONED);
+  }
+
+  private static List<String> append(List<String> names, String name) {
+    return Stream.concat(names.stream(), Stream.of(name)).toList();
+  }
+
+  Plan join(Plan first, Plan second, Plan.JoinKind kind) {
+    Schema leftSchema = first.schema();
+    Schema rightSchema = second.schema();
+    List<Plan.JoinKey> keys = new ArrayList<>();
+    BitSet repeated = new BitSet();
+    for (int key = 0; key < left.size(); key++) {
+      Expr leftKey = Term.column(left.get(key)).bind(leftSchema);
+      Expr rightKey = Term.column(right.get(key)).bind(rightSchema);
+      Type type = Exprs.commonType(leftKey.type(), rightKey.type());
+      keys.add(new Plan.JoinKey(Exprs.cast(leftKey, type), Exprs.cast(rightKey, type), false));
+      if (left.get(key).equalsIgnoreCase(right.get(key))) {
+        repeated.set(leftSchema.size() + rightSchema.indexOf(right.get(key)));
+      }
+    }
+    Plan join = new Plan.Join(first, second, kind, keys, Exprs.TRUE, strategy);
+    Schema joined = join.schema();
+    List<Integer> kept =
+        IntStream.range(0, joined.size()).filter(index -> !repeated.get(index)).boxed().toList();
+    return new Plan.Project(
+        join,
+        kept.stream().map(index -> Exprs.column(joined, index)).toList(),
+        kept.stream().map(joined::name).toList());
+  }
+}

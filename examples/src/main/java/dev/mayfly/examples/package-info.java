@@ -1,0 +1,2 @@
+/** Example jobs, written against the API alone. */
+package dev.mayfly.examples;

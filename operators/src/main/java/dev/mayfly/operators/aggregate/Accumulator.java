@@ -1,0 +1,52 @@
+package dev.mayfly.operators.aggregate;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.operators.expression.Selection;
+import java.util.List;
+
+/**
+ * One aggregate's running values, for groups numbered from zero. Every result is independent of the
+ * order and the grouping in which values and partial states arrive.
+ */
+interface Accumulator {
+  /** The columns that a partial state takes. */
+  List<Type> stateTypes();
+
+  /** Makes room for this many groups. New ones are empty. */
+  void grow(int capacity);
+
+  void reset(int group);
+
+  /** Adds each row's value to the group {@code groups[row]}. */
+  void add(int[] groups, int rows, Vector values);
+
+  /** Adds each row's partial state, which starts at the given column. */
+  void merge(int[] groups, int rows, Batch states, int column);
+
+  /** Appends the chosen groups' partial states, starting at the given column. */
+  void writeStates(Selection groups, Batch states, int column);
+
+  /** Appends a group's result, or throws {@link ArithmeticException} if it does not fit. */
+  void writeResult(int group, Vector result);
+
+  /** The heap that this many groups take. */
+  long usedBytes(int groups);
+
+  static Accumulator of(Aggregation aggregation) {
+    Type input = aggregation.argument().type();
+    return switch (aggregation.function()) {
+      case COUNT -> new Count();
+      case SUM -> sum(input);
+      case AVG -> new Average(sum(input));
+      case MIN -> new Extreme(input, -1);
+      case MAX -> new Extreme(input, 1);
+    };
+  }
+
+  private static Sum sum(Type input) {
+    return input.isExact() ? new ExactSum(input.scale()) : new DoubleSum();
+  }
+}

@@ -1,0 +1,102 @@
+package dev.mayfly.operators.aggregate;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.operators.expression.Numbers;
+import dev.mayfly.operators.expression.Selection;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
+
+/** Sums integers or decimals. No partial sum overflows, so only the total can be too large. */
+final class ExactSum extends Sum {
+  private final int scale;
+  private long[] sums = {};
+
+  ExactSum(int scale) {
+    this.scale = scale;
+  }
+
+  @Override
+  public List<Type> stateTypes() {
+    return List.of(Type.BIGINT, Type.VARCHAR);
+  }
+
+  @Override
+  public void grow(int capacity) {
+    super.grow(capacity);
+    sums = Arrays.copyOf(sums, capacity);
+  }
+
+  @Override
+  public void reset(int group) {
+    super.reset(group);
+    sums[group] = 0;
+  }
+
+  @Override
+  public void add(int[] groups, int rows, Vector values) {
+    boolean[] nulls = values.nulls();
+    for (int row = 0; row < rows; row++) {
+      if (nulls == null || !nulls[row]) {
+        seen[groups[row]] = true;
+      }
+    }
+    long[] longs = values.longs();
+    long[] highs = values.highs();
+    for (int row = 0; row < rows; row++) {
+      int group = groups[row];
+      long value = longs[row];
+      long sum = sums[group] + value;
+      if (highs != null && highs[row] != value >> 63) {
+        addRest(group, values.getDecimal(row));
+      } else if (((sums[group] ^ sum) & (value ^ sum)) < 0) {
+        addRest(group, BigDecimal.valueOf(sums[group], scale));
+        sums[group] = value;
+      } else {
+        sums[group] = sum;
+      }
+    }
+  }
+
+  @Override
+  public void merge(int[] groups, int rows, Batch states, int column) {
+    add(groups, rows, states.column(column));
+    mergeRests(groups, rows, states.column(column + 1));
+  }
+
+  @Override
+  public void writeStates(Selection groups, Batch states, int column) {
+    Vector partial = states.column(column);
+    for (int index = 0; index < groups.size(); index++) {
+      int group = groups.rows()[index];
+      if (seen[group]) {
+        partial.appendLong(sums[group]);
+      } else {
+        partial.appendNull();
+      }
+    }
+    writeRests(groups, states.column(column + 1));
+  }
+
+  @Override
+  BigDecimal exact(int group) {
+    return BigDecimal.valueOf(sums[group], scale).add(rest(group));
+  }
+
+  @Override
+  public void writeResult(int group, Vector result) {
+    Type type = result.type();
+    if (!seen[group]) {
+      result.appendNull();
+    } else if (type.isExact()
+        && type.scale() == scale
+        && !hasRest(group)
+        && Numbers.fits(sums[group], type)) {
+      result.appendLong(sums[group]);
+    } else {
+      Numbers.append(result, exact(group));
+    }
+  }
+}

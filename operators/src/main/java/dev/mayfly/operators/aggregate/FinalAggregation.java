@@ -1,0 +1,181 @@
+package dev.mayfly.operators.aggregate;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.operators.expression.Selection;
+import dev.mayfly.operators.hash.KeyTable;
+import dev.mayfly.operators.hash.Partitioner;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.Setup;
+import dev.mayfly.operators.state.Blocks;
+import dev.mayfly.operators.state.Spool;
+import dev.mayfly.operators.state.StateReader;
+import dev.mayfly.operators.state.StateWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates all of its input, in passes. Once the table is full, it keeps the groups it has and
+ * spills the rows of any others to buckets by hash. Each bucket is then the input of a later pass.
+ */
+public final class FinalAggregation implements Operator {
+  private static final int BUCKETS = 8;
+  private static final int CONSUMING = -1;
+
+  /** Yields the keys and then the results. */
+  public record Spec(Grouping grouping) implements Operator.Spec {
+    @Override
+    public Operator open(Operator input, Setup setup) throws IOException {
+      return new FinalAggregation(grouping, input, setup);
+    }
+
+    @Override
+    public boolean needsMemory() {
+      return true;
+    }
+  }
+
+  private final Operator input;
+  private final Setup setup;
+  private final boolean keyless;
+  private final SavedTable table;
+  private final Partitioner partitioner;
+  private final Blocks codec = new Blocks();
+  private final Selection chosen = new Selection();
+  private final Selection others = new Selection();
+  private final Batch spilled;
+  private final Batch subset;
+
+  /** Where this pass spills. It is empty until the table is full. */
+  private final List<Spool> buckets = new ArrayList<>();
+
+  /** Earlier passes' buckets. After the first pass, the last of them is being read. */
+  private final List<Spool> waiting = new ArrayList<>();
+
+  private int pass;
+
+  /** How many groups of this pass have been delivered, or {@link #CONSUMING}. */
+  private int delivered = CONSUMING;
+
+  private FinalAggregation(Grouping grouping, Operator input, Setup setup) throws IOException {
+    this.input = input;
+    this.setup = setup;
+    this.keyless = grouping.keyTypes().isEmpty();
+    this.table = new SavedTable(grouping, setup);
+    this.partitioner = new Partitioner(grouping.inputTypes(), grouping.keyColumns(), BUCKETS);
+    this.spilled = new Batch(grouping.inputTypes());
+    this.subset = spilled.emptyCopy();
+    StateReader saved = setup.saved();
+    if (saved != null) {
+      pass = saved.readInt();
+      delivered = saved.readInt();
+      buckets.addAll(Spool.readAll(setup.context(), bucketMemory(), saved));
+      waiting.addAll(Spool.readAll(setup.context(), bucketMemory(), saved));
+    }
+  }
+
+  @Override
+  public void save(StateWriter out) throws IOException {
+    table.save(out);
+    out.writeInt(pass);
+    out.writeInt(delivered);
+    Spool.saveAll(buckets, out);
+    Spool.saveAll(waiting, out);
+  }
+
+  private long bucketMemory() {
+    return setup.memory() / 2 / BUCKETS;
+  }
+
+  @Override
+  public @Nullable Batch next(int wanted) throws Exception {
+    if (!table.reload()) {
+      return NOTHING;
+    }
+    GroupTable groups = table.groups();
+    if (delivered == CONSUMING) {
+      consume(pass == 0 ? input.next(Batch.ROWS) : readSpilled());
+      return NOTHING;
+    }
+    if (delivered < groups.size()) {
+      int count = Math.min(wanted, groups.groupsPerBatch());
+      chosen.selectRange(delivered, Math.min(groups.size(), delivered + count));
+      delivered += chosen.size();
+      return groups.results(chosen);
+    }
+    table.clear();
+    if (waiting.isEmpty()) {
+      return null;
+    }
+    pass++;
+    delivered = CONSUMING;
+    return NOTHING;
+  }
+
+  private @Nullable Batch readSpilled() throws IOException {
+    byte[] block = waiting.getLast().poll();
+    if (block == null) {
+      waiting.removeLast();
+      return null;
+    }
+    codec.decode(block, spilled);
+    return spilled;
+  }
+
+  private void consume(@Nullable Batch batch) throws IOException {
+    if (batch == null) {
+      endInput();
+    } else if (batch.size() > 0 && !buckets.isEmpty()) {
+      addOrSpill(batch);
+    } else if (batch.size() > 0) {
+      table.add(batch);
+      if (table.groups().usedBytes() > setup.memory()) {
+        for (int bucket = 0; bucket < BUCKETS; bucket++) {
+          buckets.add(new Spool(setup.context(), bucketMemory()));
+        }
+      }
+    }
+  }
+
+  private void addOrSpill(Batch batch) throws IOException {
+    int[] groups = table.groups().find(batch);
+    chosen.clear(batch.size());
+    others.clear(batch.size());
+    for (int row = 0; row < batch.size(); row++) {
+      (groups[row] == KeyTable.ABSENT ? others : chosen).add(row);
+    }
+    table.add(chosen.copy(batch, subset));
+    partitioner.deal(
+        others.copy(batch, subset),
+        pass + 1,
+        (bucket, rows) -> buckets.get(bucket).add(codec.encode(rows, 0)));
+  }
+
+  private void endInput() throws IOException {
+    if (keyless) {
+      table.addEmptyGroup();
+    }
+    for (Spool bucket : buckets) {
+      if (!bucket.isEmpty()) {
+        bucket.flushOver(bucketMemory() / BUCKETS);
+        waiting.add(bucket);
+      }
+    }
+    buckets.clear();
+    delivered = 0;
+  }
+
+  @Override
+  public String place(int row) {
+    return "the group " + table.groups().describe(chosen.rows()[row]);
+  }
+
+  @Override
+  public void close() throws IOException {
+    table.close();
+    for (Spool bucket : waiting) {
+      bucket.close();
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package dev.mayfly.operators.aggregate;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.operators.expression.Selection;
+import dev.mayfly.operators.hash.KeyTable;
+
+/** Groups in memory: their keys and accumulators. */
+final class GroupTable {
+  private final boolean fromStates;
+  private final int[] keyColumns;
+  private final KeyTable keys;
+  private final KeyTable.Lookup lookup = new KeyTable.Lookup();
+  private final Accumulator[] accumulators;
+  private final int[] stateColumns;
+  private final Batch states;
+  private final Batch results;
+  private int capacity;
+
+  GroupTable(Grouping grouping) {
+    fromStates = grouping.fromStates();
+    keyColumns = grouping.keyColumns();
+    keys = new KeyTable(grouping.keyTypes());
+    accumulators = new Accumulator[grouping.aggregations().size()];
+    stateColumns = new int[accumulators.length];
+    int column = keyColumns.length;
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index] = Accumulator.of(grouping.aggregations().get(index));
+      stateColumns[index] = column;
+      column += accumulators[index].stateTypes().size();
+    }
+    states = new Batch(grouping.stateTypes());
+    results = new Batch(grouping.resultTypes());
+  }
+
+  int size() {
+    return keys.size();
+  }
+
+  long usedBytes() {
+    long bytes = keys.usedBytes();
+    for (Accumulator accumulator : accumulators) {
+      bytes += accumulator.usedBytes(size());
+    }
+    return bytes;
+  }
+
+  /** How many groups make a batch of a moderate size. */
+  int groupsPerBatch() {
+    return Batch.rowsThatFit(usedBytes(), size());
+  }
+
+  /** Returns each input row's group, or {@link KeyTable#ABSENT}. */
+  int[] find(Batch input) {
+    return keys.find(input.select(keyColumns), lookup);
+  }
+
+  /** Aggregates input rows, and returns the group of each. */
+  int[] add(Batch input) {
+    int[] groups = keys.add(input.select(keyColumns), lookup);
+    grow();
+    for (int index = 0; index < accumulators.length; index++) {
+      if (fromStates) {
+        accumulators[index].merge(groups, input.size(), input, stateColumns[index]);
+      } else {
+        accumulators[index].add(groups, input.size(), input.column(keyColumns.length + index));
+      }
+    }
+    return groups;
+  }
+
+  /** Creates the one group of an aggregation without keys, if no row has. */
+  void addEmptyGroup() {
+    keys.add(new Batch(new Vector[0], 1), lookup);
+    grow();
+  }
+
+  /** Replaces groups with what {@link #states} returned. New ones are numbered in order. */
+  void overwrite(Batch saved) {
+    int[] groups = keys.addInOrder(saved.select(keyColumns), lookup);
+    grow();
+    for (int index = 0; index < accumulators.length; index++) {
+      for (int row = 0; row < saved.size(); row++) {
+        accumulators[index].reset(groups[row]);
+      }
+      accumulators[index].merge(groups, saved.size(), saved, stateColumns[index]);
+    }
+  }
+
+  private void grow() {
+    if (size() > capacity) {
+      capacity = Math.max(size(), 2 * capacity);
+      for (Accumulator accumulator : accumulators) {
+        accumulator.grow(capacity);
+      }
+    }
+  }
+
+  /** The chosen groups' keys and partial states, in a reused batch. */
+  Batch states(Selection groups) {
+    copyKeys(groups, states);
+    for (int index = 0; index < accumulators.length; index++) {
+      accumulators[index].writeStates(groups, states, stateColumns[index]);
+    }
+    return states;
+  }
+
+  /** The chosen groups' keys and results, in a reused batch. */
+  Batch results(Selection groups) {
+    copyKeys(groups, results);
+    for (int index = 0; index < accumulators.length; index++) {
+      Vector column = results.column(keyColumns.length + index);
+      for (int row = 0; row < groups.size(); row++) {
+        int group = groups.rows()[row];
+        try {
+          accumulators[index].writeResult(group, column);
+        } catch (ArithmeticException e) {
+          throw new BadInputException(
+              "An aggregate of the group " + describe(group) + " overflowed: " + e.getMessage(), e);
+        }
+      }
+    }
+    return results;
+  }
+
+  String describe(int group) {
+    return keys.keys().row(Schema.of(), group).toString();
+  }
+
+  private void copyKeys(Selection groups, Batch target) {
+    target.clear();
+    for (int column : keyColumns) {
+      target.column(column).appendRows(keys.keys().column(column), groups.rows(), 0, groups.size());
+    }
+    target.setSize(groups.size());
+  }
+}

@@ -1,0 +1,55 @@
+package dev.mayfly.operators.aggregate;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Aggregation;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What to aggregate. Input rows start with the keys, followed by one argument for each aggregation
+ * or, if {@code fromStates}, by the partial states.
+ */
+public record Grouping(List<Type> keyTypes, List<Aggregation> aggregations, boolean fromStates)
+    implements Serializable {
+  /** The same aggregation, of the partial states that this one yields. */
+  public Grouping ofStates() {
+    return new Grouping(keyTypes, aggregations, true);
+  }
+
+  /** The keys and then the partial states. */
+  public List<Type> stateTypes() {
+    List<Type> types = new ArrayList<>(keyTypes);
+    for (Aggregation aggregation : aggregations) {
+      types.addAll(Accumulator.of(aggregation).stateTypes());
+    }
+    return types;
+  }
+
+  List<Type> inputTypes() {
+    if (fromStates) {
+      return stateTypes();
+    }
+    List<Type> types = new ArrayList<>(keyTypes);
+    for (Aggregation aggregation : aggregations) {
+      types.add(aggregation.argument().type());
+    }
+    return types;
+  }
+
+  List<Type> resultTypes() {
+    List<Type> types = new ArrayList<>(keyTypes);
+    for (Aggregation aggregation : aggregations) {
+      types.add(aggregation.type());
+    }
+    return types;
+  }
+
+  int[] keyColumns() {
+    int[] columns = new int[keyTypes.size()];
+    for (int column = 0; column < columns.length; column++) {
+      columns[column] = column;
+    }
+    return columns;
+  }
+}

@@ -1,0 +1,35 @@
+package dev.mayfly.operators.expression;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
+import java.util.List;
+
+/** Evaluates operands for every row, and applies a function to them. */
+final class Application implements Evaluator {
+  private final ScalarFunction function;
+  private final Evaluator[] operands;
+  private final Vector[] arguments;
+  private final Vector result;
+
+  Application(ScalarFunction function, List<Expr> operands, Type type) {
+    this.function = function;
+    this.operands = new Evaluator[operands.size()];
+    for (int index = 0; index < operands.size(); index++) {
+      this.operands[index] = Evaluator.of(operands.get(index));
+    }
+    this.arguments = new Vector[operands.size()];
+    this.result = new Vector(type);
+  }
+
+  @Override
+  public Vector evaluate(Batch input) {
+    for (int index = 0; index < operands.length; index++) {
+      arguments[index] = operands[index].evaluate(input);
+    }
+    result.clear();
+    function.apply(arguments, input.size(), result);
+    return result;
+  }
+}

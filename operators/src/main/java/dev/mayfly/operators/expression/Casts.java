@@ -1,0 +1,107 @@
+package dev.mayfly.operators.expression;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+
+/** Conversions between types. */
+public final class Casts {
+  private static final long MICROS_PER_DAY = 86_400_000_000L;
+
+  /** Far beyond any type's range, and small enough that rounding such a number is quick. */
+  private static final int MAX_EXPONENT = 1000;
+
+  private Casts() {}
+
+  /** Returns the code for a cast, or throws {@link IllegalArgumentException} if there is none. */
+  public static ScalarFunction bind(Type from, Type to) {
+    return ScalarFunction.strict(ofRow(from, to));
+  }
+
+  private static ScalarFunction.OfRow ofRow(Type from, Type to) {
+    if (from.equals(to)) {
+      return (in, row, out) -> out.appendFrom(in[0], row);
+    } else if (to.equals(Type.VARCHAR)) {
+      return (in, row, out) -> out.appendString(format(in[0], row));
+    } else if (from.equals(Type.VARCHAR)) {
+      return (in, row, out) -> parse(in[0].getString(row), out);
+    } else if ((from.isExact() || from.equals(Type.BOOLEAN)) && to.isNumeric()) {
+      return (in, row, out) -> fromExact(in[0], row, out);
+    } else if (from.equals(Type.DOUBLE) && to.isExact()) {
+      return (in, row, out) -> fromDouble(in[0].getDouble(row), out);
+    } else if (from.equals(Type.DATE) && to.equals(Type.TIMESTAMP)) {
+      return (in, row, out) ->
+          out.appendLong(Math.multiplyExact(in[0].getLong(row), MICROS_PER_DAY));
+    } else if (from.equals(Type.TIMESTAMP) && to.equals(Type.DATE)) {
+      return (in, row, out) -> out.appendLong(Math.floorDiv(in[0].getLong(row), MICROS_PER_DAY));
+    }
+    throw new IllegalArgumentException("Cannot cast " + from + " to " + to);
+  }
+
+  private static void fromExact(Vector in, int row, Vector out) {
+    if (out.type().isExact()
+        && in.highs() == null
+        && in.type().scale() == out.type().scale()
+        && Numbers.fits(in.getLong(row), out.type())) {
+      out.appendLong(in.getLong(row));
+    } else {
+      Numbers.append(out, in.getDecimal(row));
+    }
+  }
+
+  private static void fromDouble(double value, Vector out) {
+    if (!Double.isFinite(value)) {
+      throw new ArithmeticException(value + " does not fit in " + out.type());
+    }
+    Numbers.append(out, BigDecimal.valueOf(value));
+  }
+
+  private static String format(Vector in, int row) {
+    Object value = in.get(row);
+    if (value instanceof BigDecimal decimal) {
+      return decimal.toPlainString();
+    }
+    return value instanceof LocalDateTime time
+        ? DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ')
+        : String.valueOf(value);
+  }
+
+  private static void parse(String original, Vector out) {
+    String text = original.strip();
+    try {
+      switch (out.type().kind()) {
+        case BOOLEAN -> out.append(parseBoolean(text));
+        case INTEGER, BIGINT, DECIMAL -> Numbers.append(out, parseExact(text));
+        case DOUBLE -> out.appendDouble(Double.parseDouble(text));
+        case VARCHAR -> out.appendString(original);
+        case DATE -> out.append(LocalDate.parse(text));
+        case TIMESTAMP ->
+            out.append(
+                text.contains(":")
+                    ? LocalDateTime.parse(text.replace(' ', 'T'))
+                    : LocalDate.parse(text).atStartOfDay());
+      }
+    } catch (IllegalArgumentException | DateTimeException e) {
+      throw new ArithmeticException("Cannot cast '" + original + "' to " + out.type());
+    }
+  }
+
+  private static BigDecimal parseExact(String text) {
+    BigDecimal value = new BigDecimal(text);
+    if (Math.abs((long) value.scale()) > MAX_EXPONENT) {
+      throw new NumberFormatException(text);
+    }
+    return value;
+  }
+
+  private static boolean parseBoolean(String text) {
+    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
+      throw new IllegalArgumentException(text);
+    }
+    return text.equalsIgnoreCase("true");
+  }
+}

@@ -1,0 +1,78 @@
+package dev.mayfly.operators.expression;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
+import java.util.Arrays;
+
+/** Compares values. */
+public final class Comparing implements ScalarFunction {
+  private final boolean nullSafe;
+
+  /** Bits 0, 1 and 2 hold the answers for less, equal and greater. */
+  private final int answers;
+
+  Comparing(Expr.Comparison comparison) {
+    nullSafe = comparison == Expr.Comparison.NOT_DISTINCT;
+    answers =
+        switch (comparison) {
+          case EQUAL, NOT_DISTINCT -> 0b010;
+          case NOT_EQUAL -> 0b101;
+          case LESS -> 0b001;
+          case LESS_OR_EQUAL -> 0b011;
+          case GREATER -> 0b100;
+          case GREATER_OR_EQUAL -> 0b110;
+        };
+  }
+
+  @Override
+  public void apply(Vector[] arguments, int rows, Vector result) {
+    Vector left = arguments[0];
+    Vector right = arguments[1];
+    result.resize(rows);
+    long[] out = result.longs();
+    for (int row = 0; row < rows; row++) {
+      out[row] = (answers >> (1 + Integer.signum(compare(left, row, right, row)))) & 1;
+    }
+    if (!nullSafe) {
+      ScalarFunction.propagateNulls(arguments, rows, result);
+      return;
+    }
+    for (int row = 0; row < rows; row++) {
+      out[row] = left.isNull(row) == right.isNull(row) ? out[row] : 0;
+    }
+  }
+
+  /** Like {@link #compare}, but a negative zero comes first, so that only identical values tie. */
+  public static int compareStrictly(Vector left, int leftRow, Vector right, int rightRow) {
+    return left.type().kind() == Type.Kind.DOUBLE
+        ? Double.compare(left.getDouble(leftRow), right.getDouble(rightRow))
+        : compare(left, leftRow, right, rightRow);
+  }
+
+  /** Compares two values as {@link Expr.Compare} says, taking no notice of nulls. */
+  public static int compare(Vector left, int leftRow, Vector right, int rightRow) {
+    if (left.isText()) {
+      // UTF-8's byte order is code point order.
+      int[] first = left.offsets();
+      int[] second = right.offsets();
+      return Arrays.compareUnsigned(
+          left.bytes(),
+          first[leftRow],
+          first[leftRow + 1],
+          right.bytes(),
+          second[rightRow],
+          second[rightRow + 1]);
+    }
+    if (left.type().kind() == Type.Kind.DOUBLE) {
+      // Adding zero turns a negative zero into a positive one.
+      return Double.compare(left.getDouble(leftRow) + 0.0, right.getDouble(rightRow) + 0.0);
+    }
+    if (left.highs() == null
+        && right.highs() == null
+        && left.type().scale() == right.type().scale()) {
+      return Long.compare(left.getLong(leftRow), right.getLong(rightRow));
+    }
+    return left.getDecimal(leftRow).compareTo(right.getDecimal(rightRow));
+  }
+}

@@ -1,0 +1,140 @@
+package dev.mayfly.operators.expression;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Logic and CASE, which evaluate an operand only on the rows that reach it. */
+final class Conditionals {
+  private Conditionals() {}
+
+  static void not(Vector[] arguments, int rows, Vector result) {
+    for (int row = 0; row < rows; row++) {
+      result.appendLong(arguments[0].getLong(row) ^ 1);
+    }
+    ScalarFunction.propagateNulls(arguments, rows, result);
+  }
+
+  static void isNull(Vector[] arguments, int rows, Vector result) {
+    for (int row = 0; row < rows; row++) {
+      result.appendLong(arguments[0].isNull(row) ? 1 : 0);
+    }
+  }
+
+  /** Evaluates an expression on chosen rows, by copying those of the columns that it reads. */
+  private static final class Branch {
+    private final Evaluator evaluator;
+    private final BitSet columns;
+    private @Nullable Batch subset;
+
+    Branch(Expr expr) {
+      evaluator = Evaluator.of(expr);
+      columns = Exprs.columns(List.of(expr));
+    }
+
+    Vector evaluate(Batch input, Selection rows) {
+      if (rows.size() == input.size()) {
+        return evaluator.evaluate(input);
+      }
+      if (subset == null) {
+        subset = input.emptyCopy();
+      }
+      subset.clear();
+      for (int column = columns.nextSetBit(0);
+          column >= 0;
+          column = columns.nextSetBit(column + 1)) {
+        subset.column(column).appendRows(input.column(column), rows.rows(), 0, rows.size());
+      }
+      subset.setSize(rows.size());
+      return evaluator.evaluate(subset);
+    }
+  }
+
+  static final class Logic implements Evaluator {
+    private final List<Branch> operands = new ArrayList<>();
+    private final long decisive;
+    private final Selection open = new Selection();
+    private final BitSet unknown = new BitSet();
+    private final Vector result = new Vector(Type.BOOLEAN);
+
+    Logic(Expr.Logic logic) {
+      for (Expr operand : logic.operands()) {
+        operands.add(new Branch(operand));
+      }
+      decisive = logic.connective() == Expr.Connective.OR ? 1 : 0;
+    }
+
+    @Override
+    public Vector evaluate(Batch input) {
+      open.selectRange(0, input.size());
+      unknown.clear();
+      for (Branch operand : operands) {
+        Vector values = operand.evaluate(input, open);
+        int count = open.size();
+        int[] rows = open.rows();
+        open.clear(count);
+        for (int index = 0; index < count; index++) {
+          if (values.isNull(index)) {
+            unknown.set(rows[index]);
+          }
+          if (values.isNull(index) || values.getLong(index) != decisive) {
+            open.add(rows[index]);
+          }
+        }
+      }
+      result.clear();
+      result.resize(input.size());
+      Arrays.fill(result.longs(), 0, input.size(), decisive);
+      for (int index = 0; index < open.size(); index++) {
+        int row = open.rows()[index];
+        result.setLong(row, decisive ^ 1);
+        if (unknown.get(row)) {
+          result.setNull(row);
+        }
+      }
+      return result;
+    }
+  }
+
+  static final class Case implements Evaluator {
+    private final Evaluator condition;
+    private final Branch then;
+    private final Branch otherwise;
+    private final Selection chosen = new Selection();
+    private final Selection others = new Selection();
+    private final Vector result;
+
+    Case(Expr.Case choice) {
+      condition = Evaluator.of(choice.condition());
+      then = new Branch(choice.then());
+      otherwise = new Branch(choice.otherwise());
+      result = new Vector(choice.type());
+    }
+
+    @Override
+    public Vector evaluate(Batch input) {
+      long[] choices = condition.evaluate(input).longs();
+      chosen.selectWhere(choices, 1, input.size());
+      others.selectWhere(choices, 0, input.size());
+      Vector first = then.evaluate(input, chosen);
+      Vector second = otherwise.evaluate(input, others);
+      result.clear();
+      int taken = 0;
+      for (int row = 0; row < input.size(); row++) {
+        if (choices[row] != 0) {
+          result.appendFrom(first, taken++);
+        } else {
+          result.appendFrom(second, row - taken);
+        }
+      }
+      return result;
+    }
+  }
+}

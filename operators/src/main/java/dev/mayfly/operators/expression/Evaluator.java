@@ -1,0 +1,74 @@
+package dev.mayfly.operators.expression;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.task.BadInputException;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntFunction;
+
+/** A compiled expression. It reuses its result, so one thread uses it. */
+public interface Evaluator {
+  /**
+   * Returns a vector with a value for each row, valid until the next call.
+   *
+   * @throws ArithmeticException on an overflow, a division by zero or a value that will not convert
+   */
+  Vector evaluate(Batch input);
+
+  /** Evaluates, and turns a failure into one that names the place of the row that caused it. */
+  default Vector evaluate(Batch input, IntFunction<String> place) {
+    try {
+      return evaluate(input);
+    } catch (ArithmeticException whole) {
+      Batch single = input.emptyCopy();
+      for (int row = 0; row < input.size(); row++) {
+        single.clear();
+        single.appendRange(input, row, row + 1);
+        try {
+          evaluate(single);
+        } catch (ArithmeticException e) {
+          throw new BadInputException(e.getMessage() + ", at " + place.apply(row), e);
+        }
+      }
+      throw whole;
+    }
+  }
+
+  /** Throws what {@link #of} would, so that a job fails before it is submitted. */
+  static void check(Expr expr) {
+    Objects.requireNonNull(of(expr));
+  }
+
+  /**
+   * Compiles an expression.
+   *
+   * @throws IllegalArgumentException if the engine lacks a function or a cast that it needs
+   */
+  static Evaluator of(Expr expr) {
+    // Not a pattern switch: linking one would cost every cold worker tens of milliseconds.
+    if (expr instanceof Expr.Column column) {
+      return input -> input.column(column.index());
+    } else if (expr instanceof Expr.Literal literal) {
+      return new Constant(literal);
+    } else if (expr instanceof Expr.Arithmetic e) {
+      return new Application(new Arithmetic(e), List.of(e.left(), e.right()), e.type());
+    } else if (expr instanceof Expr.Compare e) {
+      return new Application(new Comparing(e.comparison()), List.of(e.left(), e.right()), e.type());
+    } else if (expr instanceof Expr.Logic logic) {
+      return new Conditionals.Logic(logic);
+    } else if (expr instanceof Expr.Case choice) {
+      return new Conditionals.Case(choice);
+    } else if (expr instanceof Expr.Not e) {
+      return new Application(Conditionals::not, List.of(e.operand()), e.type());
+    } else if (expr instanceof Expr.IsNull e) {
+      return new Application(Conditionals::isNull, List.of(e.operand()), e.type());
+    } else if (expr instanceof Expr.Cast e) {
+      return new Application(
+          Casts.bind(e.operand().type(), e.type()), List.of(e.operand()), e.type());
+    }
+    Expr.Call call = (Expr.Call) expr;
+    return new Application(Functions.bind(call), call.arguments(), call.type());
+  }
+}

@@ -1,0 +1,43 @@
+package dev.mayfly.operators.expression;
+
+import dev.mayfly.api.data.Decimals;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
+/** Stores numbers in vectors of any numeric type. */
+public final class Numbers {
+  private Numbers() {}
+
+  /**
+   * Appends a number, rounded half up, or throws {@link ArithmeticException} if it is too large.
+   */
+  public static void append(Vector result, BigDecimal value) {
+    Type type = result.type();
+    if (type.kind() == Type.Kind.DOUBLE) {
+      result.appendDouble(value.doubleValue());
+      return;
+    }
+    BigDecimal rounded = value.setScale(type.scale(), RoundingMode.HALF_UP);
+    if (type.kind() == Type.Kind.DECIMAL) {
+      result.appendDecimal(rounded);
+    } else if (rounded.unscaledValue().bitLength() < Long.SIZE && fits(rounded.longValue(), type)) {
+      result.appendLong(rounded.longValue());
+    } else {
+      throw new ArithmeticException(value + " does not fit in " + type);
+    }
+  }
+
+  /** Whether an unscaled value is within an exact type's range. */
+  public static boolean fits(long unscaled, Type type) {
+    if (type.kind() == Type.Kind.INTEGER) {
+      return unscaled == (int) unscaled;
+    }
+    if (type.kind() == Type.Kind.BIGINT || type.precision() > Decimals.LONG_DIGITS) {
+      return true;
+    }
+    long bound = Decimals.powerOfTen(type.precision());
+    return unscaled > -bound && unscaled < bound;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.mayfly.operators.expression;
+
+import dev.mayfly.api.data.Vector;
+
+/**
+ * A deterministic function of whole vectors. It reports a bad value with an ArithmeticException.
+ */
+@FunctionalInterface
+public interface ScalarFunction {
+  /** Fills the empty {@code result} with one value for each row. */
+  void apply(Vector[] arguments, int rows, Vector result);
+
+  /** A function of one row whose arguments are not null. It appends one value. */
+  @FunctionalInterface
+  interface OfRow {
+    void apply(Vector[] arguments, int row, Vector result);
+  }
+
+  /** A function that is null wherever an argument is, and calls {@code function} elsewhere. */
+  static ScalarFunction strict(OfRow function) {
+    return (arguments, rows, result) -> {
+      for (int row = 0; row < rows; row++) {
+        boolean anyNull = false;
+        for (Vector argument : arguments) {
+          anyNull |= argument.isNull(row);
+        }
+        if (anyNull) {
+          result.appendNull();
+        } else {
+          function.apply(arguments, row, result);
+        }
+      }
+    };
+  }
+
+  /** Makes the result null wherever an argument is. */
+  static void propagateNulls(Vector[] arguments, int rows, Vector result) {
+    for (Vector argument : arguments) {
+      boolean[] nulls = argument.nulls();
+      for (int row = 0; nulls != null && row < rows; row++) {
+        if (nulls[row]) {
+          result.setNull(row);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.mayfly.operators.hash;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Vector;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Hashes keys, equally on every worker. */
+public final class Hasher {
+  private static final long GOLDEN = 0x9E3779B97F4A7C15L;
+  private static final long SCRAMBLE = 0xD6E8FEB86659FD93L;
+
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private long[] hashes = {};
+
+  /** Returns a hash of each row, valid until the next call. Nulls hash as zeros do. */
+  public long[] hash(Batch keys) {
+    int rows = keys.size();
+    if (hashes.length < rows) {
+      hashes = new long[rows];
+    }
+    Arrays.fill(hashes, 0, rows, GOLDEN);
+    for (int column = 0; column < keys.width(); column++) {
+      Vector vector = keys.column(column);
+      if (vector.isText()) {
+        addText(vector.bytes(), vector.offsets(), rows, hashes);
+      } else {
+        addLongs(vector.longs(), rows, hashes);
+      }
+    }
+    return hashes;
+  }
+
+  private static void addLongs(long[] values, int rows, long[] hashes) {
+    for (int row = 0; row < rows; row++) {
+      hashes[row] = mix(hashes[row] + values[row]);
+    }
+  }
+
+  private static void addText(byte[] bytes, int[] offsets, int rows, long[] hashes) {
+    for (int row = 0; row < rows; row++) {
+      int at = offsets[row];
+      int end = offsets[row + 1];
+      long hash = hashes[row];
+      for (; at + Long.BYTES <= end; at += Long.BYTES) {
+        hash = mix(hash + (long) LONG.get(bytes, at));
+      }
+      long rest = 1;
+      for (; at < end; at++) {
+        rest = rest << 8 | (bytes[at] & 0xFF);
+      }
+      hashes[row] = mix(hash + rest);
+    }
+  }
+
+  /** Spreads every bit of a value over the whole result. */
+  public static long mix(long value) {
+    long mixed = (value ^ (value >>> 32)) * GOLDEN;
+    mixed = (mixed ^ (mixed >>> 32)) * SCRAMBLE;
+    return mixed ^ (mixed >>> 32);
+  }
+
+  public static int partition(long hash, int partitions) {
+    return (int) (((hash & 0xFFFFFFFFL) * partitions) >>> 32);
+  }
+}

@@ -1,0 +1,200 @@
+package dev.mayfly.operators.hash;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.operators.expression.Comparing;
+import dev.mayfly.operators.expression.Selection;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * Numbers distinct keys from zero, by open addressing. Nulls equal each other.
+ *
+ * <p>A batch is looked up in short loops, so that its cache misses overlap: match 32 bits of each
+ * hash, then compare one key column at a time, then redo the rare rows whose hash misled.
+ */
+public final class KeyTable {
+  /** The number of a key that is not in the table. */
+  public static final int ABSENT = -1;
+
+  private static final long HASH_BITS = 0xFFFFFFFF00000000L;
+  private static final int FIRST_SLOTS = 256;
+
+  private final Batch keys;
+
+  /** The upper half of a key's hash and its number plus one, or zero. At most half are in use. */
+  private long[] slots = new long[FIRST_SLOTS];
+
+  /** One thread's scratch space for lookups, so that a finished table can be shared. */
+  public static final class Lookup {
+    private final Hasher hasher = new Hasher();
+    private final Selection added = new Selection();
+    private final BitSet misled = new BitSet();
+    private int[] numbers = {};
+    private long[] firstSlots = {};
+
+    private long[] start(Batch batch) {
+      if (numbers.length < batch.size()) {
+        numbers = new int[batch.size()];
+        firstSlots = new long[batch.size()];
+      }
+      added.clear(batch.size());
+      misled.clear();
+      return hasher.hash(batch);
+    }
+  }
+
+  public KeyTable(List<Type> types) {
+    keys = new Batch(types);
+  }
+
+  /** The keys, by number. */
+  public Batch keys() {
+    return keys;
+  }
+
+  public int size() {
+    return keys.size();
+  }
+
+  /** The bytes that the keys and their slots take. */
+  public long usedBytes() {
+    return keys.usedBytes() + 4L * Long.BYTES * size();
+  }
+
+  /** Returns each row's number or {@link #ABSENT}, in an array that the lookup reuses. */
+  public int[] find(Batch batch, Lookup lookup) {
+    return number(batch, lookup, false);
+  }
+
+  /** Returns each row's number, after adding the keys that are new. */
+  public int[] add(Batch batch, Lookup lookup) {
+    reserve(size() + batch.size());
+    return number(batch, lookup, true);
+  }
+
+  /** Like {@link #add}, but slower, and new keys are sure to be numbered in the rows' order. */
+  public int[] addInOrder(Batch batch, Lookup lookup) {
+    reserve(size() + batch.size());
+    long[] hashes = lookup.start(batch);
+    for (int row = 0; row < batch.size(); row++) {
+      lookup.numbers[row] = numberExactly(batch, row, hashes[row], true);
+    }
+    return lookup.numbers;
+  }
+
+  private int[] number(Batch batch, Lookup lookup, boolean adding) {
+    int rows = batch.size();
+    long[] hashes = lookup.start(batch);
+    int[] numbers = lookup.numbers;
+    loadFirstSlots(hashes, rows, lookup.firstSlots);
+    matchHashes(hashes, rows, lookup, adding);
+    keys.appendRows(batch, lookup.added.rows(), 0, lookup.added.size());
+    BitSet misled = lookup.misled;
+    for (int column = 0; column < keys.width(); column++) {
+      verify(batch.column(column), keys.column(column), numbers, rows, misled);
+    }
+    for (int row = misled.nextSetBit(0); row >= 0; row = misled.nextSetBit(row + 1)) {
+      numbers[row] = numberExactly(batch, row, hashes[row], adding);
+    }
+    return numbers;
+  }
+
+  /** With no branch in it, this loop has many cache misses in flight at once. */
+  private void loadFirstSlots(long[] hashes, int rows, long[] firstSlots) {
+    long[] table = slots;
+    int mask = table.length - 1;
+    for (int row = 0; row < rows; row++) {
+      firstSlots[row] = table[(int) (hashes[row] >>> 32) & mask];
+    }
+  }
+
+  private void matchHashes(long[] hashes, int rows, Lookup lookup, boolean adding) {
+    long[] table = slots;
+    int mask = table.length - 1;
+    int[] numbers = lookup.numbers;
+    int count = size();
+    for (int row = 0; row < rows; row++) {
+      long hash = hashes[row] & HASH_BITS;
+      int at = (int) (hash >>> 32) & mask;
+      long slot = table[at];
+      while (slot != 0 && (slot & HASH_BITS) != hash) {
+        at = (at + 1) & mask;
+        slot = table[at];
+      }
+      if (slot == 0 && adding) {
+        slot = hash | ++count;
+        table[at] = slot;
+        lookup.added.add(row);
+      }
+      numbers[row] = (int) slot - 1;
+    }
+  }
+
+  private static void verify(Vector given, Vector stored, int[] numbers, int rows, BitSet misled) {
+    if (isPlain(given) && isPlain(stored)) {
+      long[] values = given.longs();
+      long[] known = stored.longs();
+      for (int row = 0; row < rows; row++) {
+        if (numbers[row] != ABSENT && values[row] != known[numbers[row]]) {
+          misled.set(row);
+        }
+      }
+      return;
+    }
+    for (int row = 0; row < rows; row++) {
+      if (numbers[row] != ABSENT && !same(given, row, stored, numbers[row])) {
+        misled.set(row);
+      }
+    }
+  }
+
+  private static boolean isPlain(Vector vector) {
+    return !vector.isText() && vector.nulls() == null && vector.highs() == null;
+  }
+
+  private static boolean same(Vector given, int row, Vector stored, int number) {
+    return given.isNull(row) == stored.isNull(number)
+        && Comparing.compare(given, row, stored, number) == 0;
+  }
+
+  private int numberExactly(Batch batch, int row, long hash, boolean adding) {
+    int mask = slots.length - 1;
+    int at = (int) (hash >>> 32) & mask;
+    for (; slots[at] != 0; at = (at + 1) & mask) {
+      int number = (int) slots[at] - 1;
+      boolean equal = ((slots[at] ^ hash) & HASH_BITS) == 0;
+      for (int column = 0; equal && column < keys.width(); column++) {
+        equal = same(batch.column(column), row, keys.column(column), number);
+      }
+      if (equal) {
+        return number;
+      }
+    }
+    if (!adding) {
+      return ABSENT;
+    }
+    keys.appendRange(batch, row, row + 1);
+    slots[at] = (hash & HASH_BITS) | size();
+    return size() - 1;
+  }
+
+  private void reserve(int count) {
+    if (2L * count <= slots.length) {
+      return;
+    }
+    long[] larger = new long[4 * Integer.highestOneBit(count)];
+    int mask = larger.length - 1;
+    for (long slot : slots) {
+      if (slot != 0) {
+        int at = (int) (slot >>> 32) & mask;
+        while (larger[at] != 0) {
+          at = (at + 1) & mask;
+        }
+        larger[at] = slot;
+      }
+    }
+    slots = larger;
+  }
+}

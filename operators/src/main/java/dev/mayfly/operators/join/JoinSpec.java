@@ -1,0 +1,40 @@
+package dev.mayfly.operators.join;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.exchange.Inlet;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.Setup;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A join of a pipeline's rows, on the left, with an earlier stage's output, on the right.
+ *
+ * @param nullSafe for each key, whether null matches null
+ * @param condition over the left and then the right columns, or null if there is none
+ */
+public record JoinSpec(
+    Plan.JoinKind kind,
+    Side left,
+    Side right,
+    boolean[] nullSafe,
+    @Nullable Expr condition,
+    Inlet inlet)
+    implements Operator.Spec {
+  /** One side's columns, and which of them are the keys. */
+  public record Side(List<Type> types, int[] keys) implements Serializable {}
+
+  @Override
+  public Operator open(Operator input, Setup setup) throws IOException {
+    return new HashJoin(this, input, setup);
+  }
+
+  @Override
+  public boolean needsMemory() {
+    return true;
+  }
+}

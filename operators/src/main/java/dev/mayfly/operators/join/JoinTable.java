@@ -1,0 +1,71 @@
+package dev.mayfly.operators.join;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.operators.hash.KeyTable;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** The right side's rows, or as many of them as fit, chained by key. Once built it is only read. */
+final class JoinTable {
+  /** Ends a chain. */
+  static final int END = -1;
+
+  private final int[] keyColumns;
+  private final Batch rows;
+  private final KeyTable keys;
+  private final KeyTable.Lookup building = new KeyTable.Lookup();
+
+  /** For each key, its last row plus one. */
+  private int[] heads = {};
+
+  /** For each row, the previous one with the same key. */
+  private int[] links = {};
+
+  JoinTable(List<Type> types, int[] keyColumns) {
+    this.keyColumns = keyColumns;
+    this.rows = new Batch(types);
+    List<Type> keyTypes = new ArrayList<>();
+    for (int column : keyColumns) {
+      keyTypes.add(types.get(column));
+    }
+    this.keys = new KeyTable(keyTypes);
+  }
+
+  Batch rows() {
+    return rows;
+  }
+
+  /** Depends only on the rows added, so every attempt finds the table full at the same row. */
+  long usedBytes() {
+    return rows.usedBytes() + keys.usedBytes() + 2L * Integer.BYTES * rows.size();
+  }
+
+  void add(Batch batch) {
+    int[] numbers = keys.add(batch.select(keyColumns), building);
+    int first = rows.size();
+    rows.appendRange(batch, 0, batch.size());
+    if (links.length < rows.size()) {
+      links = Arrays.copyOf(links, rows.size() + rows.size() / 2);
+      heads = Arrays.copyOf(heads, links.length);
+    }
+    for (int row = 0; row < batch.size(); row++) {
+      links[first + row] = heads[numbers[row]] - 1;
+      heads[numbers[row]] = first + row + 1;
+    }
+  }
+
+  /** Returns the first row of each key's chain, or {@link #END}. */
+  int[] chains(Batch probeKeys, KeyTable.Lookup lookup) {
+    int[] found = keys.find(probeKeys, lookup);
+    for (int row = 0; row < probeKeys.size(); row++) {
+      found[row] = found[row] == KeyTable.ABSENT ? END : heads[found[row]] - 1;
+    }
+    return found;
+  }
+
+  int next(int row) {
+    return links[row];
+  }
+}

@@ -1,0 +1,2 @@
+/** The hash join, which serves broadcast and partitioned joins alike. */
+package dev.mayfly.operators.join;

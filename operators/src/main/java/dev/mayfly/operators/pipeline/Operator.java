@@ -1,0 +1,51 @@
+package dev.mayfly.operators.pipeline;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.operators.state.StateWriter;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.Serializable;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One link of a pipeline. It never saves or closes its input; the task does that. */
+public interface Operator extends Closeable {
+  /** Stands for "no rows yet". It has no columns, so check the size before anything else. */
+  Batch NOTHING = new Batch(List.of());
+
+  /** How long one call may keep at work that has no natural unit, such as reloading a table. */
+  Duration SLICE = Duration.ofMillis(20);
+
+  /**
+   * Does a bounded piece of work. The batch is valid until the next call, and must not be changed.
+   *
+   * @param wanted a hint: fewer rows than usual are wanted, because they are slow to consume
+   * @return rows, possibly none; null at the end and from then on
+   */
+  @Nullable Batch next(int wanted) throws Exception;
+
+  /** Says where a row of the last batch came from, for an error message. */
+  String place(int row);
+
+  default void save(StateWriter out) throws IOException {}
+
+  @Override
+  default void close() throws IOException {}
+
+  /** The value of {@link System#nanoTime} at which a slice that starts now is over. */
+  static long sliceEnd() {
+    return System.nanoTime() + SLICE.toNanos();
+  }
+
+  /** What the planner ships for an operator. */
+  interface Spec extends Serializable {
+    /** Opens the operator, and reads what its {@link Operator#save} wrote. */
+    Operator open(Operator input, Setup setup) throws Exception;
+
+    /** Whether it fills a share of the task's memory. */
+    default boolean needsMemory() {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.mayfly.operators.pipeline;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.task.ResumableTask;
+import dev.mayfly.api.task.Snapshot;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.operators.state.StateReader;
+import dev.mayfly.operators.state.StateWriter;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a source, operators and a sink as a resumable task. */
+public final class PipelineTask implements ResumableTask {
+  private static final long serialVersionUID = 1;
+
+  /** A growing array briefly takes two and a half times its contents. */
+  private static final int GROWTH_ALLOWANCE = 3;
+
+  private final Source.Spec sourceSpec;
+  private final Operator.Spec[] operatorSpecs;
+  private final Sink.Spec sinkSpec;
+
+  private transient @Nullable Running running;
+
+  private record Running(Source source, List<Operator> chain, Sink sink) {}
+
+  public PipelineTask(Source.Spec source, List<Operator.Spec> operators, Sink.Spec sink) {
+    this.sourceSpec = source;
+    this.operatorSpecs = operators.toArray(new Operator.Spec[0]);
+    this.sinkSpec = sink;
+  }
+
+  @Override
+  public void restore(TaskContext context) throws Exception {
+    Optional<DataInputStream> state = context.savedState();
+    StateReader saved =
+        state.isPresent() ? new StateReader(state.get(), context.keptState()) : null;
+    long shares = 1;
+    for (Operator.Spec spec : operatorSpecs) {
+      shares += spec.needsMemory() ? 1 : 0;
+    }
+    Setup setup = new Setup(context, saved, context.memoryBudget() / shares / GROWTH_ALLOWANCE);
+    Source source = sourceSpec.open(setup);
+    List<Operator> chain = new ArrayList<>(List.of(source));
+    try {
+      for (Operator.Spec spec : operatorSpecs) {
+        chain.add(spec.open(chain.getLast(), setup));
+      }
+      running = new Running(source, chain, sinkSpec.open(setup));
+    } finally {
+      if (running == null) {
+        source.close();
+      }
+    }
+  }
+
+  @Override
+  public boolean step() throws Exception {
+    Running parts = Objects.requireNonNull(running);
+    if (!parts.sink().prepare()) {
+      return true;
+    }
+    Batch batch = parts.chain().getLast().next(Batch.ROWS);
+    if (batch == null) {
+      parts.sink().finish();
+    } else if (batch.size() > 0) {
+      parts.sink().add(batch);
+    }
+    return batch != null;
+  }
+
+  @Override
+  public long position() {
+    return Objects.requireNonNull(running).source().position();
+  }
+
+  @Override
+  public void snapshot(Snapshot snapshot) throws IOException {
+    Running parts = Objects.requireNonNull(running);
+    StateWriter out = new StateWriter(snapshot);
+    for (Operator operator : parts.chain()) {
+      operator.save(out);
+    }
+    parts.sink().save(out);
+    out.flush();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (running != null) {
+      for (Operator operator : running.chain()) {
+        operator.close();
+      }
+      running.sink().close();
+      running = null;
+    }
+  }
+}

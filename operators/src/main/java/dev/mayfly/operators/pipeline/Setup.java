@@ -1,0 +1,28 @@
+package dev.mayfly.operators.pipeline;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.operators.state.Spool;
+import dev.mayfly.operators.state.StateReader;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each part of a pipeline is opened with.
+ *
+ * @param saved the checkpoint, from which each part reads its own state in turn
+ * @param memory the bytes that one part may hold; room for growing arrays is already set aside
+ */
+public record Setup(TaskContext context, @Nullable StateReader saved, long memory) {
+  /** Reads the next spool of the checkpoint, or starts an empty one. */
+  public Spool spool(long spoolMemory) throws IOException {
+    return new Spool(context, spoolMemory, saved);
+  }
+
+  /** Reads the next rows of the checkpoint, or returns an empty batch. */
+  public Batch rows(List<Type> types) throws IOException {
+    return saved == null ? new Batch(types) : saved.readRows(types);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.SortKey;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Drops the columns that nothing reads, down to the scans. Users' functions read all of theirs. */
+final class ColumnPruning {
+  private ColumnPruning() {}
+
+  static Plan apply(Plan plan) {
+    return prune(plan, range(plan.schema().size()));
+  }
+
+  private static List<Integer> range(int size) {
+    return IntStream.range(0, size).boxed().toList();
+  }
+
+  /** Returns a plan that yields exactly the wanted columns, which are in ascending order. */
+  private static Plan prune(Plan plan, List<Integer> wanted) {
+    return switch (plan) {
+      case Plan.Scan scan ->
+          new Plan.Scan(
+              scan.location(), scan.table(), scan.options(), pick(scan.columns(), wanted));
+      case Plan.Filter filter -> {
+        List<Integer> kept = needed(wanted, List.of(filter.condition()));
+        yield narrow(
+            new Plan.Filter(prune(filter.input(), kept), moved(filter.condition(), kept)),
+            kept,
+            wanted);
+      }
+      case Plan.Project project -> {
+        List<Expr> exprs = pick(project.exprs(), wanted);
+        List<Integer> kept = needed(List.of(), exprs);
+        yield new Plan.Project(
+            prune(project.input(), kept), moved(exprs, kept), pick(project.names(), wanted));
+      }
+      case Plan.UnionAll union -> Plans.mapInputs(union, input -> prune(input, wanted));
+      case Plan.Aggregate aggregate -> pruneAggregate(aggregate, wanted);
+      case Plan.Join join -> pruneJoin(join, wanted);
+      case Plan.Sort sort -> pruneSort(sort, wanted);
+      case Plan.Values _, Plan.FlatMap _, Plan.Fold _ ->
+          Plans.select(Plans.mapInputs(plan, ColumnPruning::apply), wanted);
+    };
+  }
+
+  private static Plan pruneSort(Plan.Sort sort, List<Integer> wanted) {
+    Schema schema = sort.schema();
+    List<Integer> kept =
+        needed(
+            wanted, sort.keys().stream().map(key -> Exprs.column(schema, key.column())).toList());
+    List<SortKey> keys =
+        sort.keys().stream()
+            .map(key -> new SortKey(kept.indexOf(key.column()), key.descending(), key.nullsFirst()))
+            .toList();
+    return narrow(
+        new Plan.Sort(prune(sort.input(), kept), keys, sort.offset(), sort.limit()), kept, wanted);
+  }
+
+  private static Plan pruneAggregate(Plan.Aggregate aggregate, List<Integer> wanted) {
+    int keyCount = aggregate.keys().size();
+    List<Integer> outputs =
+        Stream.concat(range(keyCount).stream(), wanted.stream()).distinct().toList();
+    List<Aggregation> aggregations =
+        outputs.stream()
+            .skip(keyCount)
+            .map(index -> aggregate.aggregations().get(index - keyCount))
+            .toList();
+    List<Expr> read = new ArrayList<>(aggregate.keys());
+    aggregations.forEach(each -> read.add(each.argument()));
+    List<Integer> kept = needed(List.of(), read);
+    Plan pruned =
+        new Plan.Aggregate(
+            prune(aggregate.input(), kept),
+            moved(aggregate.keys(), kept),
+            aggregations.stream()
+                .map(each -> each.withArgument(moved(each.argument(), kept)))
+                .toList(),
+            pick(aggregate.names(), outputs));
+    return narrow(pruned, outputs, wanted);
+  }
+
+  private static Plan pruneJoin(Plan.Join join, List<Integer> wanted) {
+    int width = join.left().schema().size();
+    List<Expr> read = new ArrayList<>(List.of(join.condition()));
+    for (Plan.JoinKey key : join.keys()) {
+      read.add(key.left());
+      read.add(Plans.renumber(key.right(), index -> index + width));
+    }
+    List<Integer> kept = needed(wanted, read);
+    List<Integer> left = kept.stream().filter(index -> index < width).toList();
+    List<Integer> right = kept.stream().skip(left.size()).map(index -> index - width).toList();
+    List<Plan.JoinKey> keys =
+        join.keys().stream()
+            .map(
+                key ->
+                    new Plan.JoinKey(
+                        moved(key.left(), left), moved(key.right(), right), key.nullSafe()))
+            .toList();
+    Plan pruned =
+        new Plan.Join(
+            prune(join.left(), left),
+            prune(join.right(), right),
+            join.kind(),
+            keys,
+            moved(join.condition(), kept),
+            join.strategy());
+    return narrow(pruned, kept, wanted);
+  }
+
+  private static List<Integer> needed(List<Integer> wanted, List<Expr> read) {
+    BitSet columns = Exprs.columns(read);
+    wanted.forEach(columns::set);
+    return columns.stream().boxed().toList();
+  }
+
+  private static Plan narrow(Plan plan, List<Integer> kept, List<Integer> wanted) {
+    return Plans.select(plan, wanted.stream().map(kept::indexOf).toList());
+  }
+
+  private static Expr moved(Expr expr, List<Integer> kept) {
+    return Plans.renumber(expr, kept::indexOf);
+  }
+
+  private static List<Expr> moved(List<Expr> exprs, List<Integer> kept) {
+    return exprs.stream().map(expr -> moved(expr, kept)).toList();
+  }
+
+  private static <T> List<T> pick(List<T> items, List<Integer> indexes) {
+    return indexes.stream().map(items::get).toList();
+  }
+}

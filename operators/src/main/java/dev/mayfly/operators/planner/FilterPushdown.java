@@ -1,0 +1,90 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Moves filters towards the scans. A condition that can fail, such as a division, never moves to
+ * where it would see rows that the plan drops first.
+ */
+final class FilterPushdown {
+  private FilterPushdown() {}
+
+  static Plan apply(Plan plan) {
+    return push(plan, List.of());
+  }
+
+  /** Returns the plan, filtered by the conditions in order. */
+  private static Plan push(Plan plan, List<Expr> conditions) {
+    return switch (plan) {
+      case Plan.Filter filter -> {
+        List<Expr> all = new ArrayList<>(Exprs.conjuncts(filter.condition()));
+        all.addAll(conditions);
+        yield push(filter.input(), all);
+      }
+      case Plan.Project project -> {
+        List<Expr> inlined =
+            conditions.stream().map(each -> Plans.inline(each, project.exprs())).toList();
+        yield Plans.mapInputs(project, input -> push(input, inlined));
+      }
+      case Plan.UnionAll union -> Plans.mapInputs(union, input -> push(input, conditions));
+      case Plan.Aggregate aggregate when !aggregate.keys().isEmpty() -> {
+        List<Expr> staying = new ArrayList<>(conditions);
+        List<Expr> onKeys =
+            take(staying, 0, aggregate.keys().size()).stream()
+                .map(each -> Plans.inline(each, aggregate.keys()))
+                .toList();
+        yield filter(Plans.mapInputs(aggregate, input -> push(input, onKeys)), staying);
+      }
+      case Plan.Join join -> pushIntoJoin(join, conditions);
+      default -> filter(Plans.mapInputs(plan, FilterPushdown::apply), conditions);
+    };
+  }
+
+  private static Plan pushIntoJoin(Plan.Join join, List<Expr> conditions) {
+    int width = join.left().schema().size();
+    List<Expr> above = new ArrayList<>(conditions);
+    List<Expr> within = new ArrayList<>(Exprs.conjuncts(join.condition()));
+    if (join.kind() == Plan.JoinKind.INNER) {
+      within.addAll(take(above, 0, Integer.MAX_VALUE));
+    }
+    List<Expr> left = take(above, 0, width);
+    if (join.kind() == Plan.JoinKind.INNER || join.kind() == Plan.JoinKind.SEMI) {
+      left.addAll(take(within, 0, width));
+    }
+    List<Expr> right =
+        take(within, width, Integer.MAX_VALUE).stream()
+            .map(each -> Plans.renumber(each, index -> index - width))
+            .toList();
+    return filter(
+        new Plan.Join(
+            push(join.left(), left),
+            push(join.right(), right),
+            join.kind(),
+            join.keys(),
+            Exprs.and(within),
+            join.strategy()),
+        above);
+  }
+
+  /** Removes and returns the conditions that are safe to move and read only these columns. */
+  private static List<Expr> take(List<Expr> conditions, int from, int to) {
+    Predicate<Expr> movable = each -> Plans.cannotFail(each) && Plans.readsOnly(each, from, to);
+    List<Expr> taken = new ArrayList<>(conditions.stream().filter(movable).toList());
+    conditions.removeIf(movable);
+    return taken;
+  }
+
+  /** One filter for each condition, so that none sees a row for which an earlier one was null. */
+  private static Plan filter(Plan plan, List<Expr> conditions) {
+    Plan filtered = plan;
+    for (Expr condition : conditions) {
+      filtered = new Plan.Filter(filtered, condition);
+    }
+    return filtered;
+  }
+}

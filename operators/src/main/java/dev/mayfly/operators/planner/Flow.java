@@ -1,0 +1,111 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.PipelineTask;
+import dev.mayfly.operators.pipeline.Sink;
+import dev.mayfly.operators.pipeline.Source;
+import dev.mayfly.operators.row.Project;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A stage that is still being built: a source and operators, with no sink yet. */
+final class Flow {
+  private final Source.Spec source;
+  private final List<TaskGraph.Task> tasks;
+  private final List<Operator.Spec> operators = new ArrayList<>();
+  private final List<Integer> inputs = new ArrayList<>();
+  private final List<String> steps = new ArrayList<>();
+  private List<Type> types;
+  private long minSplit;
+
+  /** The columns whose hash, in this order, chose each row's task; empty if that is not known. */
+  private List<Integer> partitionedBy = List.of();
+
+  Flow(Source.Spec source, List<Type> types, List<TaskGraph.Task> tasks, long minSplit) {
+    this.source = source;
+    this.types = types;
+    this.tasks = tasks;
+    this.minSplit = minSplit;
+  }
+
+  List<Type> types() {
+    return types;
+  }
+
+  List<TaskGraph.Task> tasks() {
+    return tasks;
+  }
+
+  List<Integer> partitionedBy() {
+    return partitionedBy;
+  }
+
+  Flow partitionBy(List<Integer> columns) {
+    partitionedBy = columns;
+    return this;
+  }
+
+  /** Whether rows with equal values in these columns are sure to be in one task. */
+  boolean isGroupedBy(List<Integer> columns) {
+    return !partitionedBy.isEmpty() && columns.containsAll(partitionedBy);
+  }
+
+  /** Adds a word to the stage's name. */
+  Flow named(String step) {
+    steps.add(step);
+    return this;
+  }
+
+  /** Makes an earlier stage an input, and returns its number among the inputs. */
+  int read(int stage) {
+    inputs.add(stage);
+    return inputs.size() - 1;
+  }
+
+  /** Forbids splits, because an operator must see all of its task's rows. */
+  Flow unsplittable() {
+    minSplit = 0;
+    return this;
+  }
+
+  Flow then(Operator.Spec operator, List<Type> result) {
+    operators.add(operator);
+    types = result;
+    return this;
+  }
+
+  Flow project(List<Expr> exprs) {
+    if (exprs.equals(Plans.identity(types))) {
+      return this;
+    }
+    exprs.forEach(Evaluator::check);
+    List<Integer> moved =
+        partitionedBy.stream()
+            .map(column -> exprs.indexOf(new Expr.Column(column, types.get(column))))
+            .toList();
+    partitionedBy = moved.contains(-1) ? List.of() : moved;
+    return then(new Project.Spec(List.copyOf(exprs)), exprs.stream().map(Expr::type).toList());
+  }
+
+  /** Appends those of the expressions that are not columns yet, and returns where each one is. */
+  List<Integer> addColumns(List<Expr> exprs) {
+    List<Expr> all =
+        Stream.concat(Plans.identity(types).stream(), exprs.stream()).distinct().toList();
+    project(all);
+    return exprs.stream().map(all::indexOf).toList();
+  }
+
+  TaskGraph.Stage toStage(Sink.Spec sink) {
+    return new TaskGraph.Stage(
+        String.join(", ", steps),
+        new PipelineTask(source, operators, sink),
+        inputs,
+        tasks,
+        minSplit);
+  }
+}

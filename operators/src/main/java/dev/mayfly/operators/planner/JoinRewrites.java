@@ -1,0 +1,65 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.plan.Plan;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Rewrites that depend on sizes: which side of a join is held in memory, and what is grouped first.
+ */
+final class JoinRewrites {
+  private final Sizes sizes;
+
+  JoinRewrites(Sizes sizes) {
+    this.sizes = sizes;
+  }
+
+  Plan apply(Plan original) {
+    Plan plan = Plans.mapInputs(original, this::apply);
+    if (plan instanceof Plan.Join join
+        && join.kind() == Plan.JoinKind.INNER
+        && join.strategy() != Plan.JoinStrategy.BROADCAST
+        && sizes.bytes(join.right()) > 2 * sizes.bytes(join.left())) {
+      return swap(join);
+    }
+    return plan instanceof Plan.Aggregate aggregate ? groupFirst(aggregate) : plan;
+  }
+
+  private static Plan swap(Plan.Join join) {
+    int left = join.left().schema().size();
+    int right = join.right().schema().size();
+    IntUnaryOperator moved = index -> index < left ? index + right : index - left;
+    List<Plan.JoinKey> keys =
+        join.keys().stream()
+            .map(key -> new Plan.JoinKey(key.right(), key.left(), key.nullSafe()))
+            .toList();
+    return Plans.select(
+        new Plan.Join(
+            join.right(),
+            join.left(),
+            join.kind(),
+            keys,
+            Plans.renumber(join.condition(), moved),
+            join.strategy()),
+        IntStream.range(0, left + right).map(moved).boxed().toList());
+  }
+
+  private Plan groupFirst(Plan.Aggregate aggregate) {
+    if (aggregate.input() instanceof Plan.Project project) {
+      Plan.Aggregate inlined =
+          new Plan.Aggregate(
+              project.input(),
+              aggregate.keys().stream().map(key -> Plans.inline(key, project.exprs())).toList(),
+              aggregate.aggregations().stream()
+                  .map(each -> each.withArgument(Plans.inline(each.argument(), project.exprs())))
+                  .toList(),
+              aggregate.names());
+      Plan rewritten = groupFirst(inlined);
+      return rewritten.equals(inlined) ? aggregate : rewritten;
+    }
+    return aggregate.input() instanceof Plan.Join join && sizes.isWorthGroupingFirst(join)
+        ? EagerAggregation.rewrite(aggregate, join).orElse(aggregate)
+        : aggregate;
+  }
+}

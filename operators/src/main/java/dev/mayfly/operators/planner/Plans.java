@@ -1,0 +1,129 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.expression.Functions;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** Small tools for rewriting plans and expressions. */
+final class Plans {
+  private Plans() {}
+
+  /** Replaces each direct input with one of the same schema. */
+  static Plan mapInputs(Plan plan, UnaryOperator<Plan> change) {
+    return switch (plan) {
+      case Plan.Scan _, Plan.Values _ -> plan;
+      case Plan.Filter p -> new Plan.Filter(change.apply(p.input()), p.condition());
+      case Plan.Project p -> new Plan.Project(change.apply(p.input()), p.exprs(), p.names());
+      case Plan.FlatMap p -> new Plan.FlatMap(change.apply(p.input()), p.function(), p.schema());
+      case Plan.Join p ->
+          new Plan.Join(
+              change.apply(p.left()),
+              change.apply(p.right()),
+              p.kind(),
+              p.keys(),
+              p.condition(),
+              p.strategy());
+      case Plan.Aggregate p ->
+          new Plan.Aggregate(change.apply(p.input()), p.keys(), p.aggregations(), p.names());
+      case Plan.UnionAll p -> new Plan.UnionAll(p.inputs().stream().map(change).toList());
+      case Plan.Sort p -> new Plan.Sort(change.apply(p.input()), p.keys(), p.offset(), p.limit());
+      case Plan.Fold p ->
+          new Plan.Fold(change.apply(p.input()), p.keys(), p.order(), p.folder(), p.schema());
+    };
+  }
+
+  /** Renumbers an expression's columns. */
+  static Expr renumber(Expr expr, IntUnaryOperator change) {
+    return Exprs.mapColumns(
+        expr, column -> new Expr.Column(change.applyAsInt(column.index()), column.type()));
+  }
+
+  /** Replaces each column with the expression that computes it. */
+  static Expr inline(Expr expr, List<Expr> definitions) {
+    return Exprs.mapColumns(expr, column -> definitions.get(column.index()));
+  }
+
+  /** Whether an expression reads only columns in {@code [from, to)}. */
+  static boolean readsOnly(Expr expr, int from, int to) {
+    return Exprs.columns(List.of(expr)).stream().allMatch(index -> index >= from && index < to);
+  }
+
+  /** Each of the types' columns, as it is. */
+  static List<Expr> identity(List<Type> types) {
+    return IntStream.range(0, types.size())
+        .<Expr>mapToObj(index -> new Expr.Column(index, types.get(index)))
+        .toList();
+  }
+
+  static List<String> names(Schema schema) {
+    return schema.columns().stream().map(Schema.Column::name).toList();
+  }
+
+  /** Some columns of a plan, in the given order. */
+  static Plan select(Plan plan, List<Integer> columns) {
+    Schema schema = plan.schema();
+    List<Expr> exprs = columns.stream().map(index -> Exprs.column(schema, index)).toList();
+    return exprs.equals(identity(schema.types()))
+        ? plan
+        : new Plan.Project(plan, exprs, names(schema.select(columns)));
+  }
+
+  /**
+   * Whether no row can make an expression fail, so it may be run on rows that it was not meant for.
+   */
+  static boolean cannotFail(Expr expr) {
+    boolean itself =
+        switch (expr) {
+          case Expr.Arithmetic arithmetic -> arithmeticCannotFail(arithmetic);
+          case Expr.Cast cast -> widens(cast.operand().type(), cast.type());
+          case Expr.Call call -> Functions.cannotFail(call);
+          default -> true;
+        };
+    return itself && Exprs.children(expr).stream().allMatch(Plans::cannotFail);
+  }
+
+  private static boolean arithmeticCannotFail(Expr.Arithmetic expr) {
+    Type left = expr.left().type();
+    return switch (expr.operator()) {
+      case DIVIDE, MODULO ->
+          (!left.isExact() || widens(left, expr.type()))
+              && expr.right() instanceof Expr.Literal divisor
+              && divisor.value() instanceof Number number
+              && number.doubleValue() >= 1;
+      case ADD, SUBTRACT, MULTIPLY -> !left.isExact() || isWideEnough(expr);
+    };
+  }
+
+  /** Whether a decimal result has every digit that its operands' types could need. */
+  static boolean isWideEnough(Expr.Arithmetic expr) {
+    Type left = expr.left().type();
+    Type right = expr.right().type();
+    boolean product = expr.operator() == Expr.Operator.MULTIPLY;
+    int scale = product ? left.scale() + right.scale() : Math.max(left.scale(), right.scale());
+    int whole =
+        product
+            ? left.wholeDigits() + right.wholeDigits()
+            : Math.max(left.wholeDigits(), right.wholeDigits()) + 1;
+    return expr.type().kind() == Type.Kind.DECIMAL
+        && expr.type().scale() >= scale
+        && expr.type().wholeDigits() >= whole;
+  }
+
+  private static boolean widens(Type from, Type to) {
+    if (from.equals(to) || to.equals(Type.VARCHAR) || (from.isExact() && to.equals(Type.DOUBLE))) {
+      return true;
+    }
+    if (from.isExact() && to.kind() == Type.Kind.DECIMAL) {
+      return to.scale() >= from.scale() && to.wholeDigits() >= from.wholeDigits();
+    }
+    return (from.equals(Type.INTEGER) && to.equals(Type.BIGINT))
+        || (from.equals(Type.TIMESTAMP) && to.equals(Type.DATE));
+  }
+}

@@ -1,0 +1,123 @@
+package dev.mayfly.operators.row;
+
+import dev.mayfly.api.task.BadInputException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.NotSerializableException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.ObjectStreamClass;
+import java.io.OutputStream;
+import java.io.Serializable;
+import java.lang.invoke.SerializedLambda;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Serializes users' objects, and says what is to blame when one will not serialize. */
+public final class Closures {
+  private Closures() {}
+
+  /**
+   * Serializes an object.
+   *
+   * @param what how an error message names it
+   * @throws BadInputException naming the class that is not serializable, and what holds it
+   */
+  public static byte[] serialize(@Nullable Object value, String what) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Tracing out = new Tracing(bytes);
+    try (out) {
+      out.writeObject(value);
+    } catch (NotSerializableException e) {
+      throw new BadInputException(
+          what
+              + " cannot be serialized: "
+              + out.holder
+              + " a "
+              + e.getMessage()
+              + ", which is not Serializable. Make it transient, or create it inside the function.",
+          e);
+    }
+    return bytes.toByteArray();
+  }
+
+  static @Nullable Object deserialize(byte[] bytes, ClassLoader loader)
+      throws IOException, ClassNotFoundException {
+    try (ObjectInputStream in =
+        new ObjectInputStream(new ByteArrayInputStream(bytes)) {
+          @Override
+          protected Class<?> resolveClass(ObjectStreamClass type) throws ClassNotFoundException {
+            Class<?> primitive = Class.forPrimitiveName(type.getName());
+            return primitive != null ? primitive : Class.forName(type.getName(), false, loader);
+          }
+        }) {
+      return in.readObject();
+    }
+  }
+
+  /** Remembers the objects that it writes, to find the one that holds a bad one. */
+  private static final class Tracing extends ObjectOutputStream {
+    private final List<Object> written = new ArrayList<>();
+    private String holder = "it holds";
+
+    Tracing(OutputStream out) throws IOException {
+      super(out);
+      enableReplaceObject(true);
+    }
+
+    @Override
+    protected Object replaceObject(Object object) {
+      if (!(object instanceof Serializable)) {
+        holder =
+            written.reversed().stream()
+                .flatMap(candidate -> reference(candidate, object).stream())
+                .findFirst()
+                .orElse(holder);
+      }
+      written.add(object);
+      return object;
+    }
+
+    private static Optional<String> reference(Object candidate, Object held) {
+      Set<Object> wanted = Collections.newSetFromMap(new IdentityHashMap<>());
+      wanted.add(held);
+      if (candidate instanceof SerializedLambda lambda) {
+        return IntStream.range(0, lambda.getCapturedArgCount())
+            .mapToObj(lambda::getCapturedArg)
+            .filter(wanted::contains)
+            .findFirst()
+            .map(_ -> "a lambda in " + lambda.getCapturingClass().replace('/', '.') + " captures");
+      }
+      return Stream.<Class<?>>iterate(candidate.getClass(), Objects::nonNull, Class::getSuperclass)
+          .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
+          .filter(field -> field.trySetAccessible() && wanted.contains(read(field, candidate)))
+          .findFirst()
+          .map(
+              field ->
+                  "the field "
+                      + field.getDeclaringClass().getName()
+                      + "."
+                      + field.getName()
+                      + " holds");
+    }
+
+    private static @Nullable Object read(Field field, Object owner) {
+      try {
+        return field.get(owner);
+      } catch (IllegalAccessException e) {
+        throw new IllegalStateException(field + " was made accessible", e);
+      }
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.mayfly.operators.row;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.expression.Selection;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.Setup;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the rows for which a condition is true. */
+public final class Filter implements Operator {
+  /** What the planner ships. */
+  public record Spec(Expr condition) implements Operator.Spec {
+    @Override
+    public Operator open(Operator input, Setup setup) {
+      return new Filter(input, Evaluator.of(condition));
+    }
+  }
+
+  private final Operator input;
+  private final Evaluator condition;
+  private final Selection kept = new Selection();
+  private @Nullable Batch output;
+
+  private Filter(Operator input, Evaluator condition) {
+    this.input = input;
+    this.condition = condition;
+  }
+
+  @Override
+  public @Nullable Batch next(int wanted) throws Exception {
+    Batch batch = input.next(wanted);
+    if (batch == null || batch.size() == 0) {
+      return batch;
+    }
+    kept.selectWhere(condition.evaluate(batch, input::place).longs(), 1, batch.size());
+    if (kept.size() == batch.size()) {
+      return batch;
+    }
+    if (output == null) {
+      output = batch.emptyCopy();
+    }
+    return kept.copy(batch, output);
+  }
+
+  @Override
+  public String place(int row) {
+    return input.place(kept.rows()[row]);
+  }
+}

@@ -1,0 +1,74 @@
+package dev.mayfly.operators.row;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Folder;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.Setup;
+import dev.mayfly.operators.state.StateWriter;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a user's folder over rows that are sorted by key. Only one key's state exists at a time. */
+public final class Fold<S extends Serializable> extends UserCode {
+  /** What the planner ships. */
+  public record Spec(Folder<?> folder, List<Integer> keys, Schema from, Schema to)
+      implements Operator.Spec {
+    @Override
+    public Operator open(Operator input, Setup setup) throws Exception {
+      return new Fold<>(folder, this, input, setup);
+    }
+  }
+
+  private record Open<S extends Serializable>(Row key, S state) implements Serializable {}
+
+  private final Folder<S> folder;
+  private final List<Integer> keys;
+  private final Schema keySchema;
+  private @Nullable Open<S> open;
+
+  private Fold(Folder<S> folder, Spec spec, Operator input, Setup setup) throws Exception {
+    super(input, spec.from(), spec.to(), setup);
+    this.folder = folder;
+    this.keys = spec.keys();
+    this.keySchema = spec.from().select(keys);
+    if (setup.saved() != null) {
+      @SuppressWarnings("unchecked") // This folder's own state, from save.
+      Open<S> saved =
+          (Open<S>)
+              Closures.deserialize(setup.saved().readArray(), folder.getClass().getClassLoader());
+      open = saved;
+    }
+  }
+
+  @Override
+  public void save(StateWriter out) throws IOException {
+    super.save(out);
+    out.writeArray(Closures.serialize(open, "A fold's state"));
+  }
+
+  @Override
+  void accept(Row row, Consumer<Row> emit) throws Exception {
+    @Nullable Object[] values = new Object[keys.size()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = row.get(keys.get(index));
+    }
+    Row key = Row.named(keySchema, values);
+    if (open == null || !open.key().equals(key)) {
+      finish(emit);
+      open = new Open<>(key, folder.start(key));
+    }
+    open = new Open<>(key, folder.add(open.state(), row, emit));
+  }
+
+  @Override
+  void finish(Consumer<Row> emit) throws Exception {
+    if (open != null) {
+      folder.finish(open.key(), open.state(), emit);
+      open = null;
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.mayfly.operators.row;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.Setup;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Computes columns. One that is merely passed on is not copied. */
+public final class Project implements Operator {
+  /** What the planner ships. */
+  public record Spec(List<Expr> exprs) implements Operator.Spec {
+    @Override
+    public Operator open(Operator input, Setup setup) {
+      return new Project(input, exprs);
+    }
+  }
+
+  private final Operator input;
+  private final List<Evaluator> evaluators = new ArrayList<>();
+  private final IntFunction<String> place;
+
+  private Project(Operator input, List<Expr> exprs) {
+    this.input = input;
+    this.place = input::place;
+    for (Expr expr : exprs) {
+      evaluators.add(Evaluator.of(expr));
+    }
+  }
+
+  @Override
+  public @Nullable Batch next(int wanted) throws Exception {
+    Batch batch = input.next(wanted);
+    if (batch == null || batch.size() == 0) {
+      return batch;
+    }
+    Vector[] columns = new Vector[evaluators.size()];
+    for (int column = 0; column < columns.length; column++) {
+      columns[column] = evaluators.get(column).evaluate(batch, place);
+    }
+    return new Batch(columns, batch.size());
+  }
+
+  @Override
+  public String place(int row) {
+    return input.place(row);
+  }
+}

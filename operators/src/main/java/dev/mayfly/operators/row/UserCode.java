@@ -1,0 +1,126 @@
+package dev.mayfly.operators.row;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.Setup;
+import dev.mayfly.operators.state.StateWriter;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls a user's code for each row. Its speed is unknown, so it asks for only as many rows as it
+ * expects to get through in a slice of time, and stops within a batch if it was wrong.
+ */
+abstract class UserCode implements Operator {
+  /** A call cannot be paused, so all that it emits must be held. */
+  private static final long LEAST_OUTPUT_LIMIT = 64 << 20;
+
+  private static final int ROWS_BETWEEN_SIZE_CHECKS = 256;
+
+  private final Operator input;
+  private final Schema inputSchema;
+  private final Batch output;
+  private final long outputLimit;
+  private final Consumer<Row> emitter = this::emit;
+
+  private Batch pending;
+  private int nextRow;
+  private boolean finished;
+
+  /** Whether the pending rows are still the input's last batch, so that it can place them. */
+  private boolean placeable;
+
+  private int rowsPerSlice = 1;
+  private int[] causes = new int[Batch.ROWS];
+
+  UserCode(Operator input, Schema inputSchema, Schema outputSchema, Setup setup)
+      throws IOException {
+    this.input = input;
+    this.inputSchema = inputSchema;
+    this.output = new Batch(outputSchema.types());
+    this.outputLimit = Math.max(LEAST_OUTPUT_LIMIT, setup.memory());
+    this.pending = setup.rows(inputSchema.types());
+    this.finished = setup.saved() != null && setup.saved().readBoolean();
+  }
+
+  @Override
+  public void save(StateWriter out) throws IOException {
+    out.writeRows(pending, nextRow);
+    out.writeBoolean(finished);
+  }
+
+  abstract void accept(Row row, Consumer<Row> emit) throws Exception;
+
+  /** Follows the last row. */
+  void finish(Consumer<Row> emit) throws Exception {}
+
+  @Override
+  public final @Nullable Batch next(int wanted) throws Exception {
+    if (finished) {
+      return null;
+    }
+    if (nextRow == pending.size()) {
+      Batch batch = input.next(Math.min(wanted, rowsPerSlice));
+      finished = batch == null;
+      pending = batch == null ? NOTHING : batch;
+      nextRow = 0;
+      placeable = true;
+    }
+    output.clear();
+    try {
+      if (finished) {
+        finish(emitter);
+      } else if (pending.size() > 0) {
+        callForASlice();
+      }
+    } catch (InterruptedException attemptEnded) {
+      throw attemptEnded;
+    } catch (Exception e) {
+      throw new BadInputException(
+          "The job's function failed at " + placeOfInput(nextRow) + ": " + e, e);
+    }
+    return output;
+  }
+
+  private void callForASlice() throws Exception {
+    long start = System.nanoTime();
+    long slice = SLICE.toNanos();
+    long elapsed;
+    int first = nextRow;
+    do {
+      accept(pending.row(inputSchema, nextRow), emitter);
+      nextRow++;
+      elapsed = System.nanoTime() - start;
+    } while (nextRow < pending.size() && elapsed < 2 * slice && output.usedBytes() < Batch.BYTES);
+    long expected = (nextRow - first) * slice / Math.max(1, elapsed);
+    rowsPerSlice = Math.clamp(expected, 1, Math.min(Batch.ROWS, 4 * rowsPerSlice));
+  }
+
+  private void emit(Row row) {
+    if (output.size() == causes.length) {
+      causes = Arrays.copyOf(causes, 2 * causes.length);
+    }
+    causes[output.size()] = nextRow;
+    output.append(row);
+    if (output.size() % ROWS_BETWEEN_SIZE_CHECKS == 0 && output.usedBytes() > outputLimit) {
+      throw new IllegalStateException("One call emitted over " + (outputLimit >> 20) + " MiB");
+    }
+  }
+
+  @Override
+  public final String place(int row) {
+    return placeOfInput(causes[row]);
+  }
+
+  private String placeOfInput(int row) {
+    if (finished) {
+      return "the end of its input";
+    }
+    return placeable ? input.place(row) : "the row " + pending.row(inputSchema, row);
+  }
+}

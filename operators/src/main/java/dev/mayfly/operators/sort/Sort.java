@@ -1,0 +1,207 @@
+package dev.mayfly.operators.sort;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.operators.expression.Selection;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.Setup;
+import dev.mayfly.operators.state.Blocks;
+import dev.mayfly.operators.state.Spool;
+import dev.mayfly.operators.state.StateReader;
+import dev.mayfly.operators.state.StateWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts rows into runs and merges them. A checkpoint turns the rows in memory into one more run, so
+ * nothing is saved twice. With a limit, runs are cut short and hopeless rows are dropped early.
+ */
+public final class Sort implements Operator {
+  /** Sorting a run is a single step, and this keeps it short. */
+  private static final int MAX_RUN_ROWS = 100_000;
+
+  private static final int MIN_FAN_IN = 4;
+  private static final int MAX_FAN_IN = 64;
+
+  /** Yields the rows whose ranks are in {@code [offset, end)}. */
+  public record Spec(List<Type> types, List<SortKey> keys, long offset, long end)
+      implements Operator.Spec {
+    @Override
+    public Operator open(Operator input, Setup setup) throws IOException {
+      return new Sort(this, input, setup);
+    }
+
+    @Override
+    public boolean needsMemory() {
+      return true;
+    }
+  }
+
+  private enum Phase {
+    CONSUMING,
+    REDUCING,
+    DELIVERING
+  }
+
+  private final Spec spec;
+  private final Operator input;
+  private final Setup setup;
+  private final int fanIn;
+  private final RowOrder order;
+  private final Blocks codec = new Blocks();
+  private final Selection chosen = new Selection();
+  private final Batch unsorted;
+  private final Batch output;
+
+  /** If it has a row, enough rows come no later than that one to fill the limit. */
+  private final Batch cutoff;
+
+  private final List<Spool> runs = new ArrayList<>();
+
+  /** Before the last phase, it is idle or writes the last of {@link #runs}. */
+  private final Merge merge;
+
+  private Phase phase = Phase.CONSUMING;
+  private long rank;
+
+  private Sort(Spec spec, Operator input, Setup setup) throws IOException {
+    this.spec = spec;
+    this.input = input;
+    this.setup = setup;
+    this.fanIn = Math.clamp(setup.memory() / 2 / Batch.BYTES, MIN_FAN_IN, MAX_FAN_IN);
+    this.order = new RowOrder(spec.keys());
+    this.unsorted = new Batch(spec.types());
+    this.output = new Batch(spec.types());
+    this.cutoff = setup.rows(spec.types());
+    this.merge = new Merge(spec.types(), order, setup);
+    StateReader saved = setup.saved();
+    if (saved != null) {
+      runs.addAll(Spool.readAll(setup.context(), setup.memory() / 2, saved));
+      phase = Phase.values()[saved.readByte()];
+      rank = saved.readLong();
+    }
+  }
+
+  @Override
+  public void save(StateWriter out) throws IOException {
+    writeRun();
+    out.writeRows(cutoff, 0);
+    merge.save(out);
+    Spool.saveAll(runs, out);
+    out.writeByte(phase.ordinal());
+    out.writeLong(rank);
+  }
+
+  @Override
+  public @Nullable Batch next(int wanted) throws Exception {
+    if (phase == Phase.DELIVERING) {
+      return deliver(wanted);
+    }
+    if (!merge.isIdle()) {
+      Batch merged = merge.next(Batch.ROWS);
+      if (merged.size() > 0) {
+        runs.getLast().add(codec.encode(merged, 0));
+      }
+      if (merge.isIdle()) {
+        shelve(runs.getLast());
+      }
+    } else if (runs.size() > (phase == Phase.CONSUMING ? 2 * fanIn : fanIn)) {
+      writeRun();
+      runs.sort(Comparator.comparingLong(Spool::bytes));
+      mergeFirst(fanIn);
+      runs.add(newRun());
+    } else if (phase == Phase.CONSUMING) {
+      consume(input.next(Batch.ROWS));
+    } else {
+      mergeFirst(runs.size());
+      phase = Phase.DELIVERING;
+    }
+    return NOTHING;
+  }
+
+  private void mergeFirst(int count) {
+    runs.subList(0, count).forEach(merge::add);
+    runs.subList(0, count).clear();
+  }
+
+  private Spool newRun() {
+    return new Spool(setup.context(), setup.memory() / 2);
+  }
+
+  /** Small runs stay in memory, so a small sort makes no storage request. */
+  private void shelve(Spool run) throws IOException {
+    run.flushOver(setup.memory() / 4 / fanIn);
+  }
+
+  private void consume(@Nullable Batch batch) throws IOException {
+    if (batch == null) {
+      writeRun();
+      phase = Phase.REDUCING;
+    } else if (batch.size() > 0) {
+      chosen.clear(batch.size());
+      for (int row = 0; row < batch.size(); row++) {
+        if (cutoff.size() == 0 || order.compare(batch, row, cutoff, 0) < 0) {
+          chosen.add(row);
+        }
+      }
+      unsorted.appendRows(batch, chosen.rows(), 0, chosen.size());
+      if (unsorted.size() >= MAX_RUN_ROWS || unsorted.usedBytes() > setup.memory() / 2) {
+        writeRun();
+      }
+    }
+  }
+
+  private void writeRun() throws IOException {
+    int count = (int) Math.min(unsorted.size(), spec.end());
+    if (count > 0) {
+      int[] sorted =
+          IntStream.range(0, unsorted.size())
+              .boxed()
+              .sorted((left, right) -> order.compare(unsorted, left, unsorted, right))
+              .mapToInt(Integer::intValue)
+              .toArray();
+      Spool run = newRun();
+      int step = Batch.rowsThatFit(unsorted.usedBytes(), unsorted.size());
+      for (int from = 0; from < count; from += step) {
+        output.clear();
+        output.appendRows(unsorted, sorted, from, Math.min(count, from + step));
+        run.add(codec.encode(output, 0));
+      }
+      shelve(run);
+      runs.add(run);
+      if (count == spec.end()) {
+        cutoff.clear();
+        cutoff.appendRows(unsorted, sorted, count - 1, count);
+      }
+    }
+    unsorted.clear();
+  }
+
+  private @Nullable Batch deliver(int wanted) throws IOException {
+    if (merge.isIdle() || rank >= spec.end()) {
+      return null;
+    }
+    Batch merged = merge.next(wanted);
+    output.clear();
+    int to = Math.clamp(spec.end() - rank, 0, merged.size());
+    output.appendRange(merged, Math.clamp(spec.offset() - rank, 0, to), to);
+    rank += merged.size();
+    return output;
+  }
+
+  @Override
+  public String place(int row) {
+    return "the sorted row " + output.row(Schema.of(), row);
+  }
+
+  @Override
+  public void close() throws IOException {
+    merge.close();
+  }
+}

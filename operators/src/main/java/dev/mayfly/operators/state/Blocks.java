@@ -1,0 +1,202 @@
+package dev.mayfly.operators.state;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.LostObjectException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/**
+ * The one stored form of rows. A block is its length, a checksum of the rest, the columns, a tag
+ * and the row count. The tag holds the format's version and the block's partition.
+ */
+public final class Blocks {
+  private static final int VERSION = 1;
+  private static final int HEADER = 8;
+  private static final int TRAILER = 8;
+  private static final int PARTITION_BITS = 24;
+  private static final int HAS_NULLS = 1;
+  private static final int HAS_HIGHS = 2;
+  private static final int PACKING_HEADER = 9;
+
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private byte[] scratch = {};
+  private long[] lengths = {};
+  private int at;
+
+  /** Encodes a batch. An instance holds scratch space, so one thread uses it. */
+  public byte[] encode(Batch batch, int partition) {
+    int rows = batch.size();
+    long most = batch.usedBytes() + batch.width() * (5L * rows + 3 * PACKING_HEADER);
+    if (scratch.length < most + HEADER + TRAILER) {
+      scratch = new byte[Math.toIntExact(most + most / 4 + HEADER + TRAILER)];
+    }
+    at = HEADER;
+    for (int column = 0; column < batch.width(); column++) {
+      encodeColumn(batch.column(column), rows);
+    }
+    byte[] block = Arrays.copyOf(scratch, at + TRAILER);
+    ByteBuffer fields = ByteBuffer.wrap(block);
+    fields.putInt(at, VERSION << PARTITION_BITS | partition).putInt(at + 4, rows);
+    fields.putInt(0, block.length).putInt(4, checksum(block));
+    return block;
+  }
+
+  private void encodeColumn(Vector vector, int rows) {
+    boolean[] nulls = vector.nulls();
+    long[] highs = vector.highs();
+    scratch[at++] = (byte) ((nulls == null ? 0 : HAS_NULLS) | (highs == null ? 0 : HAS_HIGHS));
+    if (vector.isText()) {
+      int[] offsets = vector.offsets();
+      long[] sizes = lengths(rows);
+      for (int row = 0; row < rows; row++) {
+        sizes[row] = (long) offsets[row + 1] - offsets[row];
+      }
+      pack(sizes, rows);
+      System.arraycopy(vector.bytes(), 0, scratch, at, offsets[rows]);
+      at += offsets[rows];
+    } else {
+      pack(vector.longs(), rows);
+    }
+    if (highs != null) {
+      pack(highs, rows);
+    }
+    for (int row = 0; nulls != null && row < rows; row++) {
+      scratch[at++] = (byte) (nulls[row] ? 1 : 0);
+    }
+  }
+
+  /**
+   * Writes the least value, and each one's distance from it in as few bytes as the widest needs.
+   */
+  private void pack(long[] values, int rows) {
+    long least = Long.MAX_VALUE;
+    long greatest = Long.MIN_VALUE;
+    for (int row = 0; row < rows; row++) {
+      least = Math.min(least, values[row]);
+      greatest = Math.max(greatest, values[row]);
+    }
+    int width = (71 - Long.numberOfLeadingZeros(greatest - least)) / 8;
+    byte[] out = scratch;
+    LONG.set(out, at, least);
+    out[at + 8] = (byte) width;
+    int start = at + PACKING_HEADER;
+    for (int row = 0; width > 0 && row < rows; row++) {
+      LONG.set(out, start + row * width, values[row] - least);
+    }
+    at = start + rows * width;
+  }
+
+  /** Replaces the batch's rows with the block's. */
+  public void decode(byte[] block, Batch batch) {
+    int rows = rows(block);
+    batch.clear();
+    at = HEADER;
+    for (int column = 0; column < batch.width(); column++) {
+      decodeColumn(block, batch.column(column), rows);
+    }
+    batch.setSize(rows);
+  }
+
+  private void decodeColumn(byte[] block, Vector vector, int rows) {
+    int flags = block[at++];
+    vector.resize(rows);
+    if (vector.isText()) {
+      long[] sizes = lengths(rows);
+      unpack(block, sizes, rows);
+      int[] offsets = vector.offsets();
+      for (int row = 0; row < rows; row++) {
+        offsets[row + 1] = offsets[row] + (int) sizes[row];
+      }
+      vector.reserveBytes(offsets[rows]);
+      System.arraycopy(block, at, vector.bytes(), 0, offsets[rows]);
+      at += offsets[rows];
+    } else {
+      unpack(block, vector.longs(), rows);
+    }
+    if ((flags & HAS_HIGHS) != 0) {
+      long[] highs = lengths(rows);
+      unpack(block, highs, rows);
+      for (int row = 0; row < rows; row++) {
+        vector.setWide(row, highs[row], vector.getLong(row));
+      }
+    }
+    for (int row = 0; (flags & HAS_NULLS) != 0 && row < rows; row++) {
+      if (block[at++] != 0) {
+        vector.setNull(row);
+      }
+    }
+  }
+
+  /** Reads eight bytes for every value; the trailer keeps the last read inside the block. */
+  private void unpack(byte[] block, long[] values, int rows) {
+    long least = (long) LONG.get(block, at);
+    int width = block[at + 8];
+    long mask = width == 8 ? -1 : (1L << (8 * width)) - 1;
+    int start = at + PACKING_HEADER;
+    for (int row = 0; row < rows; row++) {
+      values[row] = least + ((long) LONG.get(block, start + row * width) & mask);
+    }
+    at = start + rows * width;
+  }
+
+  private long[] lengths(int rows) {
+    if (lengths.length < rows) {
+      lengths = new long[Math.max(rows, 2 * lengths.length)];
+    }
+    return lengths;
+  }
+
+  public static int rows(byte[] block) {
+    return ByteBuffer.wrap(block).getInt(block.length - Integer.BYTES);
+  }
+
+  /** The partition that a block was encoded for. */
+  public static int partition(byte[] block) {
+    return tag(block) & ((1 << PARTITION_BITS) - 1);
+  }
+
+  /**
+   * Reads and checks the next block.
+   *
+   * @param remaining the bytes left in the stream
+   * @param key the object to blame if the block is corrupt
+   */
+  public static byte[] read(InputStream in, long remaining, String key) throws IOException {
+    byte[] header = in.readNBytes(HEADER);
+    int length = header.length == HEADER ? ByteBuffer.wrap(header).getInt() : 0;
+    if (length < HEADER + TRAILER || length > remaining) {
+      throw new LostObjectException(key, "has a block of a wrong length");
+    }
+    byte[] block = Arrays.copyOf(header, length);
+    if (in.readNBytes(block, HEADER, length - HEADER) != length - HEADER
+        || ByteBuffer.wrap(block).getInt(4) != checksum(block)) {
+      throw new LostObjectException(key, "has a block that fails its checksum");
+    }
+    int version = tag(block) >>> PARTITION_BITS;
+    if (version != VERSION) {
+      throw new BadInputException(
+          key + " has format " + version + "; this worker reads " + VERSION);
+    }
+    return block;
+  }
+
+  private static int tag(byte[] block) {
+    return ByteBuffer.wrap(block).getInt(block.length - TRAILER);
+  }
+
+  private static int checksum(byte[] block) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(block, HEADER, block.length - HEADER);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,56 @@
+package dev.mayfly.operators.table;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.formats.Scan;
+import dev.mayfly.formats.TableFormat;
+import dev.mayfly.operators.pipeline.Setup;
+import dev.mayfly.operators.pipeline.Source;
+import dev.mayfly.operators.state.StateWriter;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads users' files. */
+public final class TableSource implements Source {
+  /** Reads the files that each task's payload lists. */
+  public record Spec(TableFormat format) implements Source.Spec {
+    @Override
+    public Source open(Setup setup) throws IOException {
+      TaskContext context = setup.context();
+      return new TableSource(
+          format.open(
+              context::read, context.payload(), context.position(), context.end(), setup.saved()));
+    }
+  }
+
+  private final Scan scan;
+
+  private TableSource(Scan scan) {
+    this.scan = scan;
+  }
+
+  @Override
+  public @Nullable Batch next(int wanted) throws IOException {
+    return scan.next(wanted);
+  }
+
+  @Override
+  public long position() {
+    return scan.position();
+  }
+
+  @Override
+  public String place(int row) {
+    return scan.place(row);
+  }
+
+  @Override
+  public void save(StateWriter out) throws IOException {
+    scan.save(out);
+  }
+
+  @Override
+  public void close() throws IOException {
+    scan.close();
+  }
+}
