@@ -76,5 +76,25 @@ public record JobStatus(
       double gbSeconds,
       long storageReads,
       long storageWrites,
-      double dollars) {}
+      double dollars) {
+    // In us-east-1.
+    private static final double DOLLARS_PER_GB_SECOND = 0.0000166667;
+    private static final double DOLLARS_PER_READ = 0.0004 / 1000;
+    private static final double DOLLARS_PER_WRITE = 0.005 / 1000;
+
+    /** Prices what was used. */
+    public static Cost of(double workerSeconds, double gbSeconds, long reads, long writes) {
+      double dollars = gbSeconds * DOLLARS_PER_GB_SECOND + price(reads, writes);
+      return new Cost(workerSeconds, gbSeconds, reads, writes, dollars);
+    }
+
+    /** The part of {@link #dollars} that is for storage requests. */
+    public double storageDollars() {
+      return price(storageReads, storageWrites);
+    }
+
+    private static double price(long reads, long writes) {
+      return (double) reads * DOLLARS_PER_READ + (double) writes * DOLLARS_PER_WRITE;
+    }
+  }
 }

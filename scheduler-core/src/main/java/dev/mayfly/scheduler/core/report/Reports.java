@@ -12,11 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a job's status. */
 public final class Reports {
-  // AWS's list prices in us-east-1.
-  private static final double DOLLARS_PER_GB_SECOND = 0.0000166667;
-  private static final double DOLLARS_PER_READ = 0.0004 / 1000;
-  private static final double DOLLARS_PER_WRITE = 0.005 / 1000;
-
   private Reports() {}
 
   /** Reports on a job as of {@code nowMs}. */
@@ -99,16 +94,10 @@ public final class Reports {
         megabyteMillis += heldMs * lease.memoryMb();
       }
     }
-    double gbSeconds = (double) megabyteMillis / 1024 / 1000;
-    long reads = job.tally(Tally.STORAGE_READS);
-    long writes = job.tally(Tally.STORAGE_WRITES);
-    return new JobStatus.Cost(
+    return JobStatus.Cost.of(
         (double) millis / 1000,
-        gbSeconds,
-        reads,
-        writes,
-        gbSeconds * DOLLARS_PER_GB_SECOND
-            + (double) reads * DOLLARS_PER_READ
-            + (double) writes * DOLLARS_PER_WRITE);
+        (double) megabyteMillis / 1024 / 1000,
+        job.tally(Tally.STORAGE_READS),
+        job.tally(Tally.STORAGE_WRITES));
   }
 }

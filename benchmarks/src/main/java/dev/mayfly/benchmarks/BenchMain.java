@@ -1,0 +1,39 @@
+package dev.mayfly.benchmarks;
+
+import dev.mayfly.benchmarks.join.JoinBench;
+import dev.mayfly.benchmarks.nightly.Demo;
+import dev.mayfly.benchmarks.nightly.NightlyBench;
+import dev.mayfly.http.Durations;
+import java.time.Duration;
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** What {@code mayfly demo} and {@code mayfly bench} run. */
+@Command(
+    name = "mayfly",
+    scope = CommandLine.ScopeType.INHERIT,
+    mixinStandardHelpOptions = true,
+    subcommands = {Demo.class, BenchMain.Bench.class})
+public final class BenchMain {
+  @Command(
+      name = "bench",
+      description = "Runs a benchmark, sized to this machine. A wrong answer fails it.",
+      subcommands = {JoinBench.class, NightlyBench.class})
+  static final class Bench {}
+
+  private BenchMain() {}
+
+  public static void main(String[] arguments) {
+    CommandLine command =
+        new CommandLine(new BenchMain())
+            .registerConverter(Duration.class, Durations::parse)
+            .setExecutionExceptionHandler(
+                (error, line, _) -> {
+                  line.getErr()
+                      .println("mayfly: " + Objects.requireNonNullElse(error.getMessage(), error));
+                  return 1;
+                });
+    System.exit(command.execute(arguments));
+  }
+}

@@ -1,0 +1,44 @@
+package dev.mayfly.benchmarks.data;
+
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/** The main job's two tables in storage, and what it should make of them. */
+public record Dataset(String clicks, String billing, long rows, long bytes, Answer answer) {
+
+  /** Generates and stores a file of clicks for each entry of {@code rowsPerFile}. */
+  public static Dataset generate(ObjectStore store, long seed, int accounts, int[] rowsPerFile)
+      throws IOException {
+    String folder = "bench/" + seed + "-" + System.currentTimeMillis();
+    Clickstream source = new Clickstream(seed, accounts);
+    byte[] billing = source.billing();
+    store.put(folder + "/billing/part-00000.csv", billing);
+    Answer answer = new Answer(billing);
+    long bytes =
+        IntStream.range(0, rowsPerFile.length)
+            .parallel()
+            .mapToLong(
+                file -> {
+                  byte[] csv = source.clicks(file, rowsPerFile[file]);
+                  answer.add(csv);
+                  try {
+                    store.put(
+                        String.format(Locale.ROOT, "%s/clicks/part-%05d.csv", folder, file), csv);
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  }
+                  return csv.length;
+                })
+            .sum();
+    return new Dataset(
+        folder + "/clicks/",
+        folder + "/billing/",
+        Arrays.stream(rowsPerFile).asLongStream().sum(),
+        bytes,
+        answer);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.mayfly.benchmarks.harness;
+
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that every benchmark takes. */
+public final class Options {
+  @Option(
+      names = "--cluster",
+      paramLabel = "DIR",
+      description =
+          "Run on this cluster, with its own size and lifetime, instead of a temporary one.")
+  @Nullable Path cluster;
+
+  @Option(
+      names = "--platform",
+      paramLabel = "URL",
+      description =
+          "The platform of a cluster on other machines. Its keys come from the environment.")
+  @Nullable URI platform;
+
+  @Option(names = "--keep", description = "Keep the temporary cluster's folder, with its logs.")
+  boolean keep;
+
+  @Option(names = "--json", description = "Print the report as JSON.")
+  boolean json;
+
+  @Option(names = "--seed", description = "Seeds the data and the faults. Default: a fresh one.")
+  long seed = new SplittableRandom().nextLong(1_000_000);
+
+  public long seed() {
+    return seed;
+  }
+
+  public Report newReport(String benchmark) {
+    Report report = new Report(json);
+    report.figure("benchmark", benchmark);
+    report.figure("seed", seed);
+    report.figure("cores", Runtime.getRuntime().availableProcessors());
+    return report;
+  }
+}

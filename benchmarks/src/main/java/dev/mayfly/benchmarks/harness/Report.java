@@ -1,0 +1,71 @@
+package dev.mayfly.benchmarks.harness;
+
+import com.google.errorprone.annotations.FormatMethod;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A benchmark's figures and targets. The last figures added are printed last. */
+public final class Report {
+  private record Target(String name, String goal, double measured, boolean met) {}
+
+  private final boolean json;
+  private final List<Target> targets = new ArrayList<>();
+  private final Map<String, Object> figures = new LinkedHashMap<>();
+
+  Report(boolean json) {
+    this.json = json;
+  }
+
+  /** Says what is going on, apart from the report. */
+  @FormatMethod
+  public static void progress(String format, Object... values) {
+    System.err.println(String.format(Locale.ROOT, format, values));
+  }
+
+  public void figure(String name, Object value) {
+    figures.put(name, value instanceof Double number ? (Object) round(number) : value);
+  }
+
+  public void atMost(String name, double limit, double measured) {
+    targets.add(new Target(name, "at most " + limit, round(measured), measured <= limit));
+  }
+
+  public void atLeast(String name, double limit, double measured) {
+    targets.add(new Target(name, "at least " + limit, round(measured), measured >= limit));
+  }
+
+  /** The value below which this share of the values lie, or zero if there are none. */
+  public static double percentile(Collection<Double> values, double share) {
+    double[] sorted = values.stream().mapToDouble(Double::doubleValue).sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[Math.max(0, (int) Math.ceil(share * sorted.length) - 1)];
+  }
+
+  public void print() {
+    if (json) {
+      Map<String, Object> whole = new LinkedHashMap<>(Map.of("targets", targets));
+      whole.putAll(figures);
+      System.out.println(JsonMapper.shared().writeValueAsString(whole));
+      return;
+    }
+    for (Target target : targets) {
+      System.out.println(
+          (target.met() ? "met     " : "MISSED  ")
+              + target.name()
+              + ": "
+              + target.measured()
+              + " ("
+              + target.goal()
+              + ")");
+    }
+    figures.forEach((name, value) -> System.out.println(name + ": " + value));
+  }
+
+  private static double round(double value) {
+    return Math.rint(value * 10_000) / 10_000;
+  }
+}

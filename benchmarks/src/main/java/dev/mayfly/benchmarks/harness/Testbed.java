@@ -1,0 +1,142 @@
+package dev.mayfly.benchmarks.harness;
+
+import dev.mayfly.benchmarks.data.Answer;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Profile;
+import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.platform.admin.Meter;
+import dev.mayfly.platform.admin.PlatformClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster that a benchmark runs on: a temporary local one, or one that the user names. */
+public final class Testbed implements AutoCloseable {
+  private final MayflyClient client;
+  private final PlatformClient platform;
+  private final @Nullable LocalCluster local;
+  private final Path scratch;
+  private final boolean keep;
+  private final boolean temporary;
+  private final Thread onInterrupt = new Thread(this::release);
+
+  private Testbed(
+      Options options,
+      Path scratch,
+      @Nullable LocalCluster local,
+      Profile profile,
+      PlatformClient platform)
+      throws IOException {
+    this.client = MayflyClient.connect(profile);
+    this.platform = platform;
+    this.local = local;
+    this.scratch = scratch;
+    keep = options.keep;
+    temporary = options.cluster == null;
+    Runtime.getRuntime().addShutdownHook(onInterrupt);
+  }
+
+  /** Starts a cluster to the specification, unless the options name one. */
+  public static Testbed open(Options options, ClusterSpec spec) throws IOException {
+    Path scratch = Files.createTempDirectory("mayfly-bench-");
+    if (options.cluster != null && options.platform != null) {
+      return new Testbed(
+          options,
+          scratch,
+          null,
+          Profile.read(options.cluster),
+          new PlatformClient(options.platform, System.getenv()));
+    }
+    LocalCluster local =
+        options.cluster == null
+            ? LocalCluster.up(scratch.resolve("cluster"), spec)
+            : LocalCluster.open(options.cluster);
+    return new Testbed(
+        options,
+        scratch,
+        local,
+        local.profile(),
+        new PlatformClient(local.url("platform"), local.environment()));
+  }
+
+  public MayflyClient client() {
+    return client;
+  }
+
+  public PlatformClient platform() {
+    return platform;
+  }
+
+  /** The cluster's processes, which must be on this machine. */
+  public LocalCluster local() {
+    if (local == null) {
+      throw new IllegalArgumentException(
+          "this needs a cluster whose processes run on this machine");
+    }
+    return local;
+  }
+
+  /** Downloads a result, checks it and returns its number of rows. */
+  public int check(String output, Answer answer) throws IOException {
+    Path folder = scratch.resolve("result");
+    try {
+      return answer.check(client.download(output, folder));
+    } finally {
+      deleteTree(folder);
+    }
+  }
+
+  /** Waits until no invocation is running, so that the meter is final, and returns the meter. */
+  public Meter awaitIdle() throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(Duration.ofMinutes(3));
+    while (true) {
+      Meter meter = platform.meter();
+      if (meter.running() == 0) {
+        return meter;
+      }
+      if (Instant.now().isAfter(deadline)) {
+        throw new IOException(
+            meter.running() + " workers still run three minutes after the job's end");
+      }
+      Thread.sleep(50);
+    }
+  }
+
+  @Override
+  public void close() {
+    Runtime.getRuntime().removeShutdownHook(onInterrupt);
+    release();
+  }
+
+  private void release() {
+    client.close();
+    try {
+      if (local != null && temporary) {
+        local.down();
+      }
+      if (keep) {
+        Report.progress("The logs are in %s", scratch);
+      } else {
+        deleteTree(scratch);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static void deleteTree(Path root) throws IOException {
+    if (Files.exists(root)) {
+      try (Stream<Path> paths = Files.walk(root)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+}

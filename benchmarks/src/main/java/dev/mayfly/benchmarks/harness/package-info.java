@@ -1,0 +1,2 @@
+/** What every benchmark shares: a cluster to run on, timed runs, and the report. */
+package dev.mayfly.benchmarks.harness;
