@@ -1,0 +1,23 @@
+# Workers are invoked synchronously
+
+## Problem
+
+Lambda offers `Event`, which returns at once, and `RequestResponse`, which holds a connection for
+the worker's whole life. The scheduler needs no answer, since the worker dials back.
+
+## Options
+
+| | `Event` | `RequestResponse` |
+|---|---|---|
+| Over the concurrency limit | Accepted, and queued unseen for up to six hours | 429 at once |
+| A worker dies | Learnt from the reset, after 1.5 s of grace | Reported, so no grace |
+| A worker cannot dial back | Silence | Its own explanation comes back |
+| A worker crashes | Run again one and three minutes later, and billed | Not run again |
+| Cost to the scheduler | None | One more socket a worker |
+
+## Choice
+
+`RequestResponse` by default. With `Event` the fleet cannot tell "slow to start" from "over quota",
+so replacing late invocations piles more onto a queue that it cannot see. The answers are only
+hints: they are lost with a leader, and nothing that is safe depends on them. `Event` stays as an
+option for fleets so large that the second socket matters.
