@@ -99,18 +99,19 @@
         </executions>
       </plugin>
       <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <version>3.6.1</version>
         <executions>
           <execution>
             <id>packaged</id>
-            <phase>integration-test</phase>
             <goals>
-              <goal>test</goal>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
             </goals>
             <configuration>
-              <includes>
-                <include>**/*IT.java</include>
-              </includes>
+              <systemPropertyVariables>
+                <jar>${project.build.finalName}</jar>
+              </systemPropertyVariables>
             </configuration>
           </execution>
         </executions>

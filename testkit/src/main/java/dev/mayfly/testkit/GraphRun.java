@@ -1,0 +1,196 @@
+package dev.mayfly.testkit;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.client.submit.StageCode;
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.ListedSegment;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SegmentList;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.worker.lease.Saved.Sequel;
+import dev.mayfly.worker.task.Attempt;
+import dev.mayfly.worker.task.Sandbox;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.UUID;
+
+/** One run of a graph: the scheduler's part, played for one task at a time. */
+final class GraphRun {
+  private static final String WORKER = "test";
+  private static final int MOST_SPLITS = 4;
+
+  private enum Fault {
+    CHECKPOINT,
+    HAND_OFF,
+    KILL,
+    KILL_WHILE_SAVING
+  }
+
+  private final Sandbox sandbox;
+  private final Optional<Random> random;
+  private final String job = UUID.randomUUID().toString();
+  private final String folder = Layout.jobFolder(job);
+
+  /** The current stage's committed segments. */
+  private final SegmentList.Builder segments = SegmentList.newBuilder();
+
+  /** What the current task has written besides committed segments. */
+  private final Set<String> unpublished = new HashSet<>();
+
+  private long token;
+  private int faultGap;
+  private int checkpoints;
+  private int kills;
+  private int resumes;
+  private int splits;
+
+  /** With a source of randomness, it injects faults. */
+  GraphRun(Sandbox sandbox, Optional<Random> random) {
+    this.sandbox = sandbox;
+    this.random = random;
+  }
+
+  JobOutput run(TaskGraph graph) throws IOException {
+    try {
+      List<Blob> outputs = new ArrayList<>();
+      for (TaskGraph.Stage stage : graph.stages()) {
+        segments.clear();
+        Grant.Builder grant =
+            Grant.newBuilder().setCode(inline(StageCode.serialize(stage, _ -> {})));
+        grant.setLease(LeaseRef.newBuilder().setJob(job).setStage(outputs.size()));
+        stage.inputs().forEach(input -> grant.addInputs(outputs.get(input)));
+        for (int origin = 0; origin < stage.tasks().size(); origin++) {
+          TaskGraph.Task task = stage.tasks().get(origin);
+          grant.setLease(grant.getLease().toBuilder().setTask(origin)).setOrigin(origin);
+          grant.setStart(task.start()).setEnd(task.end()).setPayload(inline(task.payload()));
+          runWithSplits(grant.build(), stage.minSplit());
+        }
+        outputs.add(inline(segments.build().toByteArray()));
+      }
+      List<JobOutput.DataFile> files = new ArrayList<>();
+      for (ListedSegment segment : segments.getSegmentsList()) {
+        String key = segment.getObject().getKey();
+        files.add(
+            new JobOutput.DataFile(key, sandbox.store().get(key), segment.getObject().getRows()));
+      }
+      return new JobOutput(files, new JobOutput.Faults(checkpoints, kills, resumes, splits));
+    } finally {
+      sandbox.store().delete(keysUnder(folder));
+    }
+  }
+
+  /** Runs a planned task and its children in order of position, as segment lists have them. */
+  private void runWithSplits(Grant planned, long minSplit) throws IOException {
+    Deque<Grant> waiting = new ArrayDeque<>(List.of(planned));
+    int splitsBefore = splits;
+    faultGap = 2;
+    while (!waiting.isEmpty()) {
+      Grant.Builder task = waiting.pop().toBuilder();
+      while (!attempt(task)) {
+        long from = task.hasHead() ? task.getHead().getPosition() : task.getStart();
+        long cuts = task.getEnd() - from - 2 * minSplit + 1;
+        Random draw = random.orElseThrow();
+        if (minSplit > 0 && cuts > 0 && splits - splitsBefore < MOST_SPLITS && draw.nextBoolean()) {
+          long cut = from + minSplit + draw.nextLong(cuts);
+          waiting.push(task.clone().clearHead().setStart(cut).build());
+          task.setEnd(cut);
+          splits++;
+        }
+      }
+    }
+  }
+
+  /** Returns whether the task finished. Otherwise its head is where to resume. */
+  private boolean attempt(Grant.Builder task) throws IOException {
+    task.setLease(task.getLease().toBuilder().setToken(++token));
+    resumes += task.hasHead() ? 1 : 0;
+    int segmentsBefore = segments.getSegmentsCount();
+    ClassLoader loader = Thread.currentThread().getContextClassLoader();
+    boolean finished;
+    try (Attempt attempt = new Attempt(sandbox, task.build(), WORKER)) {
+      try {
+        attempt.restore();
+        finished = work(attempt, task);
+      } catch (Exception | LinkageError e) {
+        throw new TaskFailedException(task.getLease(), attempt.explain(e), e);
+      }
+    } finally {
+      Thread.currentThread().setContextClassLoader(loader);
+    }
+    sweep(task.getHead(), segmentsBefore);
+    return finished;
+  }
+
+  private boolean work(Attempt attempt, Grant.Builder task) throws Exception {
+    for (long steps = stepsUntilFault(); attempt.step(); ) {
+      if (--steps > 0) {
+        continue;
+      }
+      Fault fault = Fault.values()[random.orElseThrow().nextInt(Fault.values().length)];
+      if (fault != Fault.KILL) {
+        Checkpoint checkpoint = attempt.save(Sequel.CONTINUES).get().checkpoint();
+        if (fault != Fault.KILL_WHILE_SAVING) {
+          commit(task, checkpoint);
+          checkpoints++;
+        }
+      }
+      if (fault != Fault.CHECKPOINT) {
+        kills += fault == Fault.HAND_OFF ? 0 : 1;
+        return false;
+      }
+      steps = stepsUntilFault();
+    }
+    commit(task, attempt.save(Sequel.FINISHES).get().checkpoint());
+    return true;
+  }
+
+  /** The gaps grow, so that short tasks meet faults and long ones still end soon. */
+  private long stepsUntilFault() {
+    if (random.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    faultGap = Math.min(faultGap + 1 + faultGap / 4, 1 << 30);
+    return 1L + random.get().nextInt(faultGap - 1);
+  }
+
+  private void commit(Grant.Builder task, Checkpoint checkpoint) {
+    for (ObjectRef segment : checkpoint.getSegmentsList()) {
+      segments.addSegments(
+          ListedSegment.newBuilder().setObject(segment).setOrigin(task.getOrigin()));
+    }
+    task.setHead(checkpoint.toBuilder().clearSegments());
+  }
+
+  /** Deletes what the head does not name, so that a task that forgot to keep an object fails. */
+  private void sweep(Checkpoint head, int segmentsBefore) throws IOException {
+    unpublished.addAll(keysUnder(folder + Layout.attemptFolder(token, WORKER)));
+    for (int i = segmentsBefore; i < segments.getSegmentsCount(); i++) {
+      unpublished.remove(segments.getSegments(i).getObject().getKey());
+    }
+    Set<String> dead = new HashSet<>(unpublished);
+    dead.remove(folder + head.getState().getStored().getName());
+    head.getKeptList().forEach(kept -> dead.remove(kept.getKey()));
+    sandbox.store().delete(List.copyOf(dead));
+    unpublished.removeAll(dead);
+  }
+
+  private List<String> keysUnder(String prefix) throws IOException {
+    return sandbox.store().list(prefix).stream().map(ObjectInfo::key).toList();
+  }
+
+  private static Blob inline(byte[] bytes) {
+    return Blob.newBuilder().setInline(ByteString.copyFrom(bytes)).build();
+  }
+}

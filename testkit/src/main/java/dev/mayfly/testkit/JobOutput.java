@@ -1,0 +1,50 @@
+package dev.mayfly.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+
+/**
+ * What a job would have published, and what it went through.
+ *
+ * @param files in the manifest's order
+ */
+public record JobOutput(List<DataFile> files, Faults faults) {
+  public JobOutput {
+    files = List.copyOf(files);
+  }
+
+  /** One output file. */
+  public record DataFile(String key, byte[] bytes, long rows) {
+    /** The content, as UTF-8. */
+    public String text() {
+      return new String(bytes, UTF_8);
+    }
+  }
+
+  /**
+   * The faults that fired, so that a test can check that it proved something.
+   *
+   * @param kills attempts whose work since their last checkpoint was discarded
+   * @param resumes attempts that started from a checkpoint
+   */
+  public record Faults(int checkpoints, int kills, int resumes, int splits) {}
+
+  /** The lines of every file, in order, headers included. */
+  public List<String> lines() {
+    return files.stream().flatMap(file -> file.text().lines()).toList();
+  }
+
+  /** The lines in sorted order, without the header line of each {@code .csv} file. */
+  public List<String> sortedLines() {
+    return files.stream()
+        .flatMap(file -> file.text().lines().skip(file.key().endsWith(".csv") ? 1 : 0))
+        .sorted()
+        .toList();
+  }
+
+  /** The rows that the files' writers counted. */
+  public long rows() {
+    return files.stream().mapToLong(DataFile::rows).sum();
+  }
+}

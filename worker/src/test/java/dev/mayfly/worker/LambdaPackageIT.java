@@ -1,0 +1,89 @@
+package dev.mayfly.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.worker.lambda.Handler;
+import dev.mayfly.worker.training.LoopbackRuntimeApi.Result;
+import dev.mayfly.worker.training.LoopbackScheduler.Peer;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Lambda package under AWS's own runtime interface client, whose native part needs Linux. */
+@EnabledOnOs(OS.LINUX)
+class LambdaPackageIT {
+  @TempDir Path scratch;
+
+  @Test
+  void runsTasksUnderTheRuntimeInterfaceClient() throws Exception {
+    Map<String, String> environment =
+        Map.of(
+            "LAMBDA_TASK_ROOT", unpack().toString(),
+            "AWS_REGION", "us-east-1",
+            "AWS_LAMBDA_FUNCTION_NAME", "mayfly-worker",
+            "AWS_LAMBDA_FUNCTION_VERSION", "$LATEST",
+            "AWS_LAMBDA_FUNCTION_MEMORY_SIZE", "1536",
+            "AWS_LAMBDA_LOG_GROUP_NAME", "group",
+            "AWS_LAMBDA_LOG_STREAM_NAME", "stream");
+    String client =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .filter(entry -> entry.contains("aws-lambda-java-"))
+            .collect(Collectors.joining(File.pathSeparator));
+    try (Stand stand =
+        new Stand(
+            scratch,
+            environment,
+            "--enable-native-access=ALL-UNNAMED",
+            "--add-opens=java.base/java.util=ALL-UNNAMED",
+            "-cp",
+            client,
+            "com.amazonaws.services.lambda.runtime.api.client.AWSLambda",
+            Handler.class.getName() + "::handleRequest")) {
+      stand.api.invoke("\"something else\"", Duration.ofMinutes(1));
+      Result refusal = stand.api.result();
+      assertThat(refusal.kind()).isEqualTo("error");
+      assertThat(refusal.body()).contains("Mayfly.BadPayload");
+
+      for (int i = 0; i < 2; i++) {
+        try (Peer peer = stand.invoke(Duration.ofMinutes(1))) {
+          assertThat(peer.hello().getMemoryMb()).isEqualTo(1536);
+          assertThat(peer.hello().getTimeLeftMs()).isBetween(1L, 60_000L);
+          peer.grant(
+              stand
+                  .grants
+                  .of(Tasks.printsAndWrites("hello"), 0, 1)
+                  .setJar(stand.grants.stored(JobJar.bytes())));
+          Commit commit = peer.commit();
+          assertThat(stand.store.get(commit.getCheckpoint().getSegments(0).getKey()))
+              .containsExactly(7);
+          peer.dismiss();
+          assertThat(stand.api.result().body()).contains("\"ended\":\"dismissed\"");
+        }
+      }
+    }
+  }
+
+  private Path unpack() throws IOException {
+    Path lib = Files.createDirectories(scratch.resolve("task/lib"));
+    Path zip = Stand.TARGET.resolve(System.getProperty("jar") + "-lambda.zip");
+    try (FileSystem archive = FileSystems.newFileSystem(zip);
+        Stream<Path> jars = Files.list(archive.getPath("lib"))) {
+      for (Path jar : jars.toList()) {
+        Files.copy(jar, lib.resolve(jar.getFileName().toString()));
+      }
+    }
+    return lib.getParent();
+  }
+}

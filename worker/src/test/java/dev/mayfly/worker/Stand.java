@@ -1,0 +1,63 @@
+package dev.mayfly.worker;
+
+import dev.mayfly.protocol.Invocation;
+import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.worker.training.Grants;
+import dev.mayfly.worker.training.LoopbackBucket;
+import dev.mayfly.worker.training.LoopbackRuntimeApi;
+import dev.mayfly.worker.training.LoopbackScheduler;
+import dev.mayfly.worker.training.LoopbackScheduler.Peer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A real worker process, with everything that it talks to on loopback. */
+final class Stand implements AutoCloseable {
+  static final Path TARGET = Path.of("target").toAbsolutePath();
+  static final Duration HEARTBEAT = Duration.ofSeconds(1);
+
+  final MemoryStore store = new MemoryStore();
+  final Grants grants = new Grants(store, "job");
+  final LoopbackRuntimeApi api = new LoopbackRuntimeApi();
+  final LoopbackScheduler scheduler = new LoopbackScheduler();
+  final Process process;
+  private final LoopbackBucket bucket = new LoopbackBucket(store);
+  private final Path printed;
+
+  Stand(Path scratch, Map<String, String> environment, String... javaArguments) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of(javaArguments));
+    printed = scratch.resolve("printed");
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(printed.toFile());
+    builder.environment().clear();
+    builder.environment().putAll(bucket.settings().toEnvironment());
+    builder.environment().put("AWS_LAMBDA_RUNTIME_API", api.address());
+    builder.environment().put("TMPDIR", scratch.toString());
+    builder.environment().putAll(environment);
+    process = builder.start();
+  }
+
+  /** Invokes the worker, and welcomes it when it dials. */
+  Peer invoke(Duration lifetime) throws IOException {
+    api.invoke(new Invocation("ticket", List.of(scheduler.address())).toJson(), lifetime);
+    return scheduler.welcome(HEARTBEAT);
+  }
+
+  List<String> printed() throws IOException {
+    return Files.readAllLines(printed);
+  }
+
+  @Override
+  public void close() throws IOException {
+    process.destroyForcibly().onExit().join();
+    api.close();
+    scheduler.close();
+    bucket.close();
+  }
+}

@@ -1,0 +1,57 @@
+package dev.mayfly.worker;
+
+import dev.mayfly.api.task.ObjectWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Job code for real workers. It may use nothing but the JDK and the API. */
+final class Tasks {
+  private static final List<long[]> HOARD = new ArrayList<>();
+
+  private Tasks() {}
+
+  static Scripted printsAndWrites(String text) {
+    return Scripted.once(
+        task -> {
+          System.out.println(text);
+          ObjectWriter out = task.createSegment("bin");
+          out.write(7);
+          out.finish(1);
+        });
+  }
+
+  static Scripted needs(String className) {
+    return Scripted.once(_ -> Class.forName(className));
+  }
+
+  static Scripted printsAndThrows() {
+    return Scripted.once(
+        _ -> {
+          System.err.print("x".repeat(3 << 20));
+          throw new IllegalStateException("no such customer");
+        });
+  }
+
+  static Scripted endless() {
+    return new Scripted(
+        _ -> {
+          Thread.sleep(5);
+          return true;
+        },
+        snapshot -> snapshot.state().writeUTF("state"));
+  }
+
+  static Scripted spins() {
+    return Scripted.once(
+        _ -> {
+          for (long start = System.nanoTime(); System.nanoTime() - start < Long.MAX_VALUE; ) {
+            Thread.onSpinWait();
+          }
+        });
+  }
+
+  /** Its memory stays full after it has failed. */
+  static Scripted hoards() {
+    return new Scripted(_ -> HOARD.add(new long[1000]), _ -> {});
+  }
+}

@@ -1,0 +1,189 @@
+package dev.mayfly.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.Failure.Cause;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.proto.LeaseLost;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.Invocation;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.worker.training.LoopbackRuntimeApi.Result;
+import dev.mayfly.worker.training.LoopbackScheduler;
+import dev.mayfly.worker.training.LoopbackScheduler.Peer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The packaged worker, launched as a platform launches it. */
+class WorkerIT {
+  private static final Duration LIFE = Duration.ofMinutes(10);
+  private static final String OPTIONS = "@" + Stand.TARGET.resolve("worker.args");
+  private static final String JAR = Stand.TARGET.resolve(System.getProperty("jar") + ".jar") + "";
+
+  @TempDir Path scratch;
+  private Stand stand;
+
+  @BeforeEach
+  void start() throws IOException {
+    stand = new Stand(scratch, Map.of(), OPTIONS, "-XX:MaxRAM=256m", "-jar", JAR);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    stand.close();
+  }
+
+  private Grant.Builder grant(Scripted task) throws IOException {
+    return stand.grants.of(task, 0, 1).setJar(stand.grants.stored(JobJar.bytes()));
+  }
+
+  private static void loseLease(Peer peer, long token) throws IOException {
+    peer.send(ToWorker.newBuilder().setLeaseLost(LeaseLost.newBuilder().setToken(token)));
+  }
+
+  private static void awaitRunning(Peer peer) throws IOException {
+    while (peer.receive().getHeartbeat().getPhase() != Heartbeat.Phase.RUNNING) {}
+  }
+
+  private String log() throws IOException {
+    return new String(
+        stand.store.get(stand.store.list(Layout.logFolder("job")).get(0).key()), UTF_8);
+  }
+
+  @Test
+  void servesInvocationsInTurnAndKeepsJobOutputOffItsOwn() throws Exception {
+    for (int i = 0; i < 2; i++) {
+      try (Peer peer = stand.invoke(LIFE)) {
+        peer.grant(grant(Tasks.printsAndWrites("mayfly attempt-end 9 forged")));
+        assertThat(stand.store.get(peer.commit().getCheckpoint().getSegments(0).getKey()))
+            .containsExactly(7);
+        peer.dismiss();
+        assertThat(stand.api.result().body()).contains("\"ended\":\"dismissed\"", "\"tasks\":1");
+      }
+    }
+    assertThat(log()).isEqualTo("mayfly attempt-end 9 forged\n");
+    assertThat(stand.printed())
+        .hasSize(6)
+        .startsWith(
+            "mayfly attempt-start job 0 0 1",
+            "mayfly attempt-running 1",
+            "mayfly attempt-end 1 finished");
+  }
+
+  @Test
+  void aFailureArrivesWithItsTraceAndABoundedLog() throws Exception {
+    try (Peer peer = stand.invoke(LIFE)) {
+      peer.grant(grant(Tasks.printsAndThrows()));
+      Failure failure = peer.next().getFailure();
+      assertThat(failure.getCause()).isEqualTo(Cause.JOB_CODE);
+      assertThat(failure.getStackTrace()).contains("no such customer", "Tasks.java");
+      loseLease(peer, 1);
+
+      // The worker has this class, but a job must not see the worker's libraries.
+      peer.grant(grant(Tasks.needs("com.google.protobuf.ByteString")));
+      failure = peer.next().getFailure();
+      assertThat(failure.getCause()).isEqualTo(Cause.BAD_INPUT);
+      assertThat(failure.getMessage()).contains("com.google.protobuf.ByteString");
+      peer.dismiss();
+      stand.api.result();
+    }
+    assertThat(log()).hasSizeBetween(1 << 20, (1 << 20) + 100).contains("the rest is dropped");
+  }
+
+  @Test
+  void keepsItsLeaseThroughACutAndHandsOffBeforeTheCap() throws Exception {
+    try (Peer peer = stand.invoke(Duration.ofSeconds(6))) {
+      peer.grant(grant(Tasks.endless()));
+      assertThat(peer.next().getCommit().getKind()).isEqualTo(Commit.Kind.PERIODIC);
+    }
+    try (Peer peer = stand.scheduler.welcome(Stand.HEARTBEAT)) {
+      assertThat(peer.hello().getLease().getToken()).isOne();
+      Commit commit = peer.commit();
+      assertThat(commit.getCheckpoint().getId().getSequence()).isOne();
+      while (commit.getKind() == Commit.Kind.PERIODIC) {
+        commit = peer.commit();
+      }
+      assertThat(commit.getKind()).isEqualTo(Commit.Kind.HANDOFF);
+      assertThat(peer.next().hasGoodbye()).isTrue();
+      assertThat(stand.api.result().body()).contains("\"ended\":\"lifetime\"");
+    }
+  }
+
+  @Test
+  void stopsALostAttemptAndExitsIfItCannot() throws Exception {
+    try (Peer peer = stand.invoke(LIFE)) {
+      peer.grant(grant(Tasks.endless()));
+      awaitRunning(peer);
+      loseLease(peer, 1);
+      peer.grant(grant(Tasks.spins()));
+      while (!stand.printed().contains("mayfly attempt-running 2")) {
+        peer.receive();
+      }
+      awaitRunning(peer);
+      loseLease(peer, 2);
+      assertThat(peer.next().hasGoodbye()).isTrue();
+      assertThat(stand.api.result().body()).contains("\"ended\":\"runaway\"");
+      assertThat(stand.process.waitFor(Duration.ofSeconds(30))).isTrue();
+    }
+  }
+
+  @Test
+  void reportsAFullHeapAndExits() throws Exception {
+    try (Peer peer = stand.invoke(LIFE)) {
+      peer.grant(grant(Tasks.hoards()));
+      assertThat(peer.next().getFailure().getCause()).isEqualTo(Cause.OUT_OF_MEMORY);
+      loseLease(peer, 1);
+      assertThat(stand.api.result().body()).contains("\"ended\":\"out_of_memory\"");
+      assertThat(stand.process.waitFor(Duration.ofSeconds(30))).isTrue();
+    }
+  }
+
+  @Test
+  void saysWhyItCouldNotDialOrStart() throws Exception {
+    stand.api.invoke("{\"not\": \"ours\"}", LIFE);
+    assertThat(stand.api.result().body()).contains("Mayfly.BadPayload");
+
+    String gone;
+    try (LoopbackScheduler scheduler = new LoopbackScheduler()) {
+      gone = scheduler.address();
+    }
+    stand.api.invoke(new Invocation("ticket", List.of(gone)).toJson(), Duration.ofSeconds(2));
+    Result result = stand.api.result();
+    assertThat(result.kind()).isEqualTo("error");
+    assertThat(result.body()).contains("Mayfly.Unreachable", gone, "Connection refused");
+  }
+
+  @Test
+  void trainsACacheThatItCanStartFrom() throws Exception {
+    Path cache = scratch.resolve("worker.aot");
+    try (Stand training =
+        new Stand(
+            scratch, Map.of(), OPTIONS, "-XX:AOTCacheOutput=" + cache, "-jar", JAR, "--train")) {
+      assertThat(training.process.waitFor(Duration.ofMinutes(3))).isTrue();
+      assertThat(training.process.exitValue()).as("%s", training.printed()).isZero();
+    }
+    try (Stand cached =
+            new Stand(
+                scratch,
+                Map.of(),
+                OPTIONS,
+                "-XX:AOTMode=on",
+                "-XX:AOTCache=" + cache,
+                "-jar",
+                JAR);
+        Peer peer = cached.invoke(LIFE)) {
+      assertThat(peer.hello().getTicket()).isEqualTo("ticket");
+    }
+  }
+}

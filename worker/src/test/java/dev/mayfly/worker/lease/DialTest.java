@@ -1,0 +1,93 @@
+package dev.mayfly.worker.lease;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.Redirect;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.worker.lease.Action.Dial;
+import dev.mayfly.worker.lease.Action.End;
+import dev.mayfly.worker.lease.Action.Reason;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class DialTest {
+  private static final Duration LIFE = ofMinutes(10);
+
+  @Test
+  void aMemberThatHangsDoesNotHoldUpTheOthers() {
+    Rig rig = new Rig(LIFE, 1);
+    rig.pass(ofMillis(500));
+    assertThat(rig.all(Dial.class)).extracting(Dial::address).containsExactly("a:1", "b:1", "c:1");
+
+    rig.welcome();
+    assertThat(rig.all(Action.Close.class)).extracting(Action.Close::connection).containsOnly(1, 2);
+  }
+
+  @Test
+  void followsARedirectAtOnce() {
+    Rig rig = new Rig(LIFE, 1);
+    rig.connection = 1;
+    rig.receive(ToWorker.newBuilder().setRedirect(Redirect.newBuilder().setLeader("new:1")));
+    assertThat(rig.all(Dial.class)).extracting(Dial::address).containsExactly("a:1", "new:1");
+  }
+
+  @Test
+  void triesEveryMemberWithinASecondThroughALongElection() {
+    for (int seed = 0; seed < 20; seed++) {
+      Rig rig = Rig.working(LIFE, seed);
+      Duration lastTry = Duration.ZERO;
+      for (int refused = 0; rig.now.compareTo(ofSeconds(8)) < 0; refused++) {
+        if (refused == rig.all(Dial.class).size()) {
+          rig.await(Dial.class);
+        }
+        Dial dial = rig.all(Dial.class).get(refused);
+        lastTry = dial.address().equals("c:1") ? rig.now : lastTry;
+        assertThat(rig.now.minus(lastTry)).isLessThan(ofSeconds(1));
+        rig.keeper.closed(dial.connection(), "refused", rig.now);
+      }
+      assertThat(rig.all(Dial.class)).hasSizeBetween(24, 70);
+    }
+  }
+
+  @Test
+  void redialsASilentLeaderWithItsLease() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.answersHeartbeats = false;
+    assertThat(rig.await(Dial.class).address()).isEqualTo("a:1");
+    assertThat(rig.now).isBetween(ofSeconds(2), ofMillis(3250));
+
+    rig.welcome();
+    assertThat(rig.sent(FromWorker::hasHello).getLast().getHello().getLease().getToken()).isOne();
+    assertThat(rig.all(Action.Stop.class)).isEmpty();
+  }
+
+  @Test
+  void itsOwnPauseIsNoReasonToRedial() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.now = ofSeconds(6);
+    rig.pass(ofSeconds(1));
+    assertThat(rig.all(Dial.class)).hasSize(1);
+  }
+
+  @Test
+  void saysWhichAddressFailedAndHow() {
+    Rig rig = new Rig(LIFE, 1);
+    End end = rig.await(End.class);
+    assertThat(end.reason()).isEqualTo(Reason.UNREACHABLE);
+    assertThat(end.detail()).contains("a:1: no answer", "b:1: no answer", "c:1: no answer");
+    assertThat(rig.now).isLessThan(ofSeconds(20));
+  }
+
+  @Test
+  void worksOnForOverAMinuteWhenCutOff() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.keeper.closed(rig.connection, "reset", rig.now);
+    rig.await(Action.Stop.class);
+    assertThat(rig.now).isBetween(ofSeconds(61), ofSeconds(120));
+    assertThat(rig.all(End.class)).extracting(End::reason).containsExactly(Reason.UNREACHABLE);
+  }
+}

@@ -1,0 +1,206 @@
+package dev.mayfly.worker.lease;
+
+import static dev.mayfly.worker.lease.Saved.Sequel.CONTINUES;
+import static dev.mayfly.worker.lease.Saved.Sequel.FINISHES;
+import static dev.mayfly.worker.lease.Saved.Sequel.STOPS;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.Failure.Cause;
+import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.Heartbeat.Phase;
+import dev.mayfly.proto.Slice;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.proto.Yield;
+import dev.mayfly.worker.lease.Action.End;
+import dev.mayfly.worker.lease.Action.How;
+import dev.mayfly.worker.lease.Action.Reason;
+import dev.mayfly.worker.lease.Action.Save;
+import dev.mayfly.worker.lease.Action.Start;
+import dev.mayfly.worker.lease.Action.Stop;
+import java.time.Duration;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LeaseKeeperTest {
+  private static final Duration LIFE = ofMinutes(10);
+  private static final ToWorker.Builder YIELD =
+      ToWorker.newBuilder().setYield(Yield.newBuilder().setToken(1));
+
+  @Test
+  void sendsOneCommitAtATimeAndRepeatsItAfterARedial() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.await(Save.class);
+    rig.save(CONTINUES);
+    rig.save(FINISHES);
+    assertThat(rig.commits()).hasSize(1);
+
+    rig.keeper.closed(rig.connection, "reset", rig.now);
+    rig.await(Action.Dial.class);
+    rig.welcome();
+    Commit first = rig.commits().getFirst();
+    assertThat(rig.commits().get(1).getCheckpoint()).isEqualTo(first.getCheckpoint());
+
+    rig.acknowledge(first);
+    rig.acknowledge(first);
+    assertThat(rig.commits()).hasSize(3);
+    assertThat(rig.all(Stop.class)).isEmpty();
+    Commit last = rig.commits().getLast();
+    assertThat(last.getCheckpoint().getPredecessor()).isEqualTo(first.getCheckpoint().getId());
+    rig.acknowledge(last);
+    assertThat(rig.all(Stop.class)).containsExactly(new Stop(1, How.FINISHED));
+  }
+
+  @Test
+  void aLostAttemptCommitsNothingAndTheNextWaitsForItToStop() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.loseLease(1);
+    rig.grant(Grant.newBuilder(), 1);
+    rig.grant(Grant.newBuilder(), 2);
+    rig.save(FINISHES);
+    assertThat(rig.commits()).isEmpty();
+    assertThat(rig.all(Start.class)).hasSize(1);
+
+    rig.keeper.stopped(1, rig.now);
+    assertThat(rig.all(Start.class).getLast().grant().getLease().getToken()).isEqualTo(2);
+  }
+
+  @Test
+  void codeThatWillNotStopEndsTheProcessAndReturnsTheNextTask() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.grant(Grant.newBuilder(), 2);
+    assertThat(rig.await(End.class).reason()).isEqualTo(Reason.RUNAWAY);
+    assertThat(rig.failure().getLease().getToken()).isEqualTo(2);
+    assertThat(rig.failure().getCause()).isEqualTo(Cause.RETURNED);
+  }
+
+  @Test
+  void yieldsAtACheckpointAndStaysAvailable() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.receive(YIELD);
+    assertThat(rig.all(Save.class)).containsExactly(new Save(1, true));
+    rig.save(STOPS);
+    assertThat(rig.commits().getLast().getKind()).isEqualTo(Commit.Kind.YIELDED);
+    assertThat(rig.commits().getLast().getTimeLeftMs()).isPositive();
+  }
+
+  @Test
+  void aYieldBeforeTheFirstStepReturnsTheTask() {
+    Rig rig = new Rig(LIFE, 1).welcome();
+    rig.grant(Grant.newBuilder(), 1);
+    rig.receive(YIELD);
+    assertThat(rig.failure().getCause()).isEqualTo(Cause.RETURNED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 20, 600})
+  void handsOffLateInItsLifeAtTheTimeItAnnounced(int seconds) {
+    Duration life = ofSeconds(seconds);
+    TreeSet<Duration> moments = new TreeSet<>();
+    for (int seed = 0; seed < 8; seed++) {
+      Rig rig = Rig.working(life, seed);
+      long announced = rig.sent(FromWorker::hasHello).getLast().getHello().getTimeLeftMs();
+      workUntilHandOff(rig, Duration.ZERO);
+      assertThat(rig.now.toMillis()).isEqualTo(announced);
+      moments.add(rig.now);
+      rig.save(STOPS);
+      assertThat(rig.commits().getLast().getKind()).isEqualTo(Commit.Kind.HANDOFF);
+      rig.acknowledge(rig.commits().getLast());
+      assertThat(rig.sent(FromWorker::hasGoodbye)).hasSize(1);
+      assertThat(rig.all(End.class)).extracting(End::reason).containsExactly(Reason.LIFETIME);
+    }
+    assertThat(moments.first()).isGreaterThan(Times.scale(life, 0.6));
+    assertThat(moments.last()).isLessThan(life.minus(ofMillis(700)));
+    assertThat(moments.last().minus(moments.first())).isGreaterThan(life.dividedBy(30));
+  }
+
+  @Test
+  void aSlowSaveMovesTheHandOffEarlier() {
+    Rig rig = Rig.working(LIFE, 1);
+    workUntilHandOff(rig, ofSeconds(80));
+    assertThat(LIFE.minus(rig.now)).isGreaterThan(ofSeconds(160));
+  }
+
+  @Test
+  void cheapCheckpointsComeOftenButNeverWithinFiveSecondsAndDearOnesRarely() {
+    Rig cheap = Rig.working(LIFE, 1);
+    workUntilHandOff(cheap, Duration.ZERO);
+    assertThat(cheap.commits()).hasSizeBetween(60, 600 / 5);
+
+    Rig dear = Rig.working(LIFE, 1);
+    workUntilHandOff(dear, ofSeconds(4));
+    assertThat(dear.commits()).hasSizeBetween(2, 6);
+  }
+
+  private static void workUntilHandOff(Rig rig, Duration saveTime) {
+    while (!rig.await(Save.class).last()) {
+      rig.pass(saveTime);
+      rig.save(CONTINUES, saveTime, 1000);
+      rig.acknowledge(rig.commits().getLast());
+    }
+  }
+
+  @Test
+  void aStepThatDoesNotReturnIsReportedBeforeTheCap() {
+    Rig rig = Rig.working(ofSeconds(20), 1);
+    rig.await(End.class);
+    assertThat(rig.failure().getCause()).isEqualTo(Cause.OUT_OF_TIME);
+    assertThat(rig.now).isLessThan(ofSeconds(20));
+  }
+
+  @Test
+  void aRestoreThatFillsALifetimeFailsClearly() {
+    Rig rig = new Rig(ofSeconds(20), 1).welcome();
+    rig.grant(withState(300_000_000), 1);
+    rig.await(Stop.class);
+    assertThat(rig.failure().getCause()).isEqualTo(Cause.OUT_OF_TIME);
+    assertThat(rig.failure().getMessage()).contains("restoring took", "300000000 bytes", "20.0 s");
+  }
+
+  @Test
+  void anOldWorkerReturnsATaskThatItCouldOnlyRestore() {
+    Rig rig = new Rig(ofSeconds(60), 1).welcome();
+    rig.pass(ofSeconds(35));
+    rig.grant(withState(300_000_000), 1);
+    assertThat(rig.all(Start.class)).isEmpty();
+    assertThat(rig.failure().getCause()).isEqualTo(Cause.RETURNED);
+    assertThat(rig.failure().getTimeLeftMs()).isZero();
+  }
+
+  private static Grant.Builder withState(long bytes) {
+    Blob.Builder state = Blob.newBuilder().setStored(Slice.newBuilder().setLength(bytes));
+    return Grant.newBuilder().setHead(Checkpoint.newBuilder().setState(state));
+  }
+
+  @Test
+  void aFetchMayCrawlButNotStall() {
+    Rig rig = new Rig(LIFE, 1).welcome();
+    rig.grant(Grant.newBuilder(), 1);
+    for (int bytes = 1; bytes < 10; bytes++) {
+      rig.keeper.progressed(1, Phase.FETCHING, 0, bytes);
+      rig.pass(ofSeconds(10));
+    }
+    assertThat(rig.all(Stop.class)).isEmpty();
+    rig.await(Stop.class);
+    assertThat(rig.failure().getCause()).isEqualTo(Cause.STORAGE);
+  }
+
+  @Test
+  void reportsRunningOutOfMemoryAndThenEnds() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.keeper.failed(1, Failure.newBuilder().setCause(Cause.OUT_OF_MEMORY).build(), rig.now);
+    assertThat(rig.failure().getTimeLeftMs()).isZero();
+    assertThat(rig.all(End.class)).isEmpty();
+    rig.loseLease(1);
+    assertThat(rig.all(End.class)).extracting(End::reason).containsExactly(Reason.OUT_OF_MEMORY);
+  }
+}

@@ -1,0 +1,194 @@
+package dev.mayfly.worker.task;
+
+import static dev.mayfly.worker.lease.Saved.Sequel.CONTINUES;
+import static dev.mayfly.worker.lease.Saved.Sequel.FINISHES;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.Failure.Cause;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.Limits;
+import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.worker.Scripted;
+import dev.mayfly.worker.training.Grants;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AttemptTest {
+  private static final String FOLDER = Layout.jobFolder("job");
+
+  private final MemoryStore store = new MemoryStore();
+  private final Grants grants = new Grants(store, "job");
+  private Sandbox sandbox;
+
+  @BeforeEach
+  void open(@TempDir Path scratch) {
+    sandbox = new Sandbox(store, getClass().getClassLoader(), scratch, 100 << 20);
+  }
+
+  @AfterEach
+  void close() {
+    sandbox.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, Limits.INLINE_STATE, Limits.INLINE_STATE + 1, 8 << 20, (24 << 20) + 7})
+  void stateOfAnySizeComesBackAndIsWrittenOutExactly(int size) throws Exception {
+    Grant.Builder grant = copiesItsState(size);
+    Checkpoint head = checkpoint(grant);
+    assertThat(head.getState().hasStored()).isEqualTo(size > Limits.INLINE_STATE);
+
+    Checkpoint last = finish(grants.again(grant).setHead(head));
+    assertThat(store.get(last.getSegments(0).getKey())).isEqualTo(noise(size));
+  }
+
+  @Test
+  void missingOrCorruptStateIsALostObject() throws Exception {
+    Grant.Builder grant = copiesItsState(100_000);
+    grant.setHead(checkpoint(grant));
+    String key = FOLDER + grant.getHead().getState().getStored().getName();
+    store.put(key, new byte[100_000]);
+    assertLost(failure(grants.again(grant)), key);
+    store.delete(List.of(key));
+    assertLost(failure(grants.again(grant)), key);
+  }
+
+  @Test
+  void aCorruptPayloadIsALostObjectAndIsNotCached() throws Exception {
+    Grant.Builder grant = grants.of(Scripted.once(_ -> {}), 0, 1);
+    grant.setPayload(grants.stored(noise(50_000)));
+    String key = FOLDER + grant.getPayload().getStored().getName();
+    store.put(key, new byte[50_000]);
+    assertLost(failure(grant), key);
+    assertLost(failure(grants.again(grant)), key);
+  }
+
+  @Test
+  void aWarmSandboxKeepsAPayloadThatNoTaskCanSpoil() throws Exception {
+    Scripted scribbles =
+        Scripted.once(
+            task -> {
+              assertThat(task.payload()).isEqualTo(noise(50_000));
+              task.payload()[0]++;
+            });
+    Grant.Builder grant = grants.of(scribbles, 0, 1).setPayload(grants.stored(noise(50_000)));
+    finish(grant);
+    store.delete(List.of(FOLDER + grant.getPayload().getStored().getName()));
+    assertThat(finish(grants.again(grant)).getPosition()).isOne();
+  }
+
+  @Test
+  void aTaskThatChokesOnACorruptSegmentIsNotBlamed() throws Exception {
+    store.put("segment", new byte[1000]);
+    Scripted chokes =
+        Scripted.once(
+            task -> {
+              task.read(new StoredObject("segment", 1000, 42, 0), 0, 1000).readNBytes(4);
+              throw new IllegalStateException("unknown magic number");
+            });
+    assertLost(failure(grants.of(chokes, 0, 1)), "segment");
+  }
+
+  @Test
+  void aChangedInputIsBadInputHoweverItIsWrapped() throws Exception {
+    store.put("logs/a.csv", new byte[10]);
+    Scripted reads =
+        Scripted.once(
+            task -> {
+              try {
+                task.read(new InputFile("logs/a.csv", 10, "\"older\""), 0, 10).readAllBytes();
+              } catch (RuntimeException e) {
+                throw new UncheckedIOException(new IOException(e));
+              }
+            });
+    Failure failure = failure(grants.of(reads, 0, 1));
+    assertThat(failure.getCause()).isEqualTo(Cause.BAD_INPUT);
+    assertThat(failure.getMessage()).contains("logs/a.csv has changed");
+  }
+
+  @Test
+  void aSegmentLeftOpenFailsTheTaskInsteadOfLosingRows() throws Exception {
+    Failure failure = failure(grants.of(Scripted.once(t -> t.createSegment("csv").write(1)), 0, 1));
+    assertThat(failure.getMessage()).contains("left a segment open");
+  }
+
+  @Test
+  void aFailedUploadFailsTheCheckpoint() throws Exception {
+    // The store refuses a key this long.
+    Scripted writes = Scripted.once(task -> task.createSegment("csv".repeat(1000)).finish(0));
+    assertThat(failure(grants.of(writes, 0, 1)).getCause()).isEqualTo(Cause.STORAGE);
+  }
+
+  private Grant.Builder copiesItsState(int size) throws IOException {
+    Scripted task =
+        new Scripted(
+            context -> {
+              if (context.savedState().isEmpty()) {
+                return true;
+              }
+              ObjectWriter out = context.createSegment("bin");
+              out.finish(context.savedState().get().transferTo(out));
+              return false;
+            },
+            snapshot -> {
+              byte[] bytes = noise(size);
+              for (int i = 0; i < size / 2; i++) {
+                snapshot.state().write(bytes[i]);
+              }
+              snapshot.state().write(bytes, size / 2, size - size / 2);
+            });
+    return grants.of(task, 0, 1);
+  }
+
+  private static byte[] noise(int size) {
+    byte[] bytes = new byte[size];
+    new Random(size).nextBytes(bytes);
+    return bytes;
+  }
+
+  private static void assertLost(Failure failure, String key) {
+    assertThat(failure.getCause()).isEqualTo(Cause.LOST_OBJECT);
+    assertThat(failure.getLostKey()).isEqualTo(key);
+  }
+
+  private Checkpoint checkpoint(Grant.Builder grant) throws Exception {
+    try (Attempt attempt = new Attempt(sandbox, grant.build(), "w")) {
+      attempt.restore();
+      assertThat(attempt.step()).isTrue();
+      return attempt.save(CONTINUES).get().checkpoint();
+    }
+  }
+
+  private Checkpoint finish(Grant.Builder grant) throws Exception {
+    try (Attempt attempt = new Attempt(sandbox, grant.build(), "w")) {
+      return finish(attempt);
+    }
+  }
+
+  private static Checkpoint finish(Attempt attempt) throws Exception {
+    attempt.restore();
+    assertThat(attempt.step()).isFalse();
+    return attempt.save(FINISHES).get().checkpoint();
+  }
+
+  private Failure failure(Grant.Builder grant) {
+    try (Attempt attempt = new Attempt(sandbox, grant.build(), "w")) {
+      return attempt.explain(catchThrowable(() -> finish(attempt)));
+    }
+  }
+}
