@@ -205,13 +205,6 @@ final class Rig implements AutoCloseable {
         .toList();
   }
 
-  /**
-   * Takes what members have reported as fatal. Anything left fails the test when the rig closes.
-   */
-  Throwable takeFatal() {
-    return fatal.poll();
-  }
-
   static void eventually(String what, Callable<Boolean> condition) throws Exception {
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     while (!condition.call()) {

@@ -193,6 +193,7 @@ public final class LambdaInvoker implements AutoCloseable {
   @Override
   public void close() {
     callers.shutdownNow();
-    var _ = client.thenAccept(LambdaAsyncClient::close);
+    // The SDK waits two quiet seconds for its threads, and nothing depends on their end.
+    var _ = client.thenAcceptAsync(LambdaAsyncClient::close, Thread::startVirtualThread);
   }
 }

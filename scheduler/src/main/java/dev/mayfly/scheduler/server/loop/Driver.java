@@ -28,15 +28,12 @@ import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs the core on the loop. Public methods are thread-safe and only post; private ones, and those
  * that {@link LogFeed} posts, run on the loop.
  */
 public final class Driver implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
   private static final Duration TICK = Duration.ofMillis(50);
   private static final int TICKS_PER_GAUGE_READING = 5;
 
@@ -198,7 +195,6 @@ public final class Driver implements AutoCloseable {
 
   void lead(long term) {
     follow();
-    LOG.info("leading in term {}", term);
     reign = new Reign(term, new Proposals(), new Links(), new Waiters());
     core.lead(clock.instant());
   }
@@ -208,7 +204,6 @@ public final class Driver implements AutoCloseable {
     if (ended == null) {
       return;
     }
-    LOG.info("no longer leading in term {}", ended.term());
     flushAudit();
     core.follow();
     reign = null;

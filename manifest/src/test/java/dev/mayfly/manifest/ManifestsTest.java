@@ -1,0 +1,151 @@
+package dev.mayfly.manifest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ManifestsTest {
+  private final MemoryStore store = new MemoryStore();
+  private final Manifests manifests = new Manifests(store);
+
+  private static Manifest manifest(String path, long version, String job, String file) {
+    return new Manifest(
+        1,
+        path,
+        version,
+        job,
+        "zoë \"z\"",
+        1_799_000_000_000L,
+        "csv",
+        List.of(new Manifest.Column("n", "BIGINT")),
+        List.of(new Manifest.DataFile(file, 4, 1, 0xFFFF_FFFFL)));
+  }
+
+  private Manifest publish(String path, long version) throws IOException {
+    String job = "job" + version + "of" + path.length();
+    Manifest manifest = manifest(path, version, job, Layout.jobFolder(job) + "1-w/0.csv");
+    store.put(manifest.files().getFirst().key(), new byte[4]);
+    manifests.write(manifest);
+    return manifest;
+  }
+
+  /** Leaders of different builds must write the same bytes for one seal. */
+  @Test
+  void theKeyAndBytesOfFormatOneNeverChange() throws IOException {
+    Manifest manifest = manifest("a/b", 12, "c0ffee", "f.csv");
+
+    assertThat(manifest.key()).hasToString("a/b/manifest-0000000012-c0ffee.json");
+    assertThat(new String(manifest.toBytes(), UTF_8))
+        .isEqualTo(
+            """
+            {"formatVersion":1,"path":"a/b","version":12,"job":"c0ffee","owner":"zoë \\"z\\"",\
+            "sealedAt":1799000000000,"format":"csv","columns":[{"name":"n","type":"BIGINT"}],\
+            "files":[{"key":"f.csv","size":4,"rows":1,"crc32c":4294967295}]}\
+            """);
+    assertThat(Manifest.parse("it", manifest.toBytes())).isEqualTo(manifest);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ''                  | it has no formatVersion
+          {"formatVersion":2} | has manifest format 2
+          {"formatVersion":1} | is not a manifest
+          {"formatVersion":   | is not a manifest
+          """)
+  void otherBytesAreRefusedByName(String text, String message) {
+    assertThatThrownBy(() -> Manifest.parse("some/key", text.getBytes(UTF_8)))
+        .isInstanceOf(NotAManifestException.class)
+        .hasMessageContainingAll("some/key", message);
+  }
+
+  @Test
+  void theNewestIsTheHighestVersionAtExactlyThatPath() throws IOException {
+    assertThat(manifests.newest("out")).isEmpty();
+    Manifest ninth = publish("out", 9);
+    Manifest tenth = publish("out", 10);
+    publish("out/nested", 11);
+    publish("out/manifest-9", 12);
+    publish("output", 13);
+    store.put("out/manifest-0000000014-x.json.bak", new byte[1]);
+    store.put("out/manifest-notes.json", new byte[1]);
+
+    assertThat(manifests.versions("out")).containsExactly(ninth.key(), tenth.key());
+    assertThat(manifests.newest("out")).hasValue(tenth);
+  }
+
+  @Test
+  void pruningKeepsWhatItIsToldTo() throws IOException {
+    Manifest first = publish("out", 1);
+    Manifest second = publish("out", 2);
+    Manifest third = publish("out", 3);
+
+    assertThatThrownBy(() -> manifests.prune("out", 0)).hasMessageContaining("newest");
+    assertThat(manifests.prune("out", 5)).isEmpty();
+    assertThat(manifests.prune("out", 2)).containsExactly(first);
+    assertThat(manifests.prune("out", 2)).isEmpty();
+    assertThat(manifests.versions("out")).containsExactly(second.key(), third.key());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7})
+  void aPruneCutShortAtAnyWriteBreaksNoVersionAndIsFinishedByTheNext(int writes)
+      throws IOException {
+    publish("out", 1);
+    publish("out", 2);
+    Manifest newest = publish("out", 3);
+
+    assertThatThrownBy(() -> new Manifests(failingAfter(writes)).prune("out", 1)).hasMessage("cut");
+    for (ManifestKey version : manifests.versions("out")) {
+      assertThat(store.head(manifests.read(version).files().getFirst().key())).isPresent();
+    }
+    manifests.prune("out", 1);
+    assertThat(store.list(""))
+        .extracting(ObjectInfo::key)
+        .containsExactly(newest.files().getFirst().key(), newest.key().toString());
+  }
+
+  private ObjectStore failingAfter(int writes) {
+    AtomicInteger left = new AtomicInteger(writes);
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              if (method.getName().matches("put|delete") && left.getAndDecrement() == 0) {
+                throw new IOException("cut");
+              }
+              return method.invoke(store, arguments);
+            });
+  }
+
+  @Test
+  void pruningDeletesNothingThatTheOldJobDidNotWrite() throws IOException {
+    store.put("logs/input.csv", new byte[4]);
+    manifests.write(manifest("out", 1, "edited", "logs/input.csv"));
+    publish("out", 2);
+    Manifest original = publish("original", 1);
+    store.put("copy/manifest-0000000001-" + original.job() + ".json", original.toBytes());
+    publish("copy", 2);
+    List<ObjectInfo> before = store.list("");
+
+    assertThatThrownBy(() -> manifests.prune("out", 1)).hasMessageContaining("logs/input.csv");
+    assertThatThrownBy(() -> manifests.prune("copy", 1)).hasMessageContaining("is a copy of");
+    assertThat(store.list("")).isEqualTo(before);
+  }
+}

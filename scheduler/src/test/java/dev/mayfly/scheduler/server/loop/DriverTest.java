@@ -1,0 +1,46 @@
+package dev.mayfly.scheduler.server.loop;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.proto.LogEntry;
+import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.server.metrics.Metrics;
+import java.time.InstantSource;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DriverTest {
+  private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
+  private final Driver driver =
+      new Driver(
+          Settings.DEFAULTS,
+          InstantSource.system(),
+          new Outside((_, _) -> {}, (_, _) -> {}),
+          new Metrics(),
+          null,
+          fatal::complete);
+
+  @AfterEach
+  void stop() {
+    driver.close();
+  }
+
+  @Test
+  void anEntryThatTheCoreCannotApplyIsFatalAndNoSnapshotFollowsIt() {
+    driver.listener().apply(1, LogEntry.newBuilder().setFormatVersion(99).build().toByteArray());
+
+    assertThat(fatal.join()).hasMessageContaining("format 99");
+    assertThatThrownBy(driver.listener()::takeSnapshot).hasMessageContaining("stopped");
+  }
+
+  @Test
+  void anUnreadableEntryIsFatal() {
+    driver.listener().apply(7, new byte[] {-1, -1});
+
+    assertThat(fatal.join()).hasMessageContaining("entry 7 cannot be read");
+  }
+}

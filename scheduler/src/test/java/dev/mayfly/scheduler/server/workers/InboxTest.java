@@ -1,0 +1,40 @@
+package dev.mayfly.scheduler.server.workers;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.scheduler.server.workers.Inbox.Offer;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class InboxTest {
+  private static final FromWorker COMMIT =
+      FromWorker.newBuilder().setCommit(Commit.getDefaultInstance()).build();
+
+  private final Inbox inbox = new Inbox();
+
+  private static FromWorker heartbeat(long sequence) {
+    return FromWorker.newBuilder()
+        .setHeartbeat(Heartbeat.newBuilder().setSequence(sequence))
+        .build();
+  }
+
+  @Test
+  void heartbeatsMergeButNeverPassACommit() {
+    assertThat(
+            Stream.of(heartbeat(1), heartbeat(2), COMMIT, heartbeat(3), heartbeat(4))
+                .map(inbox::offer))
+        .containsExactly(Offer.ADDED, Offer.MERGED, Offer.ADDED, Offer.ADDED, Offer.MERGED);
+    assertThat(List.of(inbox.take(), inbox.take(), inbox.take()))
+        .containsExactly(heartbeat(2), COMMIT, heartbeat(4));
+    assertThat(inbox.offer(heartbeat(5))).isEqualTo(Offer.ADDED);
+  }
+
+  @Test
+  void aFloodOfCommitsIsRefused() {
+    assertThat(Stream.generate(() -> inbox.offer(COMMIT)).limit(100)).endsWith(Offer.FULL);
+  }
+}
