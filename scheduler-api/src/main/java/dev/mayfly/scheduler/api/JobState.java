@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.api;
 
-
 /** Where a job is in its life. */
 public enum JobState {
   /** It has an id and an output path, and its client is uploading. */

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.api;
 
-
 /**
  * The body of every error.
  *

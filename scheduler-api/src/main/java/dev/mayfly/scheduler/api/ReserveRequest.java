@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.api;
 
-
 /**
  * The first step of a submit: claims an output path and a job id to upload under.
  *
