@@ -45,7 +45,7 @@ public final class CsvReader extends TextReader {
     super(range, format);
     this.dialect = CsvDialect.of(range.file().key(), format.options());
     this.tokenizer = new CsvTokenizer(file, dialect);
-    this.parsers = ValueParser.forNeeded(format, format.options());
+    this.parsers = ValueParser.forNeeded(format, false);
     String nulls = format.options().nullText();
     this.nullText = nulls == null ? new byte[0] : nulls.getBytes(UTF_8);
     this.width = format.declared().size();

@@ -8,7 +8,6 @@ import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.TableFormat;
-import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.RowReader;
@@ -31,7 +30,9 @@ import tools.jackson.core.util.JsonRecyclerPools;
 public final class JsonLinesReader extends TextReader {
   private static final JsonFactory JSON =
       JsonFactory.builder()
+          // DuckDB writes NaN and .5, which JSON itself forbids.
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .enable(JsonReadFeature.ALLOW_LEADING_DECIMAL_POINT_FOR_NUMBERS)
           .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
           .recyclerPool(JsonRecyclerPools.threadLocalPool())
           .build();
@@ -54,10 +55,8 @@ public final class JsonLinesReader extends TextReader {
     super(range, format);
     this.declared = format.declared();
     this.needed = format.needed();
-    this.stringParsers = ValueParser.forNeeded(format, format.options());
-    String digits = format.options().roundExcessDigits() ? "round" : "error";
-    this.numberParsers =
-        ValueParser.forNeeded(format, TableOptions.parse(Map.of("excess_digits", digits)));
+    this.stringParsers = ValueParser.forNeeded(format, false);
+    this.numberParsers = ValueParser.forNeeded(format, true);
     this.lastSeen = new long[declared.size()];
   }
 

@@ -27,7 +27,8 @@ final class ColumnReader {
   /** Bounds the text that a batch can take from a dictionary, which may be repeated without end. */
   private static final int MOST_TEXT_IN_A_BATCH = 4 << 20;
 
-  private static final int SKIP_STEP_ROWS = 1 << 16;
+  private static final int SKIP_STEP_BYTES = 16 << 20;
+  private static final int SKIP_BATCH_ROWS = 8192;
 
   private final Field field;
   private final boolean optional;
@@ -73,11 +74,15 @@ final class ColumnReader {
 
   /** Takes a bounded step towards a row of the group, and returns true once it is there. */
   boolean skipTo(long target) throws IOException {
-    if (row < target && leftInPage == 0) {
-      nextPage(target - row);
-    } else if (row < target) {
-      int count = (int) Math.min(target - row, Math.min(SKIP_STEP_ROWS, available()));
-      read(count, new Vector(dictionary.type()));
+    long work = 0;
+    while (row < target && work < SKIP_STEP_BYTES) {
+      if (leftInPage == 0) {
+        work += nextPage(target - row);
+      } else {
+        Vector skipped = new Vector(dictionary.type());
+        read((int) Math.min(target - row, Math.min(SKIP_BATCH_ROWS, available())), skipped);
+        work += skipped.usedBytes();
+      }
     }
     return row == target;
   }
@@ -116,8 +121,8 @@ final class ColumnReader {
     }
   }
 
-  /** Reads a page. One of at most {@code unwanted} rows is passed over without decoding. */
-  private void nextPage(long unwanted) throws IOException {
+  /** Reads a page and returns its size. One of at most {@code unwanted} rows is not decoded. */
+  private int nextPage(long unwanted) throws IOException {
     PageHeader header = Util.readPageHeader(chunk);
     int size = header.getUncompressed_page_size();
     if (Math.max(size, header.getCompressed_page_size()) > LARGEST_PAGE) {
@@ -148,6 +153,7 @@ final class ColumnReader {
       ByteBuffer in = expand(used, stored, repetitions + levels, size);
       startPage(rows, in.position(repetitions), levels, second.getEncoding());
     }
+    return header.getCompressed_page_size();
   }
 
   private static void verify(PageHeader header, ByteBuffer stored) throws IOException {

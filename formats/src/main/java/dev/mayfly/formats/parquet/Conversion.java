@@ -43,7 +43,7 @@ final class Conversion {
     this.stored = stored;
     this.narrow = element.getType() == Type.INT32 || element.getType() == Type.FLOAT;
     this.round = options.roundExcessDigits();
-    this.parser = ValueParser.of(column, options);
+    this.parser = ValueParser.of(column, options, false);
     this.largestUnchanged =
         switch (stored.meaning()) {
           case BOOLEAN -> Long.MAX_VALUE;

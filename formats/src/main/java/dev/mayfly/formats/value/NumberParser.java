@@ -27,16 +27,18 @@ final class NumberParser extends ValueParser {
   }
 
   private final TableOptions options;
+  private final boolean pointIsCertain;
   private final byte point;
   private final boolean floating;
   private final int scale;
   private final long largest;
 
-  NumberParser(Column column, TableOptions options) {
+  NumberParser(Column column, TableOptions options, boolean pointIsCertain) {
     super(column);
     Type type = column.type();
     this.options = options;
-    this.point = (byte) options.decimalSeparator();
+    this.pointIsCertain = pointIsCertain;
+    this.point = (byte) (pointIsCertain ? '.' : options.decimalSeparator());
     this.floating = type.kind() == Kind.DOUBLE;
     this.scale = type.scale();
     this.largest =
@@ -115,7 +117,7 @@ final class NumberParser extends ValueParser {
   /** Drops thousands separators, if they stand where such separators do. */
   private String withoutGrouping(String text) {
     Character separator = options.thousandsSeparator();
-    if (separator == null) {
+    if (separator == null || pointIsCertain) {
       return text;
     }
     int pointAt = text.indexOf(point);
@@ -133,7 +135,7 @@ final class NumberParser extends ValueParser {
           "has an exponent, which is how spreadsheets shorten long numbers. Write every digit, or"
               + " declare the column DOUBLE or DECIMAL.");
     }
-    if (point == '.' && Patterns.MAY_BE_THOUSANDS.matcher(text).matches()) {
+    if (point == '.' && !pointIsCertain && Patterns.MAY_BE_THOUSANDS.matcher(text).matches()) {
       throw refusal(
           text,
           "may be thousands or a fraction. Set the table options thousands_separator = '.' and"

@@ -20,20 +20,29 @@ public abstract sealed class ValueParser
     this.column = column;
   }
 
-  /** One parser for each needed column. */
-  public static ValueParser[] forNeeded(TableFormat format, TableOptions options) {
+  /** One parser for each needed column, as {@link #of} makes. */
+  public static ValueParser[] forNeeded(TableFormat format, boolean pointIsCertain) {
     ValueParser[] parsers = new ValueParser[format.needed().length];
     for (int index = 0; index < parsers.length; index++) {
-      parsers[index] = of(format.declared().columns().get(format.needed()[index]), options);
+      parsers[index] =
+          of(
+              format.declared().columns().get(format.needed()[index]),
+              format.options(),
+              pointIsCertain);
     }
     return parsers;
   }
 
-  public static ValueParser of(Column column, TableOptions options) {
+  /**
+   * Returns a parser for a column.
+   *
+   * @param pointIsCertain whether the format itself says that a point starts a number's fraction
+   */
+  public static ValueParser of(Column column, TableOptions options, boolean pointIsCertain) {
     return switch (column.type().kind()) {
       case VARCHAR -> new Text(column);
       case BOOLEAN -> new Flag(column);
-      case INTEGER, BIGINT, DECIMAL, DOUBLE -> new NumberParser(column, options);
+      case INTEGER, BIGINT, DECIMAL, DOUBLE -> new NumberParser(column, options, pointIsCertain);
       case DATE, TIMESTAMP -> new TimeParser(column, options);
     };
   }

@@ -1,0 +1,130 @@
+package dev.mayfly.formats;
+
+import static dev.mayfly.formats.TextFilesTest.assertRefused;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.task.BadInputException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.LocalDateTime;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Files that pyarrow wrote with parquet/generate.py, in the test resources. */
+class ParquetTest {
+  private static final String COLUMNS =
+      "id BIGINT, flag BOOLEAN, small INTEGER, big BIGINT, unsigned BIGINT, single DOUBLE,"
+          + " money DECIMAL(9,3), wide DECIMAL(38,3), name VARCHAR, day DATE, seen TIMESTAMP";
+  private static final LocalDateTime START = LocalDateTime.of(1969, 12, 31, 23, 0);
+  private static final List<Row> ROWS = IntStream.range(0, 300).mapToObj(ParquetTest::row).toList();
+
+  private static Row row(int i) {
+    if (i % 7 == 3 || (i >= 100 && i < 170)) {
+      return Row.of(Arrays.copyOf(new Object[] {(long) i}, 11));
+    }
+    int sign = i % 2 == 0 ? 1 : -1;
+    return Row.of(
+        (long) i,
+        i % 3 == 0,
+        sign * (Integer.MAX_VALUE - i),
+        sign * (Long.MAX_VALUE - i),
+        0xffffffffL - i,
+        i / 4.0,
+        BigDecimal.valueOf(i - 150, 2).setScale(3),
+        BigDecimal.valueOf(i - 150, -25).setScale(3),
+        "naïve-" + i % 40,
+        START.toLocalDate().plusDays(i),
+        START.plus(Duration.ofMillis(60_001L * i)));
+  }
+
+  private static byte[] fixture(String name) throws IOException {
+    try (InputStream in = ParquetTest.class.getResourceAsStream("/parquet/" + name + ".parquet")) {
+      return in.readAllBytes();
+    }
+  }
+
+  private static MemoryTable table(String columns, String... options) throws IOException {
+    return new MemoryTable(columns, options).with("a.parquet", fixture("default"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "int96-gzip", "plain-lz4", "v2-zstd"})
+  void everyEncodingReadsTheSameUnderCutsAndResumes(String name) throws IOException {
+    MemoryTable table = new MemoryTable(COLUMNS).with("a.parquet", fixture(name));
+    assertThat(table.rows()).isEqualTo(ROWS);
+    for (int seed = 0; seed < 20; seed++) {
+      assertThat(table.rowsUnderChurn(0, table.size(), 9, new Random(seed)))
+          .as("seed %d", seed)
+          .isEqualTo(ROWS);
+    }
+  }
+
+  @Test
+  void aRowGroupBelongsToOneSideOfEveryCut() throws IOException {
+    MemoryTable table = table("id BIGINT").needing();
+    assertThat(table.rows(0, 1)).hasSize(110);
+    for (long cut = 0; cut <= table.size(); cut += 7) {
+      assertThat(table.rowsCutAt(cut)).hasSize(300);
+    }
+  }
+
+  @Test
+  void onlyNeededColumnsAreFetched() throws IOException {
+    MemoryTable table = new MemoryTable("a INTEGER, b DOUBLE");
+    Random random = new Random(1);
+    List<Row> rows =
+        IntStream.range(0, 100_000).mapToObj(i -> Row.of(i / 1000, random.nextDouble())).toList();
+    table.with(
+        "a.parquet", MemoryTable.write(OutputFormat.PARQUET, table.format().declared(), rows));
+    assertThat(table.needing(0).rows()).hasSize(100_000);
+    assertThat(table.requestedBytes.get()).isLessThan(table.size() / 10);
+  }
+
+  @Test
+  void whatDoesNotFitIsRefused() throws IOException {
+    assertRefused(table("big INTEGER"), "a.parquet", "row 1", "column big", "out of range");
+    assertRefused(table("money DECIMAL(8,1)"), "'-1.49'", "excess_digits");
+    assertRefused(table("seen DATE"), "time of day");
+    assertRefused(table("seen BIGINT"), "column seen", "Declare it TIMESTAMP");
+    assertRefused(table("nested VARCHAR"), "column nested", "nested");
+    assertRefused(table("id BIGINT, other DATE"), "no column other", "missing_columns");
+    assertThat(table("id BIGINT, other DATE", "missing_columns", "null").rows().get(5))
+        .isEqualTo(Row.of(5L, null));
+  }
+
+  @Test
+  void aCutOffFileIsAnError() throws IOException {
+    byte[] whole = fixture("default");
+    for (int length = 1; length < whole.length; length += 97) {
+      assertRefused(
+          new MemoryTable(COLUMNS).with("a.parquet", Arrays.copyOf(whole, length)), "cut off");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"default", "plain-lz4", "v2-zstd"})
+  void damageThatIsNoticedNamesTheFile(String name) throws IOException {
+    byte[] whole = fixture(name);
+    Random random = new Random(1);
+    int noticed = 0;
+    for (int trial = 0; trial < 600; trial++) {
+      byte[] damaged = whole.clone();
+      damaged[random.nextInt(damaged.length)] ^= (byte) (1 << random.nextInt(8));
+      try {
+        var _ = new MemoryTable(COLUMNS).with("a.parquet", damaged).rows();
+      } catch (BadInputException e) {
+        assertThat(e).hasMessageStartingWith("a.parquet");
+        noticed++;
+      }
+    }
+    assertThat(noticed).isGreaterThan(100);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.mayfly.formats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.TaskGraph.Task;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class TableFilesTest {
+  private static TableFiles of(long size, String... keys) {
+    return TableFiles.of(Arrays.stream(keys).map(key -> new InputFile(key, size, "e")).toList());
+  }
+
+  @Test
+  void markersAndHiddenFilesAreSkipped() {
+    TableFiles table =
+        of(
+            5,
+            "_in/.a.crc",
+            "_in/A.CSV",
+            "_in/_SUCCESS",
+            "_in/_day=1/b.csv",
+            "_in/_temporary/c.csv",
+            "_in/d/");
+    assertThat(table.files())
+        .extracting(InputFile::key)
+        .containsExactly("_in/A.CSV", "_in/_day=1/b.csv");
+    assertThatThrownBy(() -> of(5, "in/_SUCCESS")).hasMessageContaining("only markers");
+  }
+
+  @Test
+  void anUnknownExtensionIsNamed() {
+    assertThatThrownBy(() -> of(5, "in/a.csv", "in/notes.txt"))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageStartingWith("in/notes.txt");
+  }
+
+  @Test
+  void largeFilesAreSplitUnlessCompressed() {
+    assertThat(of(100L << 30, "a.csv").tasks(1 << 30)).hasSize(100);
+    assertThat(of(100L << 30, "a.csv.gz").tasks(1 << 30)).hasSize(1);
+    assertThat(of(8 << 20, "a.parquet").tasks(1 << 20)).hasSize(1);
+  }
+
+  @Test
+  void aTableOfEmptyFilesHasOneTaskAndNoRows() throws IOException {
+    MemoryTable table = new MemoryTable("a INTEGER").with("a.csv", "");
+    assertThat(table.files().tasks(100)).hasSize(1);
+    assertThat(table.rows(table.files().taskPerFile())).isEmpty();
+  }
+
+  @Test
+  void thousandsOfTinyFilesArePackedAndFetchedAhead() throws IOException {
+    MemoryTable table = new MemoryTable("a INTEGER");
+    List<Row> expected = new ArrayList<>();
+    for (int file = 0; file < 5000; file++) {
+      table.with("logs/2027-01-04/part-%05d.csv".formatted(file), "a\n" + file);
+      expected.add(Row.of(file));
+    }
+    List<Task> tasks = table.files().tasks(16 << 20);
+    assertThat(tasks).hasSize(10);
+    assertThat(tasks.getFirst().payload()).hasSizeLessThan(16_000);
+    assertThat(table.rows(tasks)).isEqualTo(expected);
+
+    Semaphore requests = new Semaphore(0);
+    FileSource source =
+        (file, offset, length) -> {
+          requests.release();
+          return table.read(file, offset, length);
+        };
+    try (Scan scan = table.format().open(source, tasks.getFirst().payload(), 0, 1000, null)) {
+      scan.next(1);
+      assertThat(requests.tryAcquire(17, 30, TimeUnit.SECONDS)).isTrue();
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+}
