@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,6 +44,10 @@ final class Training {
           "manifest",
           new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
           new JobStatus.Cost(0, 0, 0, 0, 0));
+
+  private static final byte[] EMPTY_LISTING =
+      "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+          .getBytes(StandardCharsets.UTF_8);
 
   private Training() {}
 
@@ -88,13 +93,14 @@ final class Training {
   private static void answer(HttpExchange exchange) throws IOException {
     exchange.getRequestBody().readAllBytes();
     String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
-    Object value =
+    JsonMapper json = JsonMapper.shared();
+    byte[] body =
         switch (request) {
-          case "GET /v1/jobs" -> List.of(JOB);
-          case "GET /v1/cluster" -> new ClusterStatus(1, 0, 0, 0, 0, 0, 0, 0, 0, null);
-          default -> JOB;
+          case "GET /v1/jobs" -> json.writeValueAsBytes(List.of(JOB));
+          case "GET /v1/cluster" ->
+              json.writeValueAsBytes(new ClusterStatus(1, 0, 0, 0, 0, 0, 0, 0, 0, null));
+          default -> request.contains(" /v1/") ? json.writeValueAsBytes(JOB) : EMPTY_LISTING;
         };
-    byte[] body = JsonMapper.shared().writeValueAsBytes(value);
     exchange.sendResponseHeaders(200, body.length);
     try (exchange) {
       exchange.getResponseBody().write(body);

@@ -13,7 +13,7 @@ import java.util.Optional;
 
 /** Other programs, which are run to their end. */
 final class Tools {
-  private static final Duration LONGEST = Duration.ofMinutes(5);
+  private static final Duration LONGEST = Duration.ofMinutes(2);
 
   private Tools() {}
 
