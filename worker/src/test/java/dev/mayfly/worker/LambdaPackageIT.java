@@ -28,9 +28,10 @@ class LambdaPackageIT {
 
   @Test
   void runsTasksUnderTheRuntimeInterfaceClient() throws Exception {
+    Path root = unpack();
     Map<String, String> environment =
         Map.of(
-            "LAMBDA_TASK_ROOT", unpack().toString(),
+            "LAMBDA_TASK_ROOT", root.toString(),
             "AWS_REGION", "us-east-1",
             "AWS_LAMBDA_FUNCTION_NAME", "mayfly-worker",
             "AWS_LAMBDA_FUNCTION_VERSION", "$LATEST",
@@ -39,7 +40,7 @@ class LambdaPackageIT {
             "AWS_LAMBDA_LOG_STREAM_NAME", "stream");
     String client =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-            .filter(entry -> entry.contains("aws-lambda-java-"))
+            .filter(entry -> entry.contains("aws-lambda-java-") || entry.contains("awssdk"))
             .collect(Collectors.joining(File.pathSeparator));
     try (Stand stand =
         new Stand(
@@ -47,6 +48,7 @@ class LambdaPackageIT {
             environment,
             "--enable-native-access=ALL-UNNAMED",
             "--add-opens=java.base/java.util=ALL-UNNAMED",
+            "-Duser.dir=" + root,
             "-cp",
             client,
             "com.amazonaws.services.lambda.runtime.api.client.AWSLambda",

@@ -24,6 +24,12 @@ final class CheckpointPacer {
    */
   private static final int AFFORDABLE_PARTS = 100;
 
+  /** With less state than this takes to move, a restore's time is mostly spent on other things. */
+  private static final Duration WORTH_TIMING = Duration.ofMillis(500);
+
+  /** How many times longer than reading an object it may take to write it durably. */
+  private static final int WRITE_TO_READ_TIME = 4;
+
   private final Duration timeToLoss;
   private final Duration floor;
   private final Duration ceiling;
@@ -61,6 +67,13 @@ final class CheckpointPacer {
   /** How long the next checkpoint should take, from asking for it until it is durable. */
   Duration saveTime() {
     return saveTime;
+  }
+
+  /** Corrects the guess at a large state's save time by how long that state took to load. */
+  void timedRestore(Duration restoring) {
+    if (saveTime.compareTo(WORTH_TIMING) >= 0) {
+      saveTime = Times.clamp(saveTime, restoring, restoring.multipliedBy(WRITE_TO_READ_TIME));
+    }
   }
 
   /** Returns when the first checkpoint is due. */

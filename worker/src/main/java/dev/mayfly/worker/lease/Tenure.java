@@ -135,6 +135,7 @@ final class Tenure {
     if (stage == Stage.RESTORING) {
       stage = Stage.STEPPING;
       restoredAt = now;
+      pacer.timedRestore(now.minus(grantedAt));
       saveAt = pacer.restored(now, handOffAt());
     }
   }

@@ -6,6 +6,7 @@ import dev.mayfly.worker.lease.Saved;
 import dev.mayfly.worker.lease.Saved.Sequel;
 import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Failures;
+import dev.mayfly.worker.task.HeapReserve;
 import dev.mayfly.worker.task.Sandbox;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -81,6 +82,7 @@ public final class Run {
 
   private Sequel stepUntilDone() throws Exception {
     while (attempt.step()) {
+      HeapReserve.check();
       if (lastSaveAsked) {
         return Sequel.STOPS;
       }
@@ -112,8 +114,8 @@ public final class Run {
 
   private void fail(Throwable thrown) {
     // First, since after an OutOfMemoryError the task's memory is needed to say so.
-    if (thrown instanceof OutOfMemoryError) {
-      Failures.releaseReserve();
+    if (thrown instanceof OutOfMemoryError || thrown.getCause() instanceof OutOfMemoryError) {
+      HeapReserve.release();
       sandbox.forgetStage();
     }
     attempt.closeTask();

@@ -14,6 +14,7 @@ import dev.mayfly.worker.runner.Run;
 import dev.mayfly.worker.runner.TaskThread;
 import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Failures;
+import dev.mayfly.worker.task.HeapReserve;
 import dev.mayfly.worker.task.Sandbox;
 import java.time.Duration;
 import java.util.HashMap;
@@ -80,6 +81,7 @@ final class Session implements Connection.Listener, Reports {
       try {
         wakeAt = keeper.nextTick();
         TimeUnit.NANOSECONDS.timedWait(this, wakeAt.minus(now()).toNanos());
+        HeapReserve.check();
         tell(keeper::tick);
       } catch (OutOfMemoryError e) {
         outOfMemory(e);
@@ -112,7 +114,7 @@ final class Session implements Connection.Listener, Reports {
 
   /** The task filled the heap, but another thread was the one to find it full. */
   private void outOfMemory(OutOfMemoryError error) {
-    Failures.releaseReserve();
+    HeapReserve.release();
     keeper.failed(run == null ? 0 : run.token(), Failures.describe(error).build(), now());
     notifyAll();
   }

@@ -9,7 +9,6 @@ import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.worker.lease.Identity;
 import dev.mayfly.worker.runner.Console;
 import dev.mayfly.worker.runner.TaskThread;
-import dev.mayfly.worker.task.Failures;
 import dev.mayfly.worker.task.Sandbox;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -47,7 +46,6 @@ public final class Worker implements AutoCloseable {
         new Sandbox(
             store, Worker.class.getClassLoader(), scratch, Runtime.getRuntime().maxMemory());
     taskThread = new TaskThread();
-    Failures.holdReserve();
   }
 
   /** Sets up the one worker of this process, which takes over its standard streams. */

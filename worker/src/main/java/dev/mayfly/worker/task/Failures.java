@@ -10,7 +10,6 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 
 /** Says whose fault an exception is, however deeply job code has wrapped it. */
 public final class Failures {
@@ -20,20 +19,7 @@ public final class Failures {
   private static final List<Cause> PRECEDENCE =
       List.of(Cause.OUT_OF_MEMORY, Cause.LOST_OBJECT, Cause.STORAGE, Cause.BAD_INPUT);
 
-  /** Heap that is set aside for reporting that the rest is full. */
-  private static final AtomicReference<byte[]> RESERVE = new AtomicReference<>();
-
   private Failures() {}
-
-  /** Sets some heap aside until {@link #releaseReserve}. */
-  public static void holdReserve() {
-    RESERVE.set(new byte[512 << 10]);
-  }
-
-  /** Makes room to report an {@link OutOfMemoryError}. The process exits after that. */
-  public static void releaseReserve() {
-    RESERVE.set(null);
-  }
 
   /** Returns the cause, message and trace of a failure. */
   public static Failure.Builder describe(Throwable thrown) {

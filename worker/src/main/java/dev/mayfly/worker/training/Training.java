@@ -2,6 +2,7 @@ package dev.mayfly.worker.training;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.api.plan.Plan.JoinStrategy;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Commit;
@@ -50,7 +51,9 @@ public final class Training {
   }
 
   private void serve() throws Exception {
-    List<TaskGraph> graphs = List.of();
+    TrainingJob job = new TrainingJob(store);
+    List<TaskGraph> graphs =
+        List.of(job.plan(JoinStrategy.BROADCAST), job.plan(JoinStrategy.PARTITIONED));
     Console console = new Console(OutputStream.nullOutputStream());
     console.takeOverSystemStreams();
     try (LoopbackBucket bucket = new LoopbackBucket(store);

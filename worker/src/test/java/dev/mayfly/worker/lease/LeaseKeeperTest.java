@@ -176,6 +176,16 @@ class LeaseKeeperTest {
     assertThat(rig.failure().getTimeLeftMs()).isZero();
   }
 
+  @Test
+  void aQuickRestoreLeavesMoreTimeToWork() {
+    Rig rig = new Rig(ofSeconds(20), 1).welcome();
+    rig.grant(withState(300_000_000), 1);
+    rig.pass(ofMillis(500));
+    rig.keeper.restored(1, rig.now);
+    workUntilHandOff(rig, ofSeconds(1));
+    assertThat(rig.now).isGreaterThan(ofSeconds(11));
+  }
+
   private static Grant.Builder withState(long bytes) {
     Blob.Builder state = Blob.newBuilder().setStored(Slice.newBuilder().setLength(bytes));
     return Grant.newBuilder().setHead(Checkpoint.newBuilder().setState(state));

@@ -1,0 +1,21 @@
+# When to checkpoint, and when to hand off
+
+These rules come from arithmetic, and only the save and restore times below were measured. They have
+not been compared under the nightly benchmark.
+
+Young's interval, `√(2CM)`, minimises the mean loss. With a checkpoint cost `C` of 0.1 s and a worker
+lost every 5,000 s, it is 32 s, nearly a whole 36 s task. But a stage ends with its unluckiest task,
+and a kill in the last wave would add most of a task to the job. A fixed 5 s timer bounds that, and
+ruins a task whose state takes 5 s to save. So the interval is the smaller of Young's and `100C`:
+cheap checkpoints come every 5–10 s for about 1% of the time, and dear ones follow Young. The 5 s
+floor holds 3,000 workers to 600 checkpoints a second.
+
+The hand-off margin needs a save time before any save has happened. The first guess was state size
+over 40 MB/s. With 300 MB and a 20 s lifetime, that hands off at 7 s and skips the periodic
+checkpoint that would have corrected it. Against the bundled store, 800 MiB took 5.5 s to save and
+1.6 s to restore, at a peak RSS of 1.69 GiB. The guess is now held between one and four times the
+restore that the attempt has just timed.
+
+A hand-off after a single step is progress, and would reset the scheduler's failure budget for ever.
+So a fresh worker that worked for under a tenth of its restore time fails the task with `OUT_OF_TIME`.
+An old worker returns the task instead, since its short life says nothing about the task.

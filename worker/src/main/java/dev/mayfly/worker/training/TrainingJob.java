@@ -1,0 +1,95 @@
+package dev.mayfly.worker.training;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+
+/** A small copy of the usual job: scan CSV, filter, join, aggregate, exchange and write. */
+final class TrainingJob implements Catalog {
+  private static final int CLICKS = 200_000;
+  private static final int ACCOUNTS = 5_000;
+  private static final Schema CLICK =
+      Schema.parse("account BIGINT, seen TIMESTAMP, url VARCHAR, spent DOUBLE");
+  private static final Schema BILL =
+      Schema.parse("id BIGINT, tier VARCHAR, price DECIMAL(12,2), since DATE");
+
+  private final ObjectStore store;
+
+  /** Writes the job's input. */
+  TrainingJob(ObjectStore store) throws IOException {
+    this.store = store;
+    StringBuilder clicks = new StringBuilder("account,seen,url,spent\n");
+    for (int i = 0; i < CLICKS; i++) {
+      clicks.append(i % (1 + i % ACCOUNTS)).append(",2027-01-04 10:").append(10 + i % 50);
+      clicks.append(":00,/page/").append(i % 97).append(',').append(i % 1000).append(".5\n");
+    }
+    StringBuilder bills = new StringBuilder("id,tier,price,since\n");
+    for (int i = 0; i < ACCOUNTS; i++) {
+      bills
+          .append(i)
+          .append(",tier")
+          .append(i % 5)
+          .append(',')
+          .append(i)
+          .append(".25,2026-03-01\n");
+    }
+    store.put("clicks.csv", clicks.toString().getBytes(UTF_8));
+    store.put("bills.csv", bills.toString().getBytes(UTF_8));
+  }
+
+  TaskGraph plan(Plan.JoinStrategy strategy) throws IOException {
+    Expr known = Exprs.compare(Expr.Comparison.GREATER, Exprs.column(CLICK, 0), Exprs.literal(0L));
+    Plan joined =
+        new Plan.Join(
+            new Plan.Filter(new Plan.Scan("clicks.csv", CLICK, Map.of()), known),
+            new Plan.Scan("bills.csv", BILL, Map.of()),
+            Plan.JoinKind.INNER,
+            List.of(new Plan.JoinKey(Exprs.column(CLICK, 0), Exprs.column(BILL, 0), false)),
+            Exprs.TRUE,
+            strategy);
+    Schema row = joined.schema();
+    Plan totals =
+        new Plan.Aggregate(
+            joined,
+            List.of(Exprs.column(row, 0), Exprs.column(row, 5), Exprs.column(row, 7)),
+            List.of(
+                Aggregation.of(Aggregation.Function.COUNT, Exprs.column(row, 2)),
+                Aggregation.of(Aggregation.Function.MAX, Exprs.column(row, 1)),
+                Aggregation.of(Aggregation.Function.SUM, Exprs.column(row, 3)),
+                Aggregation.of(Aggregation.Function.SUM, Exprs.column(row, 6))),
+            List.of("account", "tier", "since", "clicks", "last", "spent", "billed"));
+    return Planner.plan(new Output(totals, "csv").tuned(new Tuning(2 << 20, 2)), this);
+  }
+
+  @Override
+  public List<InputFile> resolve(String location) throws IOException {
+    return store.list(location).stream()
+        .map(object -> new InputFile(object.key(), object.size(), object.etag()))
+        .toList();
+  }
+
+  @Override
+  public InputStream read(InputFile file, long offset, long length) throws IOException {
+    return store.read(file.key(), offset, length, file.etag());
+  }
+
+  @Override
+  public int slots() {
+    return 2;
+  }
+}
