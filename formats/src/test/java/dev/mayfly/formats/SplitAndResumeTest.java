@@ -26,13 +26,15 @@ class SplitAndResumeTest {
 
   private static Sample randomCsv(Random random, int count) {
     String lineBreak = LINE_BREAKS[random.nextInt(LINE_BREAKS.length)];
-    StringBuilder text = new StringBuilder(random.nextBoolean() ? "\ufeff" : "").append("\"A\",b");
+    String separator = random.nextInt(4) == 0 ? ", " : ",";
+    StringBuilder text = new StringBuilder(random.nextBoolean() ? "\ufeff" : "");
+    text.append("\"A\"").append(separator).append("b");
     int quotedOneIn = 1 + random.nextInt(3) * random.nextInt(20);
     List<Row> rows = new ArrayList<>();
     for (int row = 0; row < count; row++) {
       text.append(lineBreak.repeat(random.nextInt(10) == 0 ? 3 : 1));
       String first = appendField(text, random, quotedOneIn);
-      rows.add(Row.of(first, appendField(text.append(','), random, quotedOneIn)));
+      rows.add(Row.of(first, appendField(text.append(separator), random, quotedOneIn)));
     }
     return new Sample(text.append(lineBreak.repeat(random.nextInt(3))).toString(), rows);
   }

@@ -37,6 +37,7 @@ class TextFilesTest {
   @ValueSource(
       strings = {
         "\ufeffid,name\r\n1,é\r\n2,\r\n",
+        "id, \"name\"\n1, \"é\"\n2, \n",
         "id,name\r1,é\r2,",
         "\n\nid,name\n\n1,é\n  \n2,\n\n\n",
         " Name ,extra,\"ID\",\né,x,\"1\",\n,y, 2 ,\n"

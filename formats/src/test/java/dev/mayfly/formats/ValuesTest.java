@@ -60,6 +60,8 @@ class ValuesTest {
       delimiter = '|',
       textBlock =
           """
+          BIGINT       | 12345678:1234               | not a number        |
+          INTEGER      | 1/                          | not a number        |
           INTEGER      | 2147483648                  | out of range        |
           BIGINT       | 9223372036854775808         | out of range        |
           BIGINT       | 18446744073709551617        | out of range        |

@@ -8,8 +8,9 @@ import dev.mayfly.formats.file.FileKind.Syntax;
  * The punctuation of one file.
  *
  * @param quote {@link #NO_QUOTE} if quotes are ordinary characters
+ * @param spaced whether spaces before a value are layout, as in {@code a, b, c}
  */
-record CsvDialect(byte separator, int quote, int maxQuotedSize) {
+record CsvDialect(byte separator, int quote, int maxQuotedSize, boolean spaced) {
   /** Equal to no byte. */
   static final int NO_QUOTE = 256;
 
@@ -20,7 +21,21 @@ record CsvDialect(byte separator, int quote, int maxQuotedSize) {
     return new CsvDialect(
         (byte) (separator == null ? usual : separator.charValue()),
         quote == null ? NO_QUOTE : quote.charValue(),
-        options.maxQuotedSize());
+        options.maxQuotedSize(),
+        false);
+  }
+
+  CsvDialect withSpaces() {
+    return new CsvDialect(separator, quote, maxQuotedSize, true);
+  }
+
+  /** Returns where the value starts in a field that starts at an index. */
+  int valueStart(byte[] bytes, int field) {
+    int index = field;
+    while (spaced && bytes[index] == ' ') {
+      index++;
+    }
+    return index;
   }
 
   boolean endsField(byte b) {

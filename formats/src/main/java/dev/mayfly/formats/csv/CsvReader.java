@@ -24,10 +24,10 @@ public final class CsvReader extends TextReader {
   private static final int MOST_CUTS = 1 << 16;
   private static final char[] OTHER_SEPARATORS = {',', ';', '\t', '|'};
 
-  private final CsvDialect dialect;
-  private final CsvTokenizer tokenizer;
   private final ValueParser[] parsers;
   private final byte[] nullText;
+  private CsvDialect dialect;
+  private CsvTokenizer tokenizer;
   private @Nullable RecordFinder finder;
 
   /** The number of fields in every record. */
@@ -78,6 +78,10 @@ public final class CsvReader extends TextReader {
         room = count;
         cuts = new int[room + 1];
         window.moveTo(start);
+      } else if (!dialect.spaced() && isSpacedHeader(count)) {
+        dialect = dialect.withSpaces();
+        tokenizer = new CsvTokenizer(file, dialect);
+        window.moveTo(start);
       } else if (count > 1 || (count == 1 && !window.isBlank(start, cuts[1]))) {
         matchHeader(count);
         return;
@@ -85,11 +89,21 @@ public final class CsvReader extends TextReader {
     }
   }
 
+  /** A header with a space after every separator shows that the file is typed that way. */
+  private boolean isSpacedHeader(int count) {
+    for (int field = 1; field < count; field++) {
+      if (window.bytes()[cuts[field] + 1] != ' ') {
+        return false;
+      }
+    }
+    return count > 1 && dialect.separator() != ' ';
+  }
+
   private void matchHeader(int count) {
     byte[] bytes = window.bytes();
     List<String> names = new ArrayList<>();
     for (int field = 0; field < count; field++) {
-      int from = cuts[field] + 1;
+      int from = dialect.valueStart(bytes, cuts[field] + 1);
       int to = cuts[field + 1];
       names.add(
           bytes[from] == dialect.quote()
@@ -208,7 +222,7 @@ public final class CsvReader extends TextReader {
     int at = field;
     try {
       for (int stop = rows * stride; at < stop; at += stride) {
-        append(bytes, cuts[at] + 1, cuts[at + 1], parser, vector);
+        append(bytes, dialect.valueStart(bytes, cuts[at] + 1), cuts[at + 1], parser, vector);
       }
     } catch (BadValueException e) {
       throw file.error(window.offsetOf(cuts[at] + 1), e.getMessage());

@@ -2,9 +2,7 @@ package dev.mayfly.formats.csv;
 
 import dev.mayfly.formats.text.TextFile;
 import dev.mayfly.formats.text.TextWindow;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import dev.mayfly.formats.value.Words;
 
 /**
  * Finds the fields of a record without copying or decoding them.
@@ -13,10 +11,6 @@ import java.nio.ByteOrder;
  * closing quote must end the field. {@link QuoteStates} must accept whatever this accepts.
  */
 final class CsvTokenizer {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long ONES = 0x0101010101010101L;
-  private static final long HIGH_BITS = 0x8080808080808080L;
   private static final String QUOTING_ADVICE =
       " If quotes are ordinary characters in this file, set the table option quote = 'none'.";
 
@@ -30,7 +24,7 @@ final class CsvTokenizer {
     this.file = file;
     this.dialect = dialect;
     this.separator = dialect.separator();
-    this.separators = ONES * separator;
+    this.separators = Words.ONES * separator;
     this.quote = dialect.quote();
   }
 
@@ -48,7 +42,7 @@ final class CsvTokenizer {
     int fields = 0;
     cuts[at] = end;
     do {
-      end++;
+      end = dialect.valueStart(bytes, end + 1);
       end = bytes[end] == quote ? quotedEnd(window, end) : plainEnd(bytes, end);
       if (++fields <= room) {
         cuts[at + fields] = end;
@@ -81,9 +75,10 @@ final class CsvTokenizer {
   private int plainEnd(byte[] bytes, int start) {
     int index = start;
     while (true) {
-      long word = (long) WORDS.get(bytes, index);
+      long word = Words.at(bytes, index);
       long difference = word ^ separators;
-      long found = ((difference - ONES) | (word - ONES * ('\r' + 1))) & ~word & HIGH_BITS;
+      long found =
+          ((difference - Words.ONES) | (word - Words.ONES * ('\r' + 1))) & ~word & Words.HIGH_BITS;
       if (found == 0) {
         index += Long.BYTES;
         continue;

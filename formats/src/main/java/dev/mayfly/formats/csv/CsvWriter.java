@@ -63,7 +63,7 @@ public final class CsvWriter extends TextWriter {
   }
 
   private static boolean needsQuotes(byte[] bytes, int from, int to) {
-    if (from == to || bytes[from] == FIRST_OF_BYTE_ORDER_MARK) {
+    if (from == to || bytes[from] == ' ' || bytes[from] == FIRST_OF_BYTE_ORDER_MARK) {
       return true;
     }
     for (int index = from; index < to; index++) {

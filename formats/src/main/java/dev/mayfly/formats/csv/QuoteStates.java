@@ -37,8 +37,10 @@ final class QuoteStates {
         inQuotesSince = IMPOSSIBLE;
       }
     } else {
-      inPlainField |= atFieldStart;
-      atFieldStart = false;
+      if (b != ' ' || !dialect.spaced()) {
+        inPlainField |= atFieldStart;
+        atFieldStart = false;
+      }
       afterQuoteSince = IMPOSSIBLE;
     }
     offset++;

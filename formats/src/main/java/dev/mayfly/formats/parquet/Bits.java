@@ -1,7 +1,6 @@
 package dev.mayfly.formats.parquet;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
+import dev.mayfly.formats.value.Words;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -9,9 +8,6 @@ import java.nio.ByteOrder;
 final class Bits {
   /** Bytes that must follow a page in its array, so that any value can be loaded as a word. */
   static final int PADDING = 16;
-
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Bits() {}
 
@@ -25,7 +21,7 @@ final class Bits {
 
   /** Returns at least 57 bits, starting at a bit offset. */
   static long at(byte[] bytes, long bit) {
-    return (long) WORDS.get(bytes, (int) (bit >>> 3)) >>> (bit & 7);
+    return Words.at(bytes, (int) (bit >>> 3)) >>> (bit & 7);
   }
 
   /** Returns a value of up to 64 bits. */

@@ -52,6 +52,29 @@ final class NumberParser extends ValueParser {
 
   @Override
   boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
+    long value = floating || scale > 0 ? -1 : wholeNumber(bytes, from, to);
+    if (value < 0 || value > largest) {
+      return appendSigned(bytes, from, to, vector);
+    }
+    vector.appendLong(value);
+    return true;
+  }
+
+  /** Reads up to sixteen digits without a branch for each, or returns -1. */
+  private static long wholeNumber(byte[] bytes, int from, int to) {
+    int count = to - from;
+    if (count < 1 || count > 2 * Long.BYTES || from + Long.BYTES > bytes.length) {
+      return -1;
+    }
+    if (count <= Long.BYTES) {
+      return Words.digits(Words.at(bytes, from), count);
+    }
+    long high = Words.digits(Words.at(bytes, from), count - Long.BYTES);
+    long low = Words.digits(Words.at(bytes, to - Long.BYTES), Long.BYTES);
+    return (high | low) < 0 ? -1 : high * 100_000_000 + low;
+  }
+
+  private boolean appendSigned(byte[] bytes, int from, int to, Vector vector) {
     boolean negative = from < to && bytes[from] == '-';
     int start = negative ? from + 1 : from;
     long value = 0;
@@ -93,7 +116,7 @@ final class NumberParser extends ValueParser {
     if (text.length() > LONGEST_NUMBER) {
       throw refusal(text, "is too long to be a number.");
     }
-    String number = withoutGrouping(text);
+    String number = withoutGrouping(text.replace('−', '-'));
     if (point == ',') {
       // A point that is left over fails the match.
       number = number.replace('.', '?').replace(',', '.');

@@ -1,0 +1,38 @@
+# Cutting a scan anywhere
+
+The scheduler cuts a task's unread range at any position and gives the rest to a task with no state.
+In CSV, that task can't see whether its first line is a record or the inside of a quoted value.
+
+## Options
+
+These were weighed on paper; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Forbid line breaks in values | Real files have them, and so does our output |
+| Guess from field counts | A value can hold text that looks like records |
+| Scan from the file's start | Quadratic in the number of splits |
+| Run both readings forward until one is impossible | In a malformed file the true reading can die inside the new task's own range. The false one survives, and no task sees the fault |
+| The same, with a check by the task before | Exact, but every task reads ahead a second time |
+| **Rule a reading out only by records that start before the cut** | Chosen |
+
+If the chosen way is ever wrong, an earlier record is malformed. The first such record belongs to a
+task with a true start, which fails the job. `RecordFinder` looks ahead for proof that no quoted
+value goes on, then follows all states from ever further back, and last tokenizes from the start.
+
+A file with no quotes proves nothing unless quoted values have a limit. A limit on all records would
+have to be large, and so would the look-ahead. Only values that hold a line break matter, so only
+they get the small one, 64 KiB. A test holds a 1 MB split to under 3 KB of extra reading. The price is
+that longer multi-line values need an option, and that a range under 64 KiB reads past its end.
+
+## Position and state
+
+The position could have stood still inside a gzip file or a row group, but then the task would look
+stuck. It advances, and 13 bytes of state say what is really next. It stops one short of the range's
+end until the scan is done.
+
+## What failed
+
+Resuming inside a Parquet row group first passed one page a step. Catching up is not saved, so a test
+that resumed every few steps never finished. A step now passes up to 16 MiB of a column. Compressed
+text has the same shape and no such cure: one file must decompress within one lifetime.
