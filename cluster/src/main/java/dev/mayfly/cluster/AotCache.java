@@ -37,7 +37,7 @@ public final class AotCache {
    */
   public static Optional<Path> ensure(List<String> jvm, Path jar, String training)
       throws IOException {
-    Path cache = jar.resolveSibling("cache-" + fingerprint(jar) + ".aot");
+    Path cache = jar.resolveSibling("cache-" + fingerprint(jvm, jar) + ".aot");
     if (!Files.exists(cache) && Files.isWritable(jar.resolveSibling(""))) {
       synchronized (TRAINERS.computeIfAbsent(jar, _ -> new Object())) {
         train(jvm, jar, training, cache);
@@ -75,13 +75,13 @@ public final class AotCache {
     Tools.run(Stream.of(jvm, mode, program).flatMap(List::stream).toList(), Map.of());
   }
 
-  private static String fingerprint(Path jar) throws IOException {
+  private static String fingerprint(List<String> jvm, Path jar) throws IOException {
     List<Path> files = new ArrayList<>(List.of(jar));
     try (Stream<Path> libraries = Files.list(jar.resolveSibling("lib"))) {
       libraries.sorted().forEach(files::add);
     }
     MessageDigest digest = Hashes.sha256();
-    digest.update((Installation.jdkTool("java") + Runtime.version()).getBytes(UTF_8));
+    digest.update((jvm + " " + Runtime.version()).getBytes(UTF_8));
     for (Path file : files) {
       digest.update(
           (file + " " + Files.size(file) + " " + Files.getLastModifiedTime(file)).getBytes(UTF_8));

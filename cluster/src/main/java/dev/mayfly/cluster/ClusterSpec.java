@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * What to start.
  *
  * @param storageNodes one for the bundled store, 4 to 16 for MinIO, none for an external store
+ * @param storageHost the address of this machine that MinIO listens on, or null for loopback
  * @param basePort the first of {@link Ports#BLOCK} ports, or zero to find a free block
  * @param options each role's command-line options, by name without the dashes
  * @param javaOptions each role's JVM options, after the usual ones
@@ -25,6 +26,7 @@ public record ClusterSpec(
     int schedulers,
     int hosts,
     int storageNodes,
+    @Nullable String storageHost,
     @Nullable ExternalStore externalStore,
     boolean tls,
     int basePort,
@@ -44,6 +46,7 @@ public record ClusterSpec(
     require(
         externalStore != null || storageNodes == 1 || (storageNodes >= 4 && storageNodes <= 16),
         "a cluster has 1 storage node, or 4 to 16 to replicate, not " + storageNodes);
+    require(storageHost == null || storageNodes > 1, "only MinIO's nodes take an address");
     require(
         basePort == 0 || (basePort > 0 && basePort + Ports.BLOCK <= 65_536),
         basePort + " cannot be the first of " + Ports.BLOCK + " ports");
@@ -72,7 +75,9 @@ public record ClusterSpec(
         .formatted(
             schedulers,
             externalStore == null
-                ? storageNodes + " storage nodes"
+                ? storageNodes
+                    + " storage nodes"
+                    + (storageHost == null ? "" : " on " + storageHost)
                 : "the bucket " + externalStore.bucket() + " at " + externalStore.endpoints(),
             tls ? "TLS" : "no TLS");
   }
@@ -97,6 +102,7 @@ public record ClusterSpec(
     private int schedulers = 3;
     private int hosts = 1;
     private int storageNodes = 1;
+    private @Nullable String storageHost;
     private @Nullable ExternalStore externalStore;
     private boolean tls;
     private int basePort;
@@ -107,6 +113,7 @@ public record ClusterSpec(
     public Builder shapedLike(ClusterSpec earlier) {
       schedulers = earlier.schedulers;
       storageNodes = earlier.storageNodes;
+      storageHost = earlier.storageHost;
       externalStore = earlier.externalStore;
       tls = earlier.tls;
       return this;
@@ -125,6 +132,12 @@ public record ClusterSpec(
     public Builder storageNodes(int count) {
       storageNodes = count;
       externalStore = null;
+      return this;
+    }
+
+    /** Has MinIO listen on this IP address, where other machines may be able to reach it. */
+    public Builder storageHost(String address) {
+      storageHost = address;
       return this;
     }
 
@@ -209,7 +222,7 @@ public record ClusterSpec(
       Map<Role, List<String>> java = new EnumMap<>(Role.class);
       javaOptions.forEach((role, values) -> java.put(role, List.copyOf(values)));
       return new ClusterSpec(
-          schedulers, hosts, storageNodes, externalStore, tls, basePort, copied, java);
+          schedulers, hosts, storageNodes, storageHost, externalStore, tls, basePort, copied, java);
     }
   }
 }

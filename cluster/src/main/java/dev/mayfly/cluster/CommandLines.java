@@ -77,8 +77,13 @@ record CommandLines(Installation installation, Path folder, Topology topology) {
     command.addAll(List.of(Minio.require(installation).toString(), "server", "--quiet"));
     command.addAll(List.of("--address", topology.url(node).getAuthority()));
     command.addAll(List.of("--certs-dir", folder.resolve("tls").toString()));
-    for (Node drive : topology.nodes(Role.STORAGE)) {
-      command.add(topology.url(drive) + folder.resolve(drive.name()).toUri().getRawPath());
+    for (int drive = 1; drive <= topology.spec().storageNodes(); drive++) {
+      if (topology.oneMinio()) {
+        command.add(folder.resolve(node.name()).resolve("drive-" + drive).toString());
+      } else {
+        Node peer = topology.nodes(Role.STORAGE).get(drive - 1);
+        command.add(topology.url(peer) + folder.resolve(peer.name()).toUri().getRawPath());
+      }
     }
     return command;
   }

@@ -16,6 +16,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** One run of {@code up}: prepares a folder, or checks the one that is there, and starts it. */
 record Launch(Path folder, ClusterSpec spec) {
@@ -36,7 +37,7 @@ record Launch(Path folder, ClusterSpec spec) {
       Optional<Topology> earlier = Topology.read(folder);
       if (earlier.isPresent() && Secrets.existIn(folder)) {
         requireCompatible(earlier.get());
-        return start(Topology.of(earlier.get().ports(), spec));
+        return start(earlier.get().with(spec));
       }
       if (earlier.isEmpty() && Files.exists(folder.resolve(Profile.FILE))) {
         throw new IOException(folder + " belongs to a cluster that runs elsewhere");
@@ -85,8 +86,13 @@ record Launch(Path folder, ClusterSpec spec) {
         folder,
         topology.urls(Role.SCHEDULER),
         storage,
-        spec.tls() ? List.of(Ports.LOOPBACK, "localhost") : List.of());
+        spec.tls() ? certifiedHosts(topology) : List.of());
     return start(topology);
+  }
+
+  private static List<String> certifiedHosts(Topology topology) {
+    return Stream.concat(Stream.of("localhost"), topology.nodes().stream().map(Topology.Node::host))
+        .toList();
   }
 
   private LocalCluster start(Topology topology) throws IOException {

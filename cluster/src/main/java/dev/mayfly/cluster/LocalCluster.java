@@ -82,6 +82,14 @@ public final class LocalCluster implements AutoCloseable {
     return topology.spec();
   }
 
+  /**
+   * Whether one MinIO process, {@code storage-1}, serves every storage folder, as {@code drive-1}
+   * and up in its own. That survives the loss of a folder, but not of the process.
+   */
+  public boolean storageIsOneProcess() {
+    return topology.oneMinio();
+  }
+
   /** The administrator's profile. */
   public Profile profile() throws IOException {
     return Profile.read(folder);
@@ -131,7 +139,7 @@ public final class LocalCluster implements AutoCloseable {
               node.name(),
               node.role().toString(),
               pid.orElse(null),
-              node.ports().isEmpty() ? Ports.LOOPBACK : topology.url(node).toString(),
+              node.ports().isEmpty() ? node.host() : topology.url(node).toString(),
               nodes.process(node).data().toString(),
               pid.isPresent(),
               leader.filter(node.name()::equals).isPresent()));

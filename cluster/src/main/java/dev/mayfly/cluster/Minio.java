@@ -24,6 +24,13 @@ public final class Minio {
     }
   }
 
+  /** In a container, MinIO waits for ever rather than take a peer on loopback. */
+  static boolean refusesLoopbackPeers() {
+    return Files.exists(Path.of("/.dockerenv"))
+        || Files.exists(Path.of("/run/.containerenv"))
+        || System.getenv("KUBERNETES_SERVICE_HOST") != null;
+  }
+
   static Path require(Installation installation) throws IOException {
     return find(installation)
         .orElseThrow(

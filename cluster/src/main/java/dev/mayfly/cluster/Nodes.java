@@ -116,7 +116,7 @@ final class Nodes {
   }
 
   private static boolean listens(Node node) {
-    try (Socket _ = new Socket(InetAddress.ofLiteral(Ports.LOOPBACK), node.ports().getFirst())) {
+    try (Socket _ = new Socket(InetAddress.ofLiteral(node.host()), node.ports().getFirst())) {
       return true;
     } catch (IOException notYet) {
       return false;

@@ -10,13 +10,19 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/** A cluster's nodes and where they listen, as its folder records them. */
-record Topology(int format, Ports ports, ClusterSpec spec) {
+/**
+ * A cluster's nodes and where they listen, as its folder records them.
+ *
+ * @param oneMinio whether a single process serves the folders of all the storage nodes
+ */
+record Topology(int format, Ports ports, boolean oneMinio, ClusterSpec spec) {
   private static final String FILE = "cluster.json";
   private static final int FORMAT = 1;
-  private static final JsonMapper JSON = new JsonMapper();
+  private static final JsonMapper JSON =
+      JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();
 
   /**
    * One process.
@@ -24,10 +30,17 @@ record Topology(int format, Ports ports, ClusterSpec spec) {
    * @param number from 1 within its role
    * @param ports those that it listens on, the one with its URL first
    */
-  record Node(String name, Role role, int number, List<Integer> ports) {}
+  record Node(String name, Role role, int number, String host, List<Integer> ports) {}
 
   static Topology of(Ports ports, ClusterSpec spec) {
-    return new Topology(FORMAT, ports, spec);
+    boolean oneMinio =
+        spec.storageNodes() > 1 && spec.storageHost() == null && Minio.refusesLoopbackPeers();
+    return new Topology(FORMAT, ports, oneMinio, spec);
+  }
+
+  /** The same nodes in the same places, with other options. */
+  Topology with(ClusterSpec other) {
+    return new Topology(FORMAT, ports, oneMinio, other);
   }
 
   static Optional<Topology> read(Path folder) throws IOException {
@@ -65,7 +78,7 @@ record Topology(int format, Ports ports, ClusterSpec spec) {
           case SCHEDULER -> spec.schedulers();
           case PLATFORM -> 1;
           case HOST -> spec.hosts();
-          case STORAGE -> spec.storageNodes();
+          case STORAGE -> oneMinio ? 1 : spec.storageNodes();
         };
     return IntStream.rangeClosed(1, count).mapToObj(number -> node(role, number)).toList();
   }
@@ -85,7 +98,7 @@ record Topology(int format, Ports ports, ClusterSpec spec) {
 
   URI url(Node node) {
     return URI.create(
-        (spec.tls() ? "https://" : "http://") + Ports.LOOPBACK + ":" + node.ports().getFirst());
+        (spec.tls() ? "https://" : "http://") + node.host() + ":" + node.ports().getFirst());
   }
 
   List<URI> urls(Role role) {
@@ -100,6 +113,9 @@ record Topology(int format, Ports ports, ClusterSpec spec) {
           case HOST -> List.of();
           case STORAGE -> List.of(ports.storage(number));
         };
-    return new Node(role + (role == Role.PLATFORM ? "" : "-" + number), role, number, listening);
+    String host =
+        role == Role.STORAGE && spec.storageHost() != null ? spec.storageHost() : Ports.LOOPBACK;
+    return new Node(
+        role + (role == Role.PLATFORM ? "" : "-" + number), role, number, host, listening);
   }
 }

@@ -24,7 +24,9 @@ public final class PrepareCommand extends Subcommand {
 
   /** The script uses whichever cache it finds beside the JAR, with these same JVM options. */
   static Optional<Path> cacheCommand() throws IOException {
-    List<String> jvm = List.of(Installation.jdkTool("java"), "-XX:+UseSerialGC");
+    List<String> jvm =
+        List.of(
+            Installation.jdkTool("java"), "-XX:+UseSerialGC", "--enable-native-access=ALL-UNNAMED");
     return AotCache.ensure(jvm, Installation.find().jar("cli"), "--train");
   }
 }

@@ -74,6 +74,12 @@ public final class UpCommand extends ReportingCommand {
       description = "The first of 32 ports (default: a free block).")
   private int basePort;
 
+  @Option(
+      names = "--storage-host",
+      paramLabel = "ADDRESS",
+      description = "An IPv4 address of this machine for MinIO, in place of loopback.")
+  private @Nullable String storageHost;
+
   @Mixin private ExternalStoreOptions external;
 
   @Option(
@@ -94,6 +100,13 @@ public final class UpCommand extends ReportingCommand {
       throw Parallel.interrupted();
     }
     cluster.detach();
+    if (cluster.storageIsOneProcess()) {
+      terminal()
+          .note(
+              "in a container MinIO takes no peers on loopback, so one process serves all "
+                  + spec.storageNodes()
+                  + " erasure-coded folders; --storage-host gives each its own");
+    }
     List<String> lines = new ArrayList<>(NodesCommand.table(nodes));
     lines.add("ready in " + folder() + ", for up to " + Amounts.count(spec.workers(), "worker"));
     report(nodes, lines);
@@ -108,6 +121,7 @@ public final class UpCommand extends ReportingCommand {
     }
     Optional.ofNullable(schedulers).ifPresent(spec::schedulers);
     Optional.ofNullable(storageNodes).ifPresent(spec::storageNodes);
+    Optional.ofNullable(storageHost).ifPresent(spec::storageHost);
     external.store().ifPresent(spec::externalStore);
     Optional.ofNullable(workers).ifPresent(spec::workers);
     Optional.ofNullable(lifetime).map(Durations::parse).ifPresent(spec::lifetime);
