@@ -8,6 +8,8 @@ export function el(tag, properties, ...children) {
 
 export const count = (number) => number.toLocaleString('en-US');
 
+export const plural = (number, noun) => (number === 1 ? noun : `${noun}s`);
+
 export const words = (name) => name.toLowerCase().replaceAll('_', ' ');
 
 export const dollars = (amount) => `$${amount.toFixed(amount < 1 ? 4 : 2)}`;
@@ -20,5 +22,6 @@ export function span(ms) {
   if (seconds < 59.95) return `${Number(seconds.toFixed(seconds < 1 ? 3 : 1))} s`;
   const whole = Math.round(seconds);
   const [hours, minutes] = [Math.floor(whole / 3600), Math.floor(whole / 60) % 60];
-  return hours > 0 ? `${hours} h ${minutes} min` : `${minutes} min ${whole % 60} s`;
+  const parts = hours > 0 ? [[hours, 'h'], [minutes, 'min']] : [[minutes, 'min'], [whole % 60, 's']];
+  return parts.filter(([amount]) => amount > 0).flat().join(' ');
 }

@@ -2,7 +2,7 @@
 // reads as one line that changes colour. Tasks that never overlap share lanes too, so the height
 // follows the number of workers rather than of tasks.
 
-import { count, el, span, words } from './dom.js';
+import { count, el, plural, span, words } from './dom.js';
 
 const AXIS = 22;
 const MARGIN = 10;
@@ -102,11 +102,12 @@ export class Timeline {
       return number > 0 && el('span', {}, mark, `${count(number)} ${label}`);
     };
     const checkpoints = attempts.reduce((sum, a) => sum + a.checkpoints.length, 0);
+    const zombies = attempts.filter((a) => a.fencedAt).length;
     this.#legend.replaceChildren(...[
       ...Object.keys(GROUPS).map((group) =>
         entry(this.#groups.get(group)?.length, group.replace('-', ' '), '', 'background', group)),
-      entry(checkpoints, 'checkpoints', '❙', 'color', 'ink'),
-      entry(attempts.filter((a) => a.fencedAt).length, 'zombies fenced', '✕', 'color', 'fenced'),
+      entry(checkpoints, plural(checkpoints, 'checkpoint'), '❙', 'color', 'ink'),
+      entry(zombies, `${plural(zombies, 'zombie')} fenced`, '✕', 'color', 'fenced'),
       el('span', { className: 'hint' }, 'Drag to zoom, double-click to go back'),
     ].filter(Boolean));
   }
@@ -152,8 +153,11 @@ export class Timeline {
     });
     use('ink');
     shown.forEach((bar) => drawCheckpoints(pen, scale, bar));
-    use('fenced');
-    shown.filter((bar) => bar.attempt.fencedAt).forEach((bar) => drawZombie(pen, scale, bar));
+    // A zombie is drawn over its successor, so it gets an outline first.
+    for (const [colour, outline] of [['card', 2], ['fenced', 0]]) {
+      use(colour);
+      shown.filter((bar) => bar.attempt.fencedAt).forEach((bar) => drawZombie(pen, scale, bar, outline));
+    }
     if (this.#drag) {
       const { from: a, to: b } = this.#drag;
       use('ink');
@@ -199,12 +203,13 @@ export class Timeline {
     this.#tooltip.hidden = !bar;
     if (!bar) return;
     const { attempt, end } = bar;
+    const saves = attempt.checkpoints.length;
     const ending = attempt.ending ? words(attempt.ending) : 'running';
     this.#tooltip.textContent = [
       `${this.#job.stages[attempt.stage]?.name}, task ${attempt.task}, token ${attempt.token}`,
       `worker ${attempt.worker} on ${attempt.host}`,
       `${span(end - attempt.startedAt)} from position ${count(attempt.startPosition)}, `
-        + `${count(attempt.checkpoints.length)} checkpoints`,
+        + `${count(saves)} ${plural(saves, 'checkpoint')}`,
       attempt.detail ? `${ending}: ${attempt.detail.slice(0, 300)}` : ending,
       attempt.fencedAt && `came back ${span(attempt.fencedAt - end)} after its lease, and was refused`,
     ].filter(Boolean).join('\n');
@@ -238,11 +243,11 @@ function drawCheckpoints(pen, scale, { attempt, lane }) {
 }
 
 /** A dashed line from the end of the lease to a cross where its holder was refused. */
-function drawZombie(pen, scale, { attempt, lane, end }) {
+function drawZombie(pen, scale, { attempt, lane, end }, outline) {
   const [x, y] = [scale.x(attempt.fencedAt), scale.y(lane) + thickness(scale) / 2];
   const arm = Math.min(4.5, Math.max(2.5, scale.laneHeight / 2));
   const stroke = (lineWidth, dashes, ...lines) => {
-    pen.lineWidth = lineWidth;
+    pen.lineWidth = lineWidth + outline;
     pen.setLineDash(dashes);
     pen.stroke(new Path2D(lines.map(([a, b, c, d]) => `M${a} ${b}L${c} ${d}`).join('')));
   };

@@ -31,7 +31,7 @@ class SchedulerMainTest {
     command.addAll(List.of(more));
     ProcessBuilder builder = new ProcessBuilder(command);
     builder.environment().putAll(rig.environment);
-    // No job runs here, so storage is never called.
+    // No job runs here, so storage need not work.
     var storage = new StorageSettings(List.of(rig.platform.uri()), "b", new Credentials("a", "s"));
     builder.environment().putAll(storage.toEnvironment());
     return builder.redirectError(dir.resolve("stderr").toFile()).start();

@@ -92,7 +92,7 @@ class WebPageTest {
     Failure.Builder failure = Failure.newBuilder().setLease(last.awaitGrant().getLease());
     zombie.greet(rig.dial(leader));
     zombie.commit(Commit.Kind.FINISHED, 100);
-    browser.awaitText("1 zombies fenced");
+    browser.awaitText("1 zombie fenced");
     failure.setCause(Failure.Cause.BAD_INPUT).setPosition(77);
     last.send(
         FromWorker.newBuilder().setFailure(failure.setMessage(MARKUP).setStackTrace("<b>at")));

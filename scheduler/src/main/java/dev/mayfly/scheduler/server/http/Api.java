@@ -93,6 +93,7 @@ public final class Api implements Handler, AutoCloseable {
                 SMALL_BODY,
                 call -> Json.ok(member.overrideWait(call))),
             new Route("GET /metrics", 0, _ -> scrape()));
+    threads.execute(() -> WarmUp.run(services.outputs()));
   }
 
   private Function<Call, Response> onLeader(Function<Call, Object> action) {

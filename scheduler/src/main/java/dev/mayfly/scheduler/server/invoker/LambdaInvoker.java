@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.core.Event.InvocationResult;
 import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.storage.Credentials;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -170,8 +171,8 @@ public final class LambdaInvoker implements AutoCloseable {
           .formatted(
               platform.endpoint(),
               refusal.statusCode(),
-              refusal.awsErrorDetails().errorCode(),
-              refusal.awsErrorDetails().errorMessage());
+              Objects.toString(refusal.awsErrorDetails().errorCode(), "without a Lambda error"),
+              Objects.toString(refusal.awsErrorDetails().errorMessage(), "no reason given"));
     }
     Throwable root = failure;
     while (root.getCause() != null) {

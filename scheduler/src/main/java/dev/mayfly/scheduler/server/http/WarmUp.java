@@ -1,0 +1,41 @@
+package dev.mayfly.scheduler.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.server.chores.OutputCheck;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Loads what a submit needs, so that the first analyst after a start or a failover does not. */
+final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+  private static final String PLAN =
+      """
+      {"name": "", "format": "", "columns": [{"name": "", "type": ""}],
+       "stages": [{"name": "", "code": {"inline": ""}, "inputs": [], "tasks": [{}]}]}
+      """;
+
+  private static final String STATUS =
+      """
+      {"state": "RUNNING", "stages": [{}], "counts": {}, "cost": {}}
+      """;
+
+  private WarmUp() {}
+
+  static void run(OutputCheck outputs) {
+    Json.read("{}".getBytes(UTF_8), ReserveRequest.class);
+    var _ = Plans.encode(Json.read(PLAN.getBytes(UTF_8), SubmitRequest.class)).toByteArray();
+    Json.ok(Json.read(STATUS.getBytes(UTF_8), JobStatus.class));
+    try {
+      outputs.published(Layout.ROOT + "warm-up");
+    } catch (IOException e) {
+      LOG.warn("a first look at storage failed: {}", e.getMessage());
+    }
+  }
+}
