@@ -6,6 +6,7 @@ import static dev.mayfly.api.dataflow.Term.column;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.dataflow.Term;
@@ -98,8 +99,11 @@ class NumbersTest {
   void aGuardedDivisionSeesNoZero() throws IOException {
     Term quotient = Term.constant(12).dividedBy(column("v"));
     Dataflow flow = values("INTEGER", "0\n4\n6");
-    Term nullAtZero = Term.when(column("v").equalTo(0), false, true);
-    assertThat(run(flow.filter(nullAtZero).filter(quotient.equalTo(3)))).containsExactly("4");
+    Dataflow nullAtZero =
+        Dataflow.of(
+            Schema.parse("ok BOOLEAN, v INTEGER"), List.of(Row.of(null, 0), Row.of(true, 4)));
+    assertThat(run(nullAtZero.filter(column("ok")).filter(quotient.equalTo(3))))
+        .containsExactly("true,4");
     assertThat(run(flow.select(Term.when(column("v").equalTo(0), -1, quotient))))
         .containsExactly("-1", "2", "3");
     assertThatThrownBy(() -> run(flow.select(quotient))).hasMessageContaining("Division by zero");
