@@ -13,7 +13,21 @@
   <artifactId>mayfly-simulation</artifactId>
   <description>A seeded simulator that drives the production core and lease logic.</description>
 
+  <properties>
+    <main.class>dev.mayfly.simulation.SimulationMain</main.class>
+  </properties>
+
   <dependencies>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-manifest</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>dev.mayfly</groupId>
       <artifactId>mayfly-scheduler-core</artifactId>
@@ -24,5 +38,17 @@
       <artifactId>mayfly-worker</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

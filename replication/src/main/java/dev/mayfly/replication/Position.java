@@ -4,7 +4,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /** A place in the log, ordered as Raft orders last entries. */
-record Position(long term, long index) implements Comparable<Position> {
+public record Position(long term, long index) implements Comparable<Position> {
   static final Position EMPTY = new Position(0, -1);
 
   static Position of(@Nullable TermIndex entry) {
@@ -14,7 +14,7 @@ record Position(long term, long index) implements Comparable<Position> {
         : new Position(entry.getTerm(), entry.getIndex());
   }
 
-  boolean isBefore(Position other) {
+  public boolean isBefore(Position other) {
     return compareTo(other) < 0;
   }
 

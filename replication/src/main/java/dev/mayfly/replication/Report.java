@@ -3,7 +3,7 @@ package dev.mayfly.replication;
 import java.nio.ByteBuffer;
 
 /** What a member says of itself when asked. It answers even while it is gated. */
-record Report(long term, Position last, boolean gated, boolean leading) {
+public record Report(long term, Position last, boolean gated, boolean leading) {
   byte[] encode() {
     return ByteBuffer.allocate(3 * Long.BYTES + 2)
         .putLong(term)

@@ -12,9 +12,9 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * <p>Any vote that it gave is known to the candidate, and any entry that it acknowledged is in the
  * leader's log. So the highest term and last entry of the other two members bound both.
- * Thread-safe.
+ * Thread-safe, and public so that the simulator decides votes with it.
  */
-final class VoteFloor {
+public final class VoteFloor {
   private boolean known;
   private long term;
   private Position last = Position.EMPTY;
@@ -24,7 +24,7 @@ final class VoteFloor {
    * last entry: a leader may have reported one that it never synced, and then lost it in a crash.
    * Each round is as good a bound as the first, which a restart would replace with it anyway.
    */
-  synchronized void learn(Collection<Report> reports) {
+  public synchronized void learn(Collection<Report> reports) {
     Position highest = reports.stream().map(Report::last).reduce(Position.EMPTY, Position::max);
     if (!known) {
       term = reports.stream().mapToLong(Report::term).max().orElse(0);
@@ -35,24 +35,25 @@ final class VoteFloor {
     }
   }
 
-  synchronized boolean isKnown() {
+  public synchronized boolean isKnown() {
     return known;
   }
 
-  synchronized long term() {
+  public synchronized long term() {
     return term;
   }
 
-  synchronized Position last() {
+  public synchronized Position last() {
     return last;
   }
 
-  synchronized boolean allowsLeader(long leaderTerm) {
+  public synchronized boolean allowsLeader(long leaderTerm) {
     return known && leaderTerm >= term;
   }
 
   /** Holds for this member's vote for itself too. */
-  synchronized boolean allowsVote(long candidateTerm, Position candidateLast, boolean preVote) {
+  public synchronized boolean allowsVote(
+      long candidateTerm, Position candidateLast, boolean preVote) {
     return known && !candidateLast.isBefore(last) && (preVote || candidateTerm > term);
   }
 

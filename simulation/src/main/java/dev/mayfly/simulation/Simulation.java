@@ -1,0 +1,118 @@
+package dev.mayfly.simulation;
+
+import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.simulation.check.Oracle;
+import dev.mayfly.simulation.client.Reader;
+import dev.mayfly.simulation.client.Submission;
+import dev.mayfly.simulation.job.Plan;
+import dev.mayfly.simulation.scheduler.Cluster;
+import dev.mayfly.simulation.scheduler.Surroundings;
+import dev.mayfly.simulation.storage.Bucket;
+import dev.mayfly.simulation.worker.Platform;
+import dev.mayfly.simulation.world.Connection;
+import dev.mayfly.simulation.world.Invariant;
+import dev.mayfly.simulation.world.Violation;
+import dev.mayfly.simulation.world.World;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run: jobs under a storm of faults, then a calm in which everything must come to rest. */
+public final class Simulation {
+  private static final Duration PATIENCE = Duration.ofMinutes(20);
+  private static final Duration SILENCE = Duration.ofSeconds(10);
+
+  private final World world;
+  private final Conditions conditions;
+  private final Bucket bucket;
+  private final Oracle oracle;
+  private final Platform platform;
+  private final Cluster cluster;
+  private final List<Submission> submissions = new ArrayList<>();
+
+  private Simulation(World world) {
+    this.world = world;
+    conditions = Conditions.draw(world);
+    bucket = new Bucket(world);
+    oracle = new Oracle(world, bucket);
+    Settings settings = conditions.settings();
+    Platform.Profile profile =
+        new Platform.Profile(
+            settings.workerLifetime(), conditions.quota(), conditions.reportsEnds());
+    platform = new Platform(world, bucket, oracle.attempts(), this::connect, profile);
+    cluster = new Cluster(new Surroundings(world, settings, bucket, oracle, platform));
+  }
+
+  private boolean connect(String address, Connection connection) {
+    return cluster.accept(address, connection);
+  }
+
+  /** Runs a seed. Every call with that seed does exactly the same. */
+  public static Result run(long seed, @Nullable Consumer<String> trace) {
+    World world = new World(seed, trace);
+    Result.Breach breach = null;
+    try {
+      new Simulation(world).run();
+    } catch (Violation violation) {
+      breach = new Result.Breach(violation.invariant(), String.valueOf(violation.getMessage()));
+    } catch (RuntimeException thrown) {
+      List<StackTraceElement> top = Arrays.stream(thrown.getStackTrace()).limit(8).toList();
+      breach = new Result.Breach(Invariant.NOTHING_THROWS, thrown + " at " + top);
+    }
+    Duration simulated = Duration.ofMillis(world.nowMs());
+    return new Result(
+        seed, world.events(), simulated, world.fingerprint(), world.reached(), breach);
+  }
+
+  private void run() {
+    world.note(conditions::toString);
+    startClients();
+    new Storm(world, cluster, platform, bucket, oracle.output(), conditions.skewMs()).start();
+    world.runUntil(world.calmAtMs());
+    await(
+        Invariant.JOBS_FINISH,
+        () -> submissions.stream().allMatch(Submission::isDone) && oracle.unended().isEmpty(),
+        () -> "jobs have not ended: " + oracle.unended().stream().map(cluster::status).toList());
+    await(
+        Invariant.ONLY_OUTPUT_REMAINS,
+        () -> oracle.unswept().isEmpty(),
+        () -> "jobs were never swept: " + oracle.unswept());
+    await(
+        Invariant.IDLE_CLUSTER_IS_SILENT,
+        () ->
+            platform.isEmpty()
+                && oracle.unswept().isEmpty()
+                && world.silentForMs() >= SILENCE.toMillis(),
+        () -> "workers still run, or a leader still acts");
+    await(Invariant.MEMBERS_AGREE, cluster::isUpToDate, () -> "a member does not catch up");
+    cluster.compareStates();
+    // The last sweep waits for two lifetimes by some member's clock, which may be ahead.
+    long lifetimeMs = conditions.settings().workerLifetime().toMillis();
+    oracle.output().requireOnlyOutput(2 * lifetimeMs - conditions.skewMs());
+  }
+
+  private void startClients() {
+    List<String> paths = new ArrayList<>();
+    for (int number = world.between(2, 6); number > 0; number--) {
+      Plan plan = Plan.draw(world, number);
+      Submission submission = new Submission(world, cluster, bucket, oracle, plan);
+      submissions.add(submission);
+      paths.add(plan.output());
+      world.after(world.between(0, (int) world.calmAtMs() * 2 / 3), submission::start);
+    }
+    new Reader(world, bucket, oracle.output(), paths).poll();
+  }
+
+  private void await(Invariant invariant, BooleanSupplier done, Supplier<String> problem) {
+    long deadlineMs = world.nowMs() + PATIENCE.toMillis();
+    while (!done.getAsBoolean()) {
+      invariant.require(world.nowMs() < deadlineMs, problem);
+      world.runUntil(world.nowMs() + 1000);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.mayfly.simulation.check;
+
+import dev.mayfly.manifest.ManifestKey;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.simulation.job.Plan;
+import dev.mayfly.simulation.world.World;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the oracle knows of one job. It forgets nothing. */
+final class JobAccount {
+  final String id;
+  final Plan plan;
+  final List<List<TaskAccount>> stages = new ArrayList<>();
+  JobState state = JobState.RESERVED;
+  boolean swept;
+  boolean forgotten;
+  int rollBacks;
+
+  /** By the clock of the leader that proposed its end, counted from the start of the run. */
+  long endedAtMs;
+
+  /** The output as it stood at the seal. */
+  Set<String> sealed = Set.of();
+
+  @Nullable ManifestKey manifest;
+
+  JobAccount(String id, Plan plan) {
+    this.id = id;
+    this.plan = plan;
+  }
+
+  void start() {
+    state = JobState.RUNNING;
+    for (StageSpec stage : plan.spec().getStagesList()) {
+      stages.add(new ArrayList<>());
+      stage.getTasksList().forEach(task -> add(stages.size() - 1, task.getStart(), task.getEnd()));
+    }
+  }
+
+  void add(int stage, long start, long end) {
+    List<TaskAccount> tasks = stages.get(stage);
+    tasks.add(new TaskAccount(this, stage, tasks.size(), start, end));
+  }
+
+  void end(JobState how, LogRecord record) {
+    state = how;
+    endedAtMs = record.getAtMs() - World.EPOCH_MS;
+    tasks().forEach(task -> task.holder = 0);
+  }
+
+  Stream<TaskAccount> tasks() {
+    return stages.stream().flatMap(List::stream);
+  }
+
+  List<Integer> inputsOf(int stage) {
+    return plan.spec().getStages(stage).getInputsList();
+  }
+
+  boolean isFinished(int stage) {
+    return stages.get(stage).stream().allMatch(task -> task.finished);
+  }
+
+  boolean isFinished() {
+    return tasks().allMatch(task -> task.finished);
+  }
+
+  Set<String> segmentsOf(int stage) {
+    Set<String> keys = new LinkedHashSet<>();
+    stages.get(stage).forEach(task -> keys.addAll(task.segments));
+    return keys;
+  }
+}

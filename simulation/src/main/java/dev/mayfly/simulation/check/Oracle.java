@@ -1,0 +1,224 @@
+package dev.mayfly.simulation.check;
+
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.JobFailure;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Outcome;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.Task;
+import dev.mayfly.simulation.job.Plan;
+import dev.mayfly.simulation.log.Entry;
+import dev.mayfly.simulation.storage.Bucket;
+import dev.mayfly.simulation.world.Branch;
+import dev.mayfly.simulation.world.Invariant;
+import dev.mayfly.simulation.world.Violation;
+import dev.mayfly.simulation.world.World;
+import java.util.List;
+
+/** Follows the committed log, and passes each record to the checks that it concerns. */
+public final class Oracle {
+  /** No failure but bad input ends a job in fewer tries. */
+  private static final int FEWEST_TRIES = 3;
+
+  private static final int FEWEST_ROLL_BACKS = 5;
+
+  /** The longest that a fault begun in the storm can go on hurting an attempt. */
+  private static final long AFTERMATH_MS = 45_000;
+
+  private final World world;
+  private final Accounts accounts = new Accounts();
+  private final Agreement agreement = new Agreement();
+  private final AttemptChecks attempts;
+  private final OutputChecks output;
+
+  public Oracle(World world, Bucket bucket) {
+    this.world = world;
+    attempts = new AttemptChecks(world, accounts, bucket);
+    output = new OutputChecks(world, accounts, bucket);
+    bucket.watch(output);
+  }
+
+  public AttemptChecks attempts() {
+    return attempts;
+  }
+
+  public OutputChecks output() {
+    return output;
+  }
+
+  public void planned(Plan plan) {
+    accounts.planned(plan);
+  }
+
+  /** The highest index that any member has applied. */
+  public long committed() {
+    return agreement.committed();
+  }
+
+  /** Returns whether the entry is news, and its records must be passed to {@link #decided}. */
+  public boolean applying(long index, Entry entry) {
+    return agreement.applying(index, entry);
+  }
+
+  /** A member has applied an entry. */
+  public void applied(long index, Entry entry, List<Outcome> outcomes, State state) {
+    agreement.applied(index, entry, outcomes);
+    if (index == committed()) {
+      accounts.all().forEach(job -> requireRemembered(job, state));
+    }
+  }
+
+  /** A member's state, after this index, is these bytes. */
+  public void holds(long index, byte[] snapshot) {
+    agreement.holds(index, snapshot);
+  }
+
+  private static void requireRemembered(JobAccount job, State state) {
+    Job held = state.job(job.id);
+    Invariant.DURABLE_JOBS.require(
+        held == null ? job.forgotten : held.state() == job.state,
+        () -> "a member that is up to date does not show job " + job.id + " as " + job.state);
+    if (job.state != JobState.RUNNING) {
+      return;
+    }
+    for (List<TaskAccount> stage : job.stages) {
+      for (TaskAccount task : stage) {
+        Task known = state.task(job.id, task.stage, task.index);
+        Invariant.DURABLE_JOBS.require(
+            known != null
+                && known.finished() == task.finished
+                && known.position() == task.position()
+                && known.end() == task.end,
+            () -> "a member that is up to date does not have the committed work of " + task);
+      }
+    }
+  }
+
+  /** The first member to apply a record has just done so, which left it with {@code state}. */
+  public void decided(Effect.Applied applied, long term, State state) {
+    LogRecord record = applied.record();
+    world.absorb(record.getSerializedSize() ^ record.getAtMs() ^ applied.outcome().ordinal());
+    world.note(() -> Trace.of(applied));
+    for (JobAccount job : accounts.all()) {
+      Job held = job.state == JobState.RUNNING ? state.job(job.id) : null;
+      if (held != null && held.failure() != null) {
+        failed(job, record, held.failure());
+        return;
+      }
+    }
+    if (applied.outcome() == Outcome.DONE) {
+      accepted(record, applied.token(), term);
+    } else if (record.hasCommit()) {
+      world.reach(
+          switch (applied.outcome()) {
+            case FENCED -> Branch.ZOMBIE_FENCED;
+            case REPEAT -> Branch.COMMIT_REPEATED;
+            case DONE, REFUSED -> Branch.COMMIT_OUT_OF_ORDER;
+          });
+    } else {
+      world.reachIf(applied.outcome() == Outcome.REPEAT, Branch.REQUEST_REPEATED);
+    }
+  }
+
+  private void accepted(LogRecord record, long token, long term) {
+    switch (record.getChangeCase()) {
+      case RESERVE -> accounts.reserved(record.getReserve());
+      case SUBMIT -> inState(record.getSubmit().getJob(), JobState.RESERVED).start();
+      case GRANT -> attempts.granted(record.getGrant(), token, term);
+      case COMMIT -> attempts.committed(record.getCommit(), term);
+      case END_LEASE -> attempts.ended(record.getEndLease());
+      case SPLIT -> attempts.split(record.getSplit());
+      case ROLL_BACK -> attempts.rolledBack(record.getRollBack());
+      case SEAL -> output.sealed(accounts.job(record.getSeal().getJob()));
+      case PUBLISH -> {
+        JobAccount job = inState(record.getPublish().getJob(), JobState.PUBLISHING);
+        output.published(job);
+        job.end(JobState.SUCCEEDED, record);
+        world.reach(Branch.JOB_SUCCEEDED);
+      }
+      case CANCEL -> {
+        inState(record.getCancel().getJob(), JobState.RESERVED, JobState.RUNNING)
+            .end(JobState.CANCELLED, record);
+        world.reach(Branch.JOB_CANCELLED);
+      }
+      case EXPIRE -> {
+        inState(record.getExpire().getJob(), JobState.RESERVED).end(JobState.ABANDONED, record);
+        world.reach(Branch.JOB_ABANDONED);
+      }
+      case SWEPT -> ended(record.getSwept().getJob()).swept = true;
+      case FORGET -> {
+        ended(record.getForget().getJob()).forgotten = true;
+        world.reach(Branch.JOB_FORGOTTEN);
+      }
+      case FAIL, CHANGE_NOT_SET ->
+          throw new Violation(
+              Invariant.DURABLE_JOBS, "accepted to no effect: " + record.getChangeCase());
+    }
+  }
+
+  private JobAccount inState(String id, JobState... allowed) {
+    JobAccount job = accounts.job(id);
+    Invariant.ALL_OR_NOTHING.require(
+        List.of(allowed).contains(job.state),
+        () -> "job " + id + " took a step from " + job.state + ", not " + List.of(allowed));
+    return job;
+  }
+
+  private JobAccount ended(String id) {
+    JobAccount job = accounts.job(id);
+    Invariant.DURABLE_JOBS.require(job.state.ended(), () -> "job " + id + " was dropped");
+    return job;
+  }
+
+  /** A job may fail only for a cause that the oracle has seen too. */
+  private void failed(JobAccount job, LogRecord record, JobFailure failure) {
+    boolean badInput = record.getEndLease().getFailure().getCause() == Failure.Cause.BAD_INPUT;
+    boolean justified =
+        switch (record.getChangeCase()) {
+          case END_LEASE -> {
+            attempts.ended(record.getEndLease());
+            TaskAccount task = accounts.task(record.getEndLease().getLease());
+            yield badInput
+                ? job.plan.hasBadInput()
+                : task.fruitlessGrants >= FEWEST_TRIES
+                    && task.fruitlessSinceMs < world.calmAtMs() + AFTERMATH_MS;
+          }
+          case ROLL_BACK -> job.rollBacks >= FEWEST_ROLL_BACKS;
+          case SEAL -> output.isBarred(job);
+          default -> false;
+        };
+    Invariant.JOBS_FINISH.require(
+        justified, () -> "job " + job.id + " failed without cause: " + failure.getMessage());
+    job.end(JobState.FAILED, record);
+    world.reach(badInput ? Branch.JOB_FAILED_BY_ITS_INPUT : Branch.JOB_FAILED_BY_FAULTS);
+  }
+
+  /** A leader has told a client this about its job. */
+  public void told(Plan plan, JobStatus status) {
+    JobAccount job = accounts.job(status.id());
+    Invariant.DURABLE_JOBS.require(
+        job.plan.equals(plan)
+            && (status.state().ended()
+                ? status.state() == job.state
+                : status.state().compareTo(job.state) <= 0),
+        () -> "a client was told that job " + job.id + " is " + status.state());
+    Invariant.ALL_OR_NOTHING.require(
+        status.state() != JobState.SUCCEEDED
+            || String.valueOf(job.manifest).equals(status.manifest()),
+        () -> "a client was sent to " + status.manifest() + ", not " + job.manifest);
+  }
+
+  /** The jobs that have not ended. */
+  public List<String> unended() {
+    return accounts.all().stream().filter(job -> !job.state.ended()).map(job -> job.id).toList();
+  }
+
+  /** The jobs whose last sweep is not in the log. */
+  public List<String> unswept() {
+    return accounts.all().stream().filter(job -> !job.swept).map(job -> job.id).toList();
+  }
+}

@@ -1,0 +1,176 @@
+package dev.mayfly.simulation.check;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.manifest.ManifestKey;
+import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.simulation.job.Row;
+import dev.mayfly.simulation.storage.Bucket;
+import dev.mayfly.simulation.storage.Listing;
+import dev.mayfly.simulation.world.Branch;
+import dev.mayfly.simulation.world.Invariant;
+import dev.mayfly.simulation.world.Violation;
+import dev.mayfly.simulation.world.World;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Exact output, all or nothing, and clean-up: watches the bucket and what readers find in it. */
+public final class OutputChecks implements Bucket.Watcher {
+  private final World world;
+  private final Accounts accounts;
+  private final Bucket bucket;
+
+  /** For each path, the manifest of the job that last succeeded there. */
+  private final Map<String, ManifestKey> succeeded = new HashMap<>();
+
+  OutputChecks(World world, Accounts accounts, Bucket bucket) {
+    this.world = world;
+    this.accounts = accounts;
+    this.bucket = bucket;
+  }
+
+  void sealed(JobAccount job) {
+    Invariant.ALL_OR_NOTHING.require(
+        job.state == JobState.RUNNING && job.isFinished(),
+        () -> "job " + job.id + " was sealed unfinished");
+    Invariant.ALL_OR_NOTHING.require(
+        !isBarred(job), () -> "job " + job.id + " was sealed over output that it may not replace");
+    job.state = JobState.PUBLISHING;
+    job.sealed = job.segmentsOf(job.stages.size() - 1);
+    requireExact(job, job.sealed);
+  }
+
+  /** Whether the job's path holds output that it has no right to replace. */
+  boolean isBarred(JobAccount job) {
+    PublishedVersion there = Listing.published(bucket, job.plan.output());
+    return there.getVersion() > 0
+        && !(job.plan.replace() && there.getOwner().equals(job.plan.analyst()));
+  }
+
+  void published(JobAccount job) {
+    ManifestKey manifest = job.manifest;
+    if (manifest == null) {
+      throw new Violation(
+          Invariant.ALL_OR_NOTHING, "job " + job.id + " succeeded with no manifest");
+    }
+    ManifestKey replaced = succeeded.put(manifest.path(), manifest);
+    Invariant.ALL_OR_NOTHING.require(
+        replaced == null || replaced.version() < manifest.version(),
+        () -> manifest + " is not above " + replaced);
+    world.reachIf(replaced != null, Branch.OUTPUT_REPLACED);
+  }
+
+  @Override
+  public void putting(String key, ByteString bytes) {
+    Optional<JobAccount> owner = accounts.ownerOf(key);
+    if (owner.isPresent()) {
+      world.reachIf(isOfEndedAttempt(owner.get(), key), Branch.ZOMBIE_WROTE);
+      return;
+    }
+    ManifestKey manifest =
+        ManifestKey.parse(key.substring(0, key.lastIndexOf('/')), key).orElseThrow();
+    JobAccount job = accounts.job(manifest.job());
+    Invariant.ALL_OR_NOTHING.require(
+        job.state == JobState.PUBLISHING || job.state == JobState.SUCCEEDED,
+        () -> key + " appeared while its job was " + job.state);
+    Invariant.ALL_OR_NOTHING.require(
+        job.manifest == null || job.manifest.equals(manifest),
+        () -> key + " is a second manifest of its job");
+    job.manifest = manifest;
+    List<String> files = Listing.decode(bytes).files();
+    Invariant.FENCING.require(
+        job.sealed.containsAll(files), () -> key + " names a file that was not committed");
+    requireExact(job, files);
+  }
+
+  @Override
+  public void deleting(String key) {
+    JobAccount job = accounts.ownerOf(key).orElse(null);
+    Invariant.NOTHING_NEEDED_IS_DELETED.require(
+        job != null && isDead(job, key), () -> key + " was deleted");
+    world.reachIf(job != null && job.state == JobState.RUNNING, Branch.SWEPT_WHILE_RUNNING);
+  }
+
+  private static boolean isDead(JobAccount job, String key) {
+    return job.state.ended()
+        ? !job.sealed.contains(key)
+        : isOfEndedAttempt(job, key) && job.tasks().noneMatch(task -> task.names(key));
+  }
+
+  private static boolean isOfEndedAttempt(JobAccount job, String key) {
+    long token = Layout.attemptOf(key.substring(Layout.jobFolder(job.id).length())).orElse(0);
+    return token != 0 && job.tasks().noneMatch(task -> task.holder == token);
+  }
+
+  /** A reader has just listed a path. */
+  public void listed(String path, Optional<ManifestKey> newest) {
+    ManifestKey promised = succeeded.get(path);
+    Invariant.ALL_OR_NOTHING.require(
+        promised == null || newest.map(ManifestKey::version).orElse(0L) >= promised.version(),
+        () -> "a reader does not see " + promised);
+  }
+
+  /** A reader fetches the files of a manifest that it listed some time ago. */
+  public void read(ManifestKey manifest) {
+    requireExact(accounts.job(manifest.job()), Listing.read(bucket, manifest).files());
+    world.reach(Branch.OUTPUT_READ);
+  }
+
+  private void requireExact(JobAccount job, Collection<String> files) {
+    List<Integer> values = new ArrayList<>();
+    for (String file : files) {
+      Optional<ByteString> bytes = bucket.get(file);
+      Invariant.ALL_OR_NOTHING.require(bytes.isPresent(), () -> "the output lacks " + file);
+      Row.decode(bytes.orElseThrow()).forEach(row -> values.add(row.value()));
+    }
+    Collections.sort(values);
+    Invariant.EXACT_OUTPUT.require(
+        !job.plan.hasBadInput() && values.equals(job.plan.expected()),
+        () -> "job " + job.id + " gave " + values + ", not " + job.plan.expected());
+  }
+
+  /**
+   * Checks the bucket once every job is swept.
+   *
+   * @param sweptUpToMs how long after a job's end a write can land and still be sure to be swept
+   */
+  public void requireOnlyOutput(long sweptUpToMs) {
+    for (JobAccount job : accounts.all()) {
+      if (job.manifest != null) {
+        read(job.manifest);
+      }
+      for (String key : bucket.list(Layout.jobFolder(job.id))) {
+        Invariant.ONLY_OUTPUT_REMAINS.require(
+            job.sealed.contains(key) || bucket.writtenAtMs(key) >= job.endedAtMs + sweptUpToMs,
+            () -> key + " remains");
+      }
+    }
+  }
+
+  /**
+   * The objects whose loss Mayfly must repair. Output is left alone once a job's last task has
+   * finished, and is never corrupted: the check before the seal sees sizes, at one moment.
+   */
+  public List<String> repairable(boolean includingOutput) {
+    List<String> keys = new ArrayList<>();
+    for (JobAccount job : accounts.all()) {
+      if (job.state == JobState.RUNNING && !job.isFinished()) {
+        keys.addAll(bucket.list(Layout.jobFolder(job.id) + "lists/"));
+        for (TaskAccount task : job.tasks().toList()) {
+          keys.addAll(task.stateKeys());
+          if (includingOutput || task.stage < job.stages.size() - 1) {
+            keys.addAll(task.segments);
+          }
+        }
+      }
+    }
+    keys.removeIf(key -> bucket.get(key).isEmpty());
+    return keys;
+  }
+}

@@ -1,0 +1,167 @@
+package dev.mayfly.simulation.client;
+
+import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.simulation.check.Oracle;
+import dev.mayfly.simulation.job.Plan;
+import dev.mayfly.simulation.scheduler.Cluster;
+import dev.mayfly.simulation.storage.Bucket;
+import dev.mayfly.simulation.storage.Listing;
+import dev.mayfly.simulation.world.Branch;
+import dev.mayfly.simulation.world.Fault;
+import dev.mayfly.simulation.world.World;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+
+/** One job's client. It repeats each request until it is answered, and sometimes afterwards. */
+public final class Submission {
+  private static final int TIMEOUT_MS = 2000;
+  private static final int CONFLICT_TRIES = 25;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Bucket bucket;
+  private final Oracle oracle;
+  private final Plan plan;
+  private final Event.Caller caller;
+  private int conflicts;
+
+  /** Requests and waits that are not over. */
+  private int open = 1;
+
+  public Submission(World world, Cluster cluster, Bucket bucket, Oracle oracle, Plan plan) {
+    this.world = world;
+    this.cluster = cluster;
+    this.bucket = bucket;
+    this.oracle = oracle;
+    this.plan = plan;
+    caller = new Event.Caller(plan.analyst(), false);
+    oracle.planned(plan);
+  }
+
+  public boolean isDone() {
+    return open == 0;
+  }
+
+  /** Reserves, uploads and submits, and then watches the job. */
+  public void start() {
+    open--;
+    ReserveRequest body =
+        new ReserveRequest(
+            plan.key(), "hash", World.EPOCH_MS + world.nowMs(), plan.output(), plan.replace());
+    call(
+        () -> {
+          PublishedVersion seen = Listing.published(bucket, plan.output());
+          return number -> new Event.Reserve(number, caller, body, seen);
+        },
+        status -> upload(status.id()));
+  }
+
+  private void upload(String job) {
+    later(
+        world.between(10, 1500),
+        () -> {
+          bucket.put(
+              Layout.jobFolder(job) + plan.spec().getJar().getStored().getName(), plan.jar());
+          if (world.chance(0.95)) {
+            call(
+                () -> number -> new Event.Submit(number, caller, job, plan.spec()),
+                _ -> submitted(job));
+          }
+        });
+  }
+
+  private void submitted(String job) {
+    if (world.chance(0.1)) {
+      later(world.between(0, 30_000), () -> cancel(job));
+    }
+    poll(job, world.chance(0.15));
+  }
+
+  /** A client that races the seal cancels when it sees the last stage nearly done. */
+  private void poll(String job, boolean racesTheSeal) {
+    Optional<JobStatus> status = cluster.status(job);
+    status.ifPresent(known -> oracle.told(plan, known));
+    if (status.map(known -> known.state().ended()).orElse(!oracle.unended().contains(job))) {
+      return;
+    }
+    boolean nearlyDone =
+        status
+            .filter(known -> !known.stages().isEmpty())
+            .map(known -> known.stages().getLast().done() > 0.97)
+            .orElse(false);
+    if (racesTheSeal && nearlyDone) {
+      later(world.between(0, 300), () -> cancel(job));
+    }
+    later(racesTheSeal ? 400 : 4000, () -> poll(job, racesTheSeal && !nearlyDone));
+  }
+
+  private void cancel(String job) {
+    call(() -> number -> new Event.Cancel(number, caller, job), _ -> {});
+  }
+
+  private void later(long delayMs, Runnable step) {
+    open++;
+    world.after(
+        delayMs,
+        () -> {
+          open--;
+          step.run();
+        });
+  }
+
+  private void call(Supplier<LongFunction<Event>> request, Consumer<JobStatus> then) {
+    new Call(request, then).send();
+  }
+
+  private final class Call {
+    private final Supplier<LongFunction<Event>> request;
+    private final Consumer<JobStatus> then;
+    private boolean settled;
+
+    Call(Supplier<LongFunction<Event>> request, Consumer<JobStatus> then) {
+      this.request = request;
+      this.then = then;
+    }
+
+    void send() {
+      if (settled) {
+        return;
+      }
+      LongFunction<Event> message = request.get();
+      cluster.request(message, this::replied);
+      if (world.strikes(Fault.REPEATED_REQUEST)) {
+        int delayMs = world.chance(0.5) ? 0 : world.between(0, 150_000);
+        later(delayMs, () -> cluster.request(message, this::replied));
+      }
+      later(TIMEOUT_MS, this::send);
+    }
+
+    private void replied(Effect reply) {
+      if (reply instanceof Effect.Answer answer) {
+        oracle.told(plan, answer.status());
+        if (!settled && !world.strikes(Fault.LOST_REPLY)) {
+          settled = true;
+          then.accept(answer.status());
+        }
+      } else if (reply instanceof Effect.Refuse refused) {
+        settled |= isFinal(refused.refusal());
+      }
+    }
+
+    private boolean isFinal(Refusal refusal) {
+      world.reachIf(refusal.retryAfterSeconds() > 0, Branch.REFUSED_AS_OVERLOADED);
+      world.reachIf(refusal.message().contains("job history"), Branch.REFUSED_AS_FORGOTTEN);
+      world.reachIf(refusal.message().contains("too late to cancel"), Branch.CANCEL_LOST_TO_SEAL);
+      boolean pathIsBusy = refusal.message().contains("is writing to");
+      return refusal.retryAfterSeconds() == 0 && !(pathIsBusy && ++conflicts < CONFLICT_TRIES);
+    }
+  }
+}

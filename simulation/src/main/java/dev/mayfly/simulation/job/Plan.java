@@ -1,0 +1,96 @@
+package dev.mayfly.simulation.job;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.TaskSpec;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.simulation.world.World;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A random job, and who wants it where. Its submit key is also its name. */
+public record Plan(
+    String key, String analyst, String output, boolean replace, JobSpec spec, ByteString jar) {
+  private static final List<String> ANALYSTS = List.of("ana", "bo", "cy");
+
+  /** Draws the job that is submitted under this number. */
+  public static Plan draw(World world, int number) {
+    String key = "submit-" + number;
+    String analyst = world.pick(ANALYSTS);
+    ByteString jar = ByteString.copyFromUtf8("the JAR of " + key);
+    JobSpec.Builder spec =
+        JobSpec.newBuilder().setName(key).setJar(Blobs.stored(Layout.uploadName("jar"), jar));
+    // A few jobs last long enough to be swept while they run.
+    int positions = world.chance(0.03) ? 400 : world.between(8, 70);
+    int stages = positions > 100 ? 2 : world.between(1, 4);
+    for (int i = 0; i < stages; i++) {
+      spec.addStages(drawStage(world, i, positions));
+    }
+    String output =
+        world.pick(List.of("own/" + key, "own/" + key, "by/" + analyst, "shared", "shared/nested"));
+    return new Plan(key, analyst, output, world.chance(0.8), spec.build(), jar);
+  }
+
+  private static StageSpec drawStage(World world, int index, int positions) {
+    StageCode code =
+        new StageCode(
+            world.pick(List.of(StageCode.Holding.values())),
+            positions,
+            world.pick(List.of(20, 150, 400, 600)),
+            positions < 100 && world.chance(0.08),
+            world.chance(0.015) ? world.between(0, positions - 1) : -1);
+    StageSpec.Builder stage =
+        StageSpec.newBuilder()
+            .setName("stage-" + index)
+            .setCode(code.encode())
+            .setMinSplit(world.chance(0.5) ? world.between(1, 4) : 0);
+    // Now and then a second source, which the next stage reads along with the first.
+    if (index > 1 || (index == 1 && world.chance(0.85))) {
+      stage.addInputs(index - 1);
+    }
+    if (index > 1 && world.chance(0.4)) {
+      stage.addInputs(index - 2);
+    }
+    if (world.chance(0.02)) {
+      return stage.build();
+    }
+    int[] cuts =
+        IntStream.range(0, world.between(0, 6))
+            .map(_ -> world.between(0, positions))
+            .sorted()
+            .toArray();
+    int start = 0;
+    for (int cut : cuts) {
+      stage.addTasks(TaskSpec.newBuilder().setStart(start).setEnd(cut));
+      start = cut;
+    }
+    return stage.addTasks(TaskSpec.newBuilder().setStart(start).setEnd(positions)).build();
+  }
+
+  /** Whether no run can succeed. */
+  public boolean hasBadInput() {
+    return spec.getStagesList().stream()
+        .anyMatch(
+            stage ->
+                stage.getTasksCount() > 0 && StageCode.decode(stage.getCode()).badPosition() >= 0);
+  }
+
+  /** The output of a single-machine run, sorted. */
+  public List<Integer> expected() {
+    return valuesOf(spec.getStagesCount() - 1).sorted().toList();
+  }
+
+  private Stream<Integer> valuesOf(int index) {
+    StageSpec stage = spec.getStages(index);
+    if (stage.getTasksCount() == 0) {
+      return Stream.empty();
+    }
+    Stream<Integer> input =
+        stage.getInputsCount() == 0
+            ? IntStream.range(0, StageCode.decode(stage.getCode()).positions()).boxed()
+            : stage.getInputsList().stream().flatMap(this::valuesOf);
+    return input.map(value -> Row.through(index, value));
+  }
+}

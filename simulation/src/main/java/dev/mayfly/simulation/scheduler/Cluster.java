@@ -1,0 +1,62 @@
+package dev.mayfly.simulation.scheduler;
+
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.simulation.log.Group;
+import dev.mayfly.simulation.world.Connection;
+import dev.mayfly.simulation.world.World;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/** The three members, as workers and clients reach them. */
+public final class Cluster {
+  static final List<String> ADDRESSES = List.of("scheduler:0", "scheduler:1", "scheduler:2");
+
+  private final World world;
+  private final List<Member> members;
+
+  public Cluster(Surroundings around) {
+    world = around.world();
+    Group group = new Group(world);
+    members = IntStream.range(0, Group.SIZE).mapToObj(id -> new Member(around, group, id)).toList();
+  }
+
+  public List<Member> members() {
+    return members;
+  }
+
+  /** A member that believes it leads, rightly or not, or else any. */
+  public Member anyLeader() {
+    List<Member> leaders = members.stream().filter(Member::leads).toList();
+    return world.pick(leaders.isEmpty() ? members : leaders);
+  }
+
+  /** Opens a worker's connection. Returns false if nothing listens at the address. */
+  public boolean accept(String address, Connection connection) {
+    return members.get(ADDRESSES.indexOf(address)).process().accept(connection);
+  }
+
+  /** Sends a request, given its number. An answer or a refusal may come back. */
+  public void request(LongFunction<Event> request, Consumer<Effect> reply) {
+    Scheduler scheduler = anyLeader().process();
+    scheduler.node.after(world.latencyMs(), () -> scheduler.request(request, reply));
+  }
+
+  /** What a member that believes it leads says of a job. */
+  public Optional<JobStatus> status(String job) {
+    return anyLeader().process().status(job);
+  }
+
+  public boolean isUpToDate() {
+    return members.stream().allMatch(Member::isUpToDate);
+  }
+
+  /** Shows the oracle each member's whole state. */
+  public void compareStates() {
+    members.forEach(member -> member.process().compareState());
+  }
+}

@@ -1,0 +1,42 @@
+package dev.mayfly.simulation.storage;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.manifest.ManifestKey;
+import dev.mayfly.proto.PublishedVersion;
+import java.util.List;
+import java.util.Optional;
+
+/** A manifest, cut down to what the promises are about. */
+public record Listing(String owner, long sealedAtMs, List<String> files) {
+  /** The key of the newest manifest at a path. */
+  public static Optional<ManifestKey> newest(Bucket bucket, String path) {
+    return bucket.list(path + "/").stream()
+        .flatMap(key -> ManifestKey.parse(path, key).stream())
+        .reduce((_, later) -> later);
+  }
+
+  /** What a scheduler sees at a path. */
+  public static PublishedVersion published(Bucket bucket, String path) {
+    return newest(bucket, path)
+        .map(
+            key ->
+                PublishedVersion.newBuilder()
+                    .setVersion(key.version())
+                    .setOwner(read(bucket, key).owner())
+                    .build())
+        .orElse(PublishedVersion.getDefaultInstance());
+  }
+
+  public static Listing read(Bucket bucket, ManifestKey key) {
+    return decode(bucket.get(key.toString()).orElseThrow());
+  }
+
+  public static Listing decode(ByteString bytes) {
+    List<String> lines = bytes.toStringUtf8().lines().toList();
+    return new Listing(lines.get(0), Long.parseLong(lines.get(1)), lines.subList(2, lines.size()));
+  }
+
+  public ByteString encode() {
+    return ByteString.copyFromUtf8(owner + "\n" + sealedAtMs + "\n" + String.join("\n", files));
+  }
+}

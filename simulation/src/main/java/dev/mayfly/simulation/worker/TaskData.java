@@ -1,0 +1,162 @@
+package dev.mayfly.simulation.worker;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.ListedSegment;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SegmentList;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.simulation.job.Blobs;
+import dev.mayfly.simulation.job.Row;
+import dev.mayfly.simulation.job.StageCode;
+import dev.mayfly.simulation.world.Branch;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/** One attempt's rows: what it restores, what each step adds, and what a checkpoint holds. */
+final class TaskData {
+  /** Close to the longest key that S3 allows. */
+  private static final String LONG_NAME = "_".repeat(900);
+
+  /** An object is missing, or fails its checksum. */
+  static final class LostObject extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final String key;
+
+    LostObject(String key) {
+      super(key, null, false, false);
+      this.key = key;
+    }
+  }
+
+  /** A checkpoint, and the objects that must be stored before it is sent. */
+  record Snapshot(Checkpoint checkpoint, Map<String, ByteString> objects) {}
+
+  final StageCode code;
+  private final Platform platform;
+  private final Grant grant;
+  private final String jobFolder;
+  private final String attemptFolder;
+  private final Map<Integer, List<Integer>> inputByRoute = new HashMap<>();
+  private final List<ObjectRef> kept;
+  private List<Row> held = new ArrayList<>();
+  private int names;
+
+  TaskData(Platform platform, Grant grant, String worker) {
+    this.platform = platform;
+    this.grant = grant;
+    code = StageCode.decode(grant.getCode());
+    jobFolder = Layout.jobFolder(grant.getLease().getJob());
+    attemptFolder = Layout.attemptFolder(grant.getLease().getToken(), worker);
+    kept = new ArrayList<>(grant.getHead().getKeptList());
+  }
+
+  /** Reads the JAR, the input and the saved state. It may be repeated. */
+  void restore() {
+    var _ = read(grant.getJar());
+    inputByRoute.clear();
+    for (int i = 0; i < grant.getInputsCount(); i++) {
+      List<ObjectRef> segments = segmentsIn(grant.getInputs(i));
+      List<String> keys = segments.stream().map(ObjectRef::getKey).toList();
+      platform.checks.reading(grant.getLease().getToken(), i, keys);
+      for (Row row : rowsOf(segments)) {
+        inputByRoute.computeIfAbsent(row.route(), _ -> new ArrayList<>()).add(row.value());
+      }
+    }
+    held = Row.decode(read(grant.getHead().getState()));
+  }
+
+  void step(int position) {
+    List<Integer> values =
+        grant.getInputsCount() == 0
+            ? List.of(position)
+            : inputByRoute.getOrDefault(position, List.of());
+    for (int value : values) {
+      int route = platform.world.between(0, code.positions() - 1);
+      held.add(new Row(Row.through(grant.getLease().getStage(), value), route));
+    }
+  }
+
+  /** Takes back the rows in kept objects, for the last checkpoint. It may be repeated. */
+  void gather() {
+    held.addAll(rowsOf(kept));
+    kept.clear();
+  }
+
+  Snapshot snapshot(long position, boolean finished) {
+    Checkpoint.Builder checkpoint = Checkpoint.newBuilder().setPosition(position);
+    Map<String, ByteString> objects = new LinkedHashMap<>();
+    StageCode.Holding holding = finished ? StageCode.Holding.SEGMENTS : code.holding();
+    if (!held.isEmpty()) {
+      ByteString bytes = Row.encode(held);
+      switch (holding) {
+        case SEGMENTS -> {
+          for (List<Row> rows :
+              code.wide() ? held.stream().map(List::of).toList() : List.of(held)) {
+            String suffix = code.wide() ? LONG_NAME : ".rows";
+            checkpoint.addSegments(write(Row.encode(rows), suffix, objects));
+          }
+          held.clear();
+        }
+        case KEPT_OBJECTS -> {
+          kept.add(write(bytes, ".kept", objects));
+          held.clear();
+        }
+        case INLINE_STATE -> checkpoint.setState(Blob.newBuilder().setInline(bytes));
+        case STORED_STATE -> {
+          String name = write(bytes, ".state", objects).getKey().substring(jobFolder.length());
+          checkpoint.setState(Blobs.stored(name, bytes));
+        }
+      }
+    }
+    return new Snapshot(checkpoint.addAllKept(kept).build(), objects);
+  }
+
+  private ObjectRef write(ByteString bytes, String suffix, Map<String, ByteString> objects) {
+    String key = jobFolder + attemptFolder + ++names + suffix;
+    objects.put(key, bytes);
+    return Blobs.object(key, bytes);
+  }
+
+  private List<ObjectRef> segmentsIn(Blob list) {
+    try {
+      return SegmentList.parseFrom(read(list)).getSegmentsList().stream()
+          .map(ListedSegment::getObject)
+          .toList();
+    } catch (LostObject lost) {
+      platform.world.reachIf(platform.bucket.wasDamaged(lost.key), Branch.SEGMENT_LIST_LOST);
+      throw lost;
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private List<Row> rowsOf(List<ObjectRef> objects) {
+    List<Row> rows = new ArrayList<>();
+    for (ObjectRef object : objects) {
+      String key = object.getKey();
+      rows.addAll(Row.decode(read(key, bytes -> Blobs.object(key, bytes).equals(object))));
+    }
+    return rows;
+  }
+
+  private ByteString read(Blob blob) {
+    String name = blob.getStored().getName();
+    return blob.hasStored()
+        ? read(jobFolder + name, bytes -> Blobs.stored(name, bytes).equals(blob))
+        : blob.getInline();
+  }
+
+  private ByteString read(String key, Predicate<ByteString> intact) {
+    return platform.bucket.get(key).filter(intact).orElseThrow(() -> new LostObject(key));
+  }
+}

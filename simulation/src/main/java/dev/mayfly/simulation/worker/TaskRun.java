@@ -1,0 +1,213 @@
+package dev.mayfly.simulation.worker;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.proto.Usage;
+import dev.mayfly.simulation.job.StageCode;
+import dev.mayfly.simulation.storage.StorageClient;
+import dev.mayfly.simulation.world.Fault;
+import dev.mayfly.simulation.world.World;
+import dev.mayfly.worker.lease.Saved;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Optional;
+
+/** A worker's task thread for one attempt: restores, steps, and uploads in the background. */
+final class TaskRun {
+  private static final int STORAGE_TRIES = 3;
+  private static final int LATEST_WRITE_MS = 6000;
+  private static final long NOWHERE = -1;
+
+  private final Worker worker;
+  private final World world;
+  private final StorageClient storage;
+  private final TaskData data;
+  private final long token;
+  private final long end;
+  private final long throwsAt;
+  private final long sticksAt;
+
+  /** Checkpoints that are not reported yet. Only the first is being uploaded. */
+  private final Deque<Runnable> uploads = new ArrayDeque<>();
+
+  private long position;
+  private long savedPosition;
+  private long progress;
+  private boolean saveAsked;
+  private boolean stopAsked;
+  private boolean stuck;
+  private boolean over;
+
+  TaskRun(Worker worker, Grant grant) {
+    this.worker = worker;
+    world = worker.platform.world;
+    storage = new StorageClient(world, worker.node, Fault.LATE_WRITE, LATEST_WRITE_MS);
+    data = new TaskData(worker.platform, grant, worker.id);
+    token = grant.getLease().getToken();
+    end = grant.getEnd();
+    position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
+    savedPosition = position;
+    throwsAt = placeOf(Fault.THROWING_TASK);
+    sticksAt = placeOf(Fault.STUCK_TASK);
+    fetch(data::restore, this::restored, STORAGE_TRIES);
+  }
+
+  private long placeOf(Fault fault) {
+    return position < end && world.strikes(fault)
+        ? world.between((int) position, (int) end - 1)
+        : NOWHERE;
+  }
+
+  void requestSave(boolean last) {
+    saveAsked |= !last;
+    stopAsked |= last;
+  }
+
+  /** Stuck code does not always heed this, and then the keeper must end the worker. */
+  void abandon() {
+    if (stuck && world.chance(0.5)) {
+      over = true;
+    } else {
+      stop();
+    }
+  }
+
+  private void stop() {
+    if (!over) {
+      over = true;
+      worker.node.after(
+          world.between(1, 200), () -> worker.tell((keeper, now) -> keeper.stopped(token, now)));
+    }
+  }
+
+  private void restored() {
+    reportProgress(Heartbeat.Phase.RUNNING);
+    worker.tell((keeper, now) -> keeper.restored(token, now));
+    next();
+  }
+
+  private void next() {
+    if (position < end) {
+      int stepMs = data.code.stepMs() * worker.slowness;
+      worker.node.after(world.between(stepMs / 2, stepMs), this::step);
+    } else if (!uploads.isEmpty()
+        && !over
+        && data.code.holding() == StageCode.Holding.KEPT_OBJECTS) {
+      // A kept object can be read only once it is stored.
+      worker.node.after(data.code.stepMs(), this::next);
+    } else {
+      fetch(data::gather, () -> save(Saved.Sequel.FINISHES), STORAGE_TRIES);
+    }
+  }
+
+  private void step() {
+    stuck = position == sticksAt;
+    if (over || stuck) {
+      return;
+    }
+    if (position == data.code.badPosition()) {
+      fail(failure(Failure.Cause.BAD_INPUT));
+      return;
+    }
+    if (position == throwsAt) {
+      fail(failure(world.chance(0.3) ? Failure.Cause.OUT_OF_MEMORY : Failure.Cause.JOB_CODE));
+      return;
+    }
+    data.step((int) position++);
+    reportProgress(Heartbeat.Phase.RUNNING);
+    if (stopAsked) {
+      save(Saved.Sequel.STOPS);
+      return;
+    }
+    if (saveAsked) {
+      saveAsked = false;
+      save(Saved.Sequel.CONTINUES);
+    }
+    next();
+  }
+
+  private void reportProgress(Heartbeat.Phase phase) {
+    worker.tell((keeper, _) -> keeper.progressed(token, phase, position, ++progress));
+  }
+
+  private void save(Saved.Sequel sequel) {
+    TaskData.Snapshot snapshot = data.snapshot(position, sequel == Saved.Sequel.FINISHES);
+    worker.platform.checks.saved(token, savedPosition, snapshot.checkpoint());
+    savedPosition = position;
+    Saved saved =
+        new Saved(
+            sequel,
+            snapshot.checkpoint(),
+            Usage.getDefaultInstance(),
+            Duration.ofMillis(1),
+            snapshot.objects().values().stream().mapToLong(ByteString::size).sum(),
+            snapshot.objects().size());
+    uploads.add(() -> upload(snapshot.objects(), saved, STORAGE_TRIES));
+    if (uploads.size() == 1) {
+      uploads.element().run();
+    }
+  }
+
+  private void upload(Map<String, ByteString> objects, Saved saved, int tries) {
+    storage.write(
+        () -> objects.forEach(worker.platform.bucket::put),
+        () -> uploaded(saved),
+        () -> retry(tries, () -> upload(objects, saved, tries - 1)));
+  }
+
+  private void uploaded(Saved saved) {
+    uploads.remove();
+    // As in production, an upload that was under way is reported even if the attempt is over.
+    worker.tell((keeper, now) -> keeper.saved(token, saved, now));
+    if (saved.sequel() != Saved.Sequel.CONTINUES) {
+      stop();
+    } else if (!uploads.isEmpty()) {
+      uploads.element().run();
+    }
+  }
+
+  private void fetch(Runnable reads, Runnable then, int tries) {
+    storage.read(
+        () -> lostKeyIn(reads),
+        lost -> {
+          if (lost.isPresent()) {
+            fail(failure(Failure.Cause.LOST_OBJECT).setLostKey(lost.get()));
+          } else if (!over) {
+            then.run();
+          }
+        },
+        () -> retry(tries, () -> fetch(reads, then, tries - 1)));
+  }
+
+  private static Optional<String> lostKeyIn(Runnable reads) {
+    try {
+      reads.run();
+      return Optional.empty();
+    } catch (TaskData.LostObject lost) {
+      return Optional.of(lost.key);
+    }
+  }
+
+  private void retry(int tries, Runnable again) {
+    if (tries > 1) {
+      again.run();
+    } else {
+      fail(failure(Failure.Cause.STORAGE));
+    }
+  }
+
+  private Failure.Builder failure(Failure.Cause cause) {
+    return Failure.newBuilder().setCause(cause).setMessage(cause.name()).setPosition(position);
+  }
+
+  private void fail(Failure.Builder failure) {
+    if (!over) {
+      stop();
+      worker.tell((keeper, now) -> keeper.failed(token, failure.build(), now));
+    }
+  }
+}

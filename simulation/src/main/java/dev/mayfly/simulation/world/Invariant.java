@@ -1,0 +1,27 @@
+package dev.mayfly.simulation.world;
+
+import java.util.function.Supplier;
+
+/** What must hold. The first five are Mayfly's promises. */
+public enum Invariant {
+  EXACT_OUTPUT,
+  ALL_OR_NOTHING,
+  FENCING,
+  DURABLE_JOBS,
+  SAFE_RESUME,
+  MEMBERS_AGREE,
+  NOTHING_NEEDED_IS_DELETED,
+  KEYS_ARE_WRITTEN_ONCE,
+  JOBS_FINISH,
+  ONLY_OUTPUT_REMAINS,
+  IDLE_CLUSTER_IS_SILENT,
+  /** Production code threw, or the simulator did. */
+  NOTHING_THROWS;
+
+  /** Ends the run unless the condition holds. */
+  public void require(boolean holds, Supplier<String> problem) {
+    if (!holds) {
+      throw new Violation(this, problem.get());
+    }
+  }
+}
