@@ -19,8 +19,9 @@ import javax.net.ssl.X509TrustManager;
 
 /** One self-signed certificate that every server of a cluster presents. */
 final class Certificates {
-  static final String KEYSTORE = "tls/server.p12";
-  static final String TRUSTSTORE = "tls/trust.p12";
+  static final String FOLDER = "tls";
+  static final String KEYSTORE = FOLDER + "/server.p12";
+  static final String TRUSTSTORE = FOLDER + "/trust.p12";
 
   private static final String ALIAS = "mayfly";
 
@@ -32,8 +33,8 @@ final class Certificates {
     try {
       byte[] certificate = pem("CERTIFICATE", keys.getCertificate(ALIAS).getEncoded());
       byte[] key = pem("PRIVATE KEY", keys.getKey(ALIAS, password.toCharArray()).getEncoded());
-      PrivateFiles.write(folder.resolve("tls/public.crt"), certificate);
-      PrivateFiles.write(folder.resolve("tls/private.key"), key);
+      PrivateFiles.write(folder.resolve(FOLDER + "/public.crt"), certificate);
+      PrivateFiles.write(folder.resolve(FOLDER + "/private.key"), key);
       KeyStore trust = KeyStore.getInstance("PKCS12");
       trust.load(null, null);
       trust.setCertificateEntry(ALIAS, keys.getCertificate(ALIAS));

@@ -71,12 +71,12 @@ public record ClusterSpec(
 
   /** The part that a folder's data depends on, and so cannot change, as an error says it. */
   String shape() {
-    return "%d schedulers, %s and %s"
+    return "--schedulers %d, %s and %s"
         .formatted(
             schedulers,
             externalStore == null
-                ? storageNodes
-                    + " storage nodes"
+                ? "--storage-nodes "
+                    + storageNodes
                     + (storageHost == null ? "" : " on " + storageHost)
                 : "the bucket " + externalStore.bucket() + " at " + externalStore.endpoints(),
             tls ? "TLS" : "no TLS");

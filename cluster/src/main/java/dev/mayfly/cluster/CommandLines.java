@@ -76,7 +76,7 @@ record CommandLines(Installation installation, Path folder, Topology topology) {
     List<String> command = new ArrayList<>();
     command.addAll(List.of(Minio.require(installation).toString(), "server", "--quiet"));
     command.addAll(List.of("--address", topology.url(node).getAuthority()));
-    command.addAll(List.of("--certs-dir", folder.resolve("tls").toString()));
+    command.addAll(List.of("--certs-dir", folder.resolve(Certificates.FOLDER).toString()));
     for (int drive = 1; drive <= topology.spec().storageNodes(); drive++) {
       if (topology.oneMinio()) {
         command.add(folder.resolve(node.name()).resolve("drive-" + drive).toString());

@@ -81,13 +81,44 @@ record Launch(Path folder, ClusterSpec spec) {
     if (external != null) {
       ensureBucket(storage, EXTERNAL_STORE);
     }
-    topology.write(folder);
-    Secrets.generate(
-        folder,
-        topology.urls(Role.SCHEDULER),
-        storage,
-        spec.tls() ? certifiedHosts(topology) : List.of());
-    return start(topology);
+    List<Path> created =
+        Stream.concat(
+                Stream.of(
+                    Secrets.FILE,
+                    Profile.FILE,
+                    Users.FILE,
+                    Nodes.PID_FOLDER,
+                    Certificates.FOLDER,
+                    Topology.FILE),
+                topology.nodes().stream().map(Topology.Node::name))
+            .map(folder::resolve)
+            .filter(Files::notExists)
+            .toList();
+    try {
+      topology.write(folder);
+      Secrets.generate(
+          folder,
+          topology.urls(Role.SCHEDULER),
+          storage,
+          spec.tls() ? certifiedHosts(topology) : List.of());
+      return start(topology);
+    } catch (IOException | RuntimeException e) {
+      // It never took a job, so it should not bind the next try to its options. The logs stay.
+      for (Path path : created) {
+        deleteTree(path);
+      }
+      throw e;
+    }
+  }
+
+  private static void deleteTree(Path root) throws IOException {
+    if (Files.exists(root)) {
+      try (Stream<Path> tree = Files.walk(root)) {
+        for (Path path : tree.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+    }
   }
 
   private static List<String> certifiedHosts(Topology topology) {

@@ -19,7 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param oneMinio whether a single process serves the folders of all the storage nodes
  */
 record Topology(int format, Ports ports, boolean oneMinio, ClusterSpec spec) {
-  private static final String FILE = "cluster.json";
+  static final String FILE = "cluster.json";
   private static final int FORMAT = 1;
   private static final JsonMapper JSON =
       JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES).build();

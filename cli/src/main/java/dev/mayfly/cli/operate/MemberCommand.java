@@ -1,14 +1,14 @@
 package dev.mayfly.cli.operate;
 
 import dev.mayfly.cli.Subcommand;
-import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.http.SchedulerApi;
-import dev.mayfly.scheduler.api.MemberStatus;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -17,7 +17,9 @@ import picocli.CommandLine.Parameters;
     description = "Repair the group of schedulers.",
     subcommands = {MemberCommand.Replace.class, MemberCommand.OverrideWait.class})
 public final class MemberCommand {
-  @Command(name = "replace", description = "Move a member to a new machine, where it is running.")
+  @Command(
+      name = "replace",
+      description = "Give a lost member a new address. Start it there afterwards.")
   static final class Replace extends Subcommand {
     @Parameters(index = "0", paramLabel = "NAME", description = "The member's id.")
     private String name;
@@ -32,10 +34,10 @@ public final class MemberCommand {
       }
       int colon = address.lastIndexOf(':');
       int port = Integer.parseInt(address.substring(colon + 1));
-      try (MayflyClient client = connect()) {
-        client.api().replaceMember(name, address.substring(0, colon), port);
-      }
-      terminal().print(name + " is now at " + address);
+      SchedulerApi api = api();
+      URI survivor = find(api, folder(), "other than " + name, member -> !member.equals(name));
+      api.replaceMember(survivor, name, address.substring(0, colon), port);
+      terminal().print(name + " is now expected at " + address + "; start it there");
       return true;
     }
   }
@@ -53,23 +55,27 @@ public final class MemberCommand {
     @Override
     protected boolean run() throws IOException {
       SchedulerApi api = api();
-      List<String> others = new ArrayList<>();
-      for (URI url : Profile.read(folder()).schedulers()) {
-        MemberStatus member;
-        try {
-          member = api.member(url);
-        } catch (IOException e) {
-          others.add(url + " does not answer");
-          continue;
-        }
-        if (member.name().equals(name)) {
-          api.overrideWait(url);
-          terminal().print(name + " no longer waits for the other members");
-          return true;
-        }
-        others.add(url + " is " + member.name());
-      }
-      throw new IOException("found no member '" + name + "': " + String.join(", ", others));
+      api.overrideWait(find(api, folder(), name, name::equals));
+      terminal().print(name + " no longer waits for the other members");
+      return true;
     }
+  }
+
+  /** Finds a member that answers, by the name that it gives itself. */
+  private static URI find(SchedulerApi api, Path folder, String wanted, Predicate<String> accepts)
+      throws IOException {
+    List<String> others = new ArrayList<>();
+    for (URI url : Profile.read(folder).schedulers()) {
+      try {
+        String name = api.member(url).name();
+        if (accepts.test(name)) {
+          return url;
+        }
+        others.add(url + " is " + name);
+      } catch (IOException e) {
+        others.add(url + " does not answer");
+      }
+    }
+    throw new IOException("found no member " + wanted + ": " + String.join(", ", others));
   }
 }

@@ -105,17 +105,25 @@ public final class SchedulerApi {
 
   /** Lets a restarted member take part without hearing from every other. For administrators. */
   public void overrideWait(URI member) throws IOException {
-    Request request = Request.write("POST", "/v1/member/override-wait", Map.of());
+    tell(member, Request.write("POST", "/v1/member/override-wait", Map.of()));
+  }
+
+  /**
+   * Moves a member to a new host and Raft port. It needs no leader, since the lost member may be
+   * why there is none. For administrators.
+   *
+   * @param survivor either of the other members
+   */
+  public void replaceMember(URI survivor, String name, String host, int port) throws IOException {
+    Map<String, Object> body = Map.of("name", name, "host", host, "port", port);
+    tell(survivor, Request.write("POST", "/v1/members/replace", body));
+  }
+
+  private void tell(URI member, Request request) throws IOException {
     Reply reply = transport.send(member, request, ADMIN_TIMEOUT);
     if (!reply.succeeded()) {
       throw new RefusedException(reply.refusal());
     }
-  }
-
-  /** Moves a member to a new host and Raft port. For administrators. */
-  public void replaceMember(String name, String host, int port) throws IOException {
-    Map<String, Object> body = Map.of("name", name, "host", host, "port", port);
-    leader.call(Request.write("POST", "/v1/members/replace", body));
   }
 
   private <T> T get(String path, Class<T> type) throws IOException {

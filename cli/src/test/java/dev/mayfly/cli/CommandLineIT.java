@@ -1,0 +1,149 @@
+package dev.mayfly.cli;
+
+import static dev.mayfly.cli.Shell.NIGHTLY;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.cluster.Installation;
+import dev.mayfly.cluster.LocalCluster;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The commands through the script, against one default cluster of real processes. */
+class CommandLineIT {
+  private static Shell mayfly;
+  private static LocalCluster cluster;
+  private static String examples;
+
+  @BeforeAll
+  static void up(@TempDir Path folder) throws Exception {
+    examples = Installation.find().jar("examples").toString();
+    mayfly = new Shell(Installation.find().home().resolve("mayfly"), folder);
+    mayfly.ok("up", "--workers", "2");
+    cluster = LocalCluster.open(folder.resolve(".mayfly"));
+    mayfly.putInputs();
+  }
+
+  @AfterAll
+  static void down() throws Exception {
+    mayfly.ok("down");
+  }
+
+  @Test
+  void publishesReplacesAndPrunes() throws Exception {
+    String job = mayfly.ok(nightly("versions", "--detach", "--key", "k"));
+    assertThat(mayfly.ok("wait", job)).contains("succeeded", "cost:");
+    assertThat(mayfly.ok(nightly("versions", "--detach", "--key", "k"))).isEqualTo(job);
+    assertThat(mayfly.refused(nightly("versions"))).contains("versions");
+    assertThat(mayfly.refused("cancel", job)).contains(job);
+    mayfly.ok(nightly("versions", "--replace"));
+    assertThat(mayfly.json("prune", "versions", "--json").get("pruned")).hasToString("[1]");
+    mayfly.expectNightlyResult("versions");
+  }
+
+  @Test
+  void aBadRowFailsTheJobWithItsPlaceAndPublishesNothing() throws Exception {
+    Files.writeString(
+        mayfly.folder().resolve("bad.csv"), "account_id,plan,region,rate\n1,p,r,é\u001b[2J\n");
+    mayfly.ok("put", "bad.csv", "odd");
+    Shell.Result result =
+        mayfly.run("submit", examples, NIGHTLY, "--output", "bad", "--", "data/clicks", "odd");
+    assertThat(result.status()).isOne();
+    assertThat(result.err()).contains("odd/bad.csv", "line 2", "é").doesNotContain("\u001b");
+    assertThat(mayfly.refused("get", "bad", "bad")).contains("nothing is published at 'bad'");
+  }
+
+  @Test
+  void mistakesGetOneLineThatNamesThem() throws Exception {
+    assertThat(mayfly.refused("put", "absent", "x")).contains("absent does not exist");
+    assertThat(mayfly.refused("status", "nope")).contains("nope");
+    assertThat(mayfly.refused("start", "nope")).contains("scheduler-1");
+    assertThat(mayfly.refused("--cluster", "none", "jobs")).contains("no cluster in none");
+    assertThat(mayfly.refused("up", "--schedulers", "1")).contains("--schedulers 3");
+    assertThat(mayfly.refused("submit", examples, NIGHTLY, "--output=o", "--", "dat", "data"))
+        .contains("no input files at 'dat'");
+  }
+
+  @Test
+  void aFailedStartNamesItsCauseAndLeavesNothing() throws Exception {
+    assertThat(mayfly.refused("up", "--cluster", "failed", "--faults", "lots")).contains("'lots'");
+    assertThat(mayfly.refused("nodes", "--cluster", "failed")).contains("no local cluster");
+    assertThat(processesIn(mayfly.folder().resolve("failed"))).isEmpty();
+    try (var busy = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"))) {
+      String port = "" + busy.getLocalPort();
+      assertThat(mayfly.refused("up", "--cluster", "failed", "--base-port", port)).contains("port");
+    }
+  }
+
+  @Test
+  void aPausedLeaderDoesNotHangASubmit() throws Exception {
+    String leader = cluster.leader();
+    cluster.pause(leader);
+    try {
+      mayfly.ok(nightly("paused"));
+      assertThat(cluster.leader()).isNotEqualTo(leader);
+    } finally {
+      cluster.resume(leader);
+    }
+    mayfly.expectNightlyResult("paused");
+  }
+
+  @Test
+  void downEndsEverythingAndUpKeepsTheData() throws Exception {
+    String job = mayfly.json(nightly("kept", "--json")).get("id").asString();
+    JsonNode before = mayfly.json("nodes", "--json");
+    mayfly.ok("down");
+    assertThat(processesIn(mayfly.folder())).isEmpty();
+    assertThat(mayfly.refused("jobs")).contains("is down");
+    JsonNode after = mayfly.json("up", "--workers", "2", "--json");
+    assertThat(after.findValues("address")).hasSize(6).isEqualTo(before.findValues("address"));
+    assertThat(mayfly.json("status", job, "--json").get("state").asString()).isEqualTo("SUCCEEDED");
+    mayfly.expectNightlyResult("kept");
+  }
+
+  @Test
+  void doctorExplainsWhyNoWorkerArrives() throws Exception {
+    cluster.kill("platform");
+    Shell.Result sick = mayfly.run("doctor");
+    mayfly.ok("start", "platform");
+    assertThat(sick.status()).isOne();
+    assertThat(sick.out()).contains("mayfly start platform", "no worker dialled back");
+    assertThat(mayfly.ok("doctor")).contains("published a result");
+  }
+
+  @Test
+  void anotherUserGetsAPrivateProfile() throws Exception {
+    mayfly.ok("user", "add", "ana", "--profile-dir", "ana");
+    JsonNode job = mayfly.json(nightly("by-ana", "--cluster", "ana", "--json"));
+    assertThat(job.get("analyst").asString()).isEqualTo("ana");
+    for (String file : List.of("ana/client.properties", ".mayfly/secrets.properties")) {
+      assertThat(Files.getPosixFilePermissions(mayfly.folder().resolve(file)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+  }
+
+  private static String[] nightly(String output, String... options) {
+    return Stream.of(
+            List.of("submit", examples, NIGHTLY, "--output", output),
+            List.of(options),
+            List.of("--", "data/clicks", "data/billing.csv"))
+        .flatMap(List::stream)
+        .toArray(String[]::new);
+  }
+
+  private static List<String> processesIn(Path folder) {
+    return ProcessHandle.allProcesses()
+        .flatMap(process -> process.info().commandLine().stream())
+        .filter(line -> line.contains(folder.toString()))
+        .toList();
+  }
+}
