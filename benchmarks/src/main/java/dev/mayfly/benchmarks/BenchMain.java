@@ -3,6 +3,7 @@ package dev.mayfly.benchmarks;
 import dev.mayfly.benchmarks.join.JoinBench;
 import dev.mayfly.benchmarks.nightly.Demo;
 import dev.mayfly.benchmarks.nightly.NightlyBench;
+import dev.mayfly.benchmarks.recovery.RecoveryBench;
 import dev.mayfly.http.Durations;
 import java.time.Duration;
 import java.util.Objects;
@@ -19,7 +20,7 @@ public final class BenchMain {
   @Command(
       name = "bench",
       description = "Runs a benchmark, sized to this machine. A wrong answer fails it.",
-      subcommands = {JoinBench.class, NightlyBench.class})
+      subcommands = {JoinBench.class, NightlyBench.class, RecoveryBench.class})
   static final class Bench {}
 
   private BenchMain() {}

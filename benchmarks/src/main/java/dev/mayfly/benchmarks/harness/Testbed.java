@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +92,17 @@ public final class Testbed implements AutoCloseable {
     } finally {
       deleteTree(folder);
     }
+  }
+
+  /** Downloads a small result, and returns the lines of all its files. */
+  public List<String> lines(String output) throws IOException {
+    Path folder = Files.createTempDirectory(scratch, "result");
+    List<String> lines = new ArrayList<>();
+    for (Path file : client.download(output, folder)) {
+      lines.addAll(Files.readAllLines(file));
+    }
+    deleteTree(folder);
+    return lines;
   }
 
   /** Waits until no invocation is running, so that the meter is final, and returns the meter. */

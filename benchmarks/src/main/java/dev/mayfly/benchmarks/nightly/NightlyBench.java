@@ -73,8 +73,7 @@ public final class NightlyBench implements Callable<Integer> {
       Run run = Run.time(bed, workload.submission(), new ProgressLines(Duration.ofSeconds(10)));
       report.figure("rows checked", bed.check(run.status().output(), workload.data().answer()));
       FaultReport fired = bed.platform().faults();
-      Interruptions interruptions =
-          new Interruptions(bed.client().api().attempts(run.status().id()));
+      Phases phases = new Phases(run.status(), bed.client().api().attempts(run.status().id()));
 
       report.atMost("time against the ideal", 1.10, run.seconds() / ideal);
       report.atMost(
@@ -84,10 +83,14 @@ public final class NightlyBench implements Callable<Integer> {
       report.figure("input bytes (reads are paced, with no catching up)", workload.data().bytes());
       report.figure("faults fired mid-task", fired.midTask() - before.midTask());
       report.figure("faults by kind", fired.byKind());
-      report.figure("leases by ending", interruptions.endings());
+      report.figure("leases by ending", phases.endings());
       report.figure(
-          "seconds from a death to the next grant, worst",
-          Report.percentile(interruptions.secondsToRegrant("DIED"), 1));
+          "seconds to plan and submit",
+          run.seconds() - (double) (run.status().endedAt() - run.status().submittedAt()) / 1000);
+      report.figure("seconds until a slot's first task, mean", phases.meanStart(slots));
+      report.figure(
+          "seconds until the last planned task started", phases.queueEmpty(workload.tasks()));
+      report.figure("seconds until each stage ended", phases.stageEnds());
       report.figure("counts", run.status().counts());
       report.figure("storage reads", run.status().cost().storageReads());
       report.figure("storage writes", run.status().cost().storageWrites());

@@ -1,0 +1,51 @@
+package dev.mayfly.benchmarks.nightly;
+
+import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Where a job's time went, from the scheduler's timeline. Times are seconds since its submit. */
+record Phases(JobStatus job, List<Attempt> attempts) {
+
+  /** The mean time until each slot had its first task. */
+  double meanStart(int slots) {
+    return attempts.stream()
+        .limit(slots)
+        .mapToDouble(each -> seconds(each.startedAt()))
+        .average()
+        .orElse(0);
+  }
+
+  /** When the first stage's last planned task was granted, after which slots fall idle. */
+  double queueEmpty(int plannedTasks) {
+    return attempts.stream()
+        .filter(
+            each -> each.stage() == 0 && each.task() < plannedTasks && each.startPosition() == 0)
+        .collect(Collectors.toMap(Attempt::task, each -> seconds(each.startedAt()), Math::min))
+        .values()
+        .stream()
+        .max(Double::compare)
+        .orElse(0.0);
+  }
+
+  Map<Integer, Double> stageEnds() {
+    return attempts.stream()
+        .collect(
+            Collectors.toMap(
+                Attempt::stage, each -> seconds(each.endedAt()), Math::max, TreeMap::new));
+  }
+
+  Map<String, Long> endings() {
+    return attempts.stream()
+        .collect(
+            Collectors.groupingBy(
+                each -> String.valueOf(each.ending()), TreeMap::new, Collectors.counting()));
+  }
+
+  private double seconds(long atMs) {
+    return (double) (atMs - job.submittedAt()) / 1000;
+  }
+}
