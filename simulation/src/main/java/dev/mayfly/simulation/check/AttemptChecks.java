@@ -5,6 +5,8 @@ import dev.mayfly.proto.CheckpointId;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.CommitCheckpoint;
 import dev.mayfly.proto.EndLease;
+import dev.mayfly.proto.Ending;
+import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.GrantLease;
 import dev.mayfly.proto.LeaseRef;
@@ -38,11 +40,17 @@ public final class AttemptChecks {
     final long end;
     final List<Set<String>> inputs;
     final List<Save> saves = new ArrayList<>();
-    int accepted;
-    long grantedInTerm;
+    final long grantedInTerm;
 
-    Attempt(TaskAccount task, String worker) {
+    /** No fault can reach it. */
+    final boolean healthy;
+
+    int accepted;
+
+    Attempt(TaskAccount task, String worker, long grantedInTerm, boolean healthy) {
       this.worker = worker;
+      this.grantedInTerm = grantedInTerm;
+      this.healthy = healthy;
       head = task.head;
       start = task.start;
       end = task.end;
@@ -77,11 +85,9 @@ public final class AttemptChecks {
     world.reachIf(yielder != null && !yielder.equals(task.job.plan.analyst()), Branch.PREEMPTED);
     task.holder = token;
     if (task.fruitlessGrants++ == 0) {
-      task.fruitlessSinceMs = world.nowMs();
+      task.fruitlessInStorm = !world.isHealthy();
     }
-    Attempt attempt = new Attempt(task, grant.getWorker());
-    attempt.grantedInTerm = term;
-    attempts.put(token, attempt);
+    attempts.put(token, new Attempt(task, grant.getWorker(), term, world.isHealthy()));
   }
 
   /** A worker is about to run a grant. */
@@ -127,7 +133,7 @@ public final class AttemptChecks {
         () -> task + " took a checkpoint that does not go on from position " + task.position());
     if (checkpoint.getPosition() > task.position()) {
       task.fruitlessGrants = commit.getKind() == Commit.Kind.PERIODIC ? 1 : 0;
-      task.fruitlessSinceMs = world.nowMs();
+      task.fruitlessInStorm = !attempt.healthy;
     }
     task.head = checkpoint.toBuilder().clearSegments().build();
     List<String> named = task.stateKeys();
@@ -162,6 +168,15 @@ public final class AttemptChecks {
 
   void ended(EndLease end) {
     requireHeld(end.getLease(), end.getWorker()).holder = 0;
+    long token = end.getLease().getToken();
+    Failure failure = end.getFailure();
+    // Damage done in the storm can be found at any time after it.
+    boolean findsDamage =
+        failure.getCause() == Failure.Cause.BAD_INPUT
+            || failure.getCause() == Failure.Cause.LOST_OBJECT;
+    Invariant.HEALTHY_LEASES_LAST.require(
+        !attempt(token).healthy || findsDamage || end.getEnding() == Ending.RETURNED,
+        () -> "attempt " + token + " ended with no fault at work: " + failure.getMessage());
     switch (end.getEnding()) {
       case EXPIRED -> world.reach(Branch.LEASE_EXPIRED);
       case DISCONNECTED -> world.reach(Branch.LEASE_DISCONNECTED);

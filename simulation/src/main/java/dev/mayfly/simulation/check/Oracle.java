@@ -26,9 +26,6 @@ public final class Oracle {
 
   private static final int FEWEST_ROLL_BACKS = 5;
 
-  /** The longest that a fault begun in the storm can go on hurting an attempt. */
-  private static final long AFTERMATH_MS = 45_000;
-
   private final World world;
   private final Accounts accounts = new Accounts();
   private final Agreement agreement = new Agreement();
@@ -184,8 +181,7 @@ public final class Oracle {
             TaskAccount task = accounts.task(record.getEndLease().getLease());
             yield badInput
                 ? job.plan.hasBadInput()
-                : task.fruitlessGrants >= FEWEST_TRIES
-                    && task.fruitlessSinceMs < world.calmAtMs() + AFTERMATH_MS;
+                : task.fruitlessGrants >= FEWEST_TRIES && task.fruitlessInStorm;
           }
           case ROLL_BACK -> job.rollBacks >= FEWEST_ROLL_BACKS;
           case SEAL -> output.isBarred(job);

@@ -20,10 +20,10 @@ final class TaskAccount {
   /** The token of its live lease, or zero. */
   long holder;
 
-  /** The grants since it last moved, and when the first of them was made. */
+  /** The grants since it last moved, and whether a fault may have hurt the first of them. */
   int fruitlessGrants;
 
-  long fruitlessSinceMs;
+  boolean fruitlessInStorm;
 
   TaskAccount(JobAccount job, int stage, int index, long start, long end) {
     this.job = job;

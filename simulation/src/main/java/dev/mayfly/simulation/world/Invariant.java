@@ -13,6 +13,7 @@ public enum Invariant {
   NOTHING_NEEDED_IS_DELETED,
   KEYS_ARE_WRITTEN_ONCE,
   JOBS_FINISH,
+  HEALTHY_LEASES_LAST,
   ONLY_OUTPUT_REMAINS,
   IDLE_CLUSTER_IS_SILENT,
   /** Production code threw, or the simulator did. */

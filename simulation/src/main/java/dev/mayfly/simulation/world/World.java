@@ -19,6 +19,9 @@ public final class World {
   /** What a correct wall clock shows at the start. */
   public static final long EPOCH_MS = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
 
+  /** The longest that a fault can go on hurting after it began. */
+  private static final long AFTERMATH_MS = 45_000;
+
   private record Appointment(long atMs, long order, Runnable action)
       implements Comparable<Appointment> {
     @Override
@@ -43,7 +46,7 @@ public final class World {
   public World(long seed, @Nullable Consumer<String> trace) {
     this.trace = trace;
     random = new SplittableRandom(seed);
-    double share = pick(List.of(0.2, 0.5, 0.5, 0.9));
+    double share = pick(List.of(0.2, 0.5, 0.5, 0.9)) * (chance(0.03) ? 0 : 1);
     for (Fault fault : Fault.values()) {
       if (chance(share)) {
         faults.add(fault);
@@ -64,6 +67,11 @@ public final class World {
 
   public boolean isStormy() {
     return nowMs < calmAtMs;
+  }
+
+  /** Whether no fault is at work, and none will be. */
+  public boolean isHealthy() {
+    return faults.isEmpty() || nowMs >= calmAtMs + AFTERMATH_MS;
   }
 
   public void after(long delayMs, Runnable action) {
