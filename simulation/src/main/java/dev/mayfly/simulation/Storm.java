@@ -10,7 +10,6 @@ import dev.mayfly.simulation.world.Fault;
 import dev.mayfly.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** Causes the faults that come from outside, twice a second until the calm. */
 final class Storm {
@@ -134,18 +133,19 @@ final class Storm {
   }
 
   private void strikeObjects() {
-    if (world.strikes(Fault.LOST_OBJECT)) {
-      anyOf(output.repairable(true)).ifPresent(bucket::lose);
-    } else if (world.strikes(Fault.CORRUPT_OBJECT)) {
-      anyOf(output.repairable(false)).ifPresent(bucket::corrupt);
+    boolean loses = world.chance(0.5);
+    List<String> keys = output.repairable(loses);
+    if (keys.isEmpty() || !world.strikes(loses ? Fault.LOST_OBJECT : Fault.CORRUPT_OBJECT)) {
+      return;
     }
-  }
-
-  /** Segment lists are few, so they are picked more often than their share. */
-  private Optional<String> anyOf(List<String> keys) {
+    // Segment lists are few, so they are picked more often than their share.
     List<String> lists = keys.stream().filter(key -> key.contains("/lists/")).toList();
-    List<String> choices = !lists.isEmpty() && world.chance(0.5) ? lists : keys;
-    return choices.isEmpty() ? Optional.empty() : Optional.of(world.pick(choices));
+    String key = world.pick(!lists.isEmpty() && world.chance(0.5) ? lists : keys);
+    if (loses) {
+      bucket.lose(key);
+    } else {
+      bucket.corrupt(key);
+    }
   }
 
   private Member victim() {

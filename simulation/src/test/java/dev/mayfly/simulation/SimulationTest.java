@@ -9,7 +9,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class SimulationTest {
-  private static final int SEEDS = 2000;
+  private static final int SEEDS = 3000;
 
   @Test
   void fixedSeedsKeepEveryInvariantAndReachEveryFaultAndBranch() {

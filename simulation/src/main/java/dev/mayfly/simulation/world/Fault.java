@@ -39,8 +39,8 @@ public enum Fault {
   EMPTY_DISK(0.015),
   /** Two members commit alone, one of them forgets it, and the other stops. */
   FORGETFUL_MAJORITY(0.015),
-  LOST_OBJECT(0.04),
-  CORRUPT_OBJECT(0.04);
+  LOST_OBJECT(0.08),
+  CORRUPT_OBJECT(0.08);
 
   final double chance;
 
