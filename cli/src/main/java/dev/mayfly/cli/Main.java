@@ -9,6 +9,7 @@ import dev.mayfly.cli.jobs.LogsCommand;
 import dev.mayfly.cli.jobs.StatusCommand;
 import dev.mayfly.cli.jobs.SubmitCommand;
 import dev.mayfly.cli.jobs.WaitCommand;
+import dev.mayfly.cli.operate.CreateBucketCommand;
 import dev.mayfly.cli.operate.DoctorCommand;
 import dev.mayfly.cli.operate.DownCommand;
 import dev.mayfly.cli.operate.InitCommand;
@@ -129,6 +130,7 @@ public final class Main {
     commands.put("user", UserCommand.class);
     commands.put("member", MemberCommand.class);
     commands.put("init", InitCommand.class);
+    commands.put("create-bucket", CreateBucketCommand.class);
     commands.put("prepare", PrepareCommand.class);
     commands.put("role-command", RoleCommand.class);
     return commands;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -48,6 +49,17 @@ public final class Answer {
         bytes[(int) pairs[i]] += pairs[i + 1];
       }
     }
+  }
+
+  /** The totals so far, for {@link #restore}. */
+  synchronized byte[] save() {
+    ByteBuffer saved = ByteBuffer.allocate(2 * Long.BYTES * clicks.length);
+    saved.asLongBuffer().put(clicks).put(bytes);
+    return saved.array();
+  }
+
+  synchronized void restore(byte[] saved) {
+    ByteBuffer.wrap(saved).asLongBuffer().get(clicks).get(bytes);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.mayfly.benchmarks.data;
 
+import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,7 +14,28 @@ public record Dataset(String clicks, String billing, long rows, long bytes, Answ
   /** Generates and stores a file of clicks for each entry of {@code rowsPerFile}. */
   public static Dataset generate(ObjectStore store, long seed, int accounts, int[] rowsPerFile)
       throws IOException {
-    String folder = "bench/" + seed + "-" + System.currentTimeMillis();
+    return generate(
+        store, "bench/" + seed + "-" + System.currentTimeMillis(), seed, accounts, rowsPerFile);
+  }
+
+  /** The same tables, generated only if no earlier call left them and their answer in the store. */
+  public static Dataset kept(ObjectStore store, long seed, int accounts, int[] rowsPerFile)
+      throws IOException {
+    String folder = "bench/kept-" + seed + "-" + accounts + "-" + Arrays.hashCode(rowsPerFile);
+    // Written last, so it also says that the tables are whole.
+    String answerKey = folder + "/answer-v1";
+    if (store.head(answerKey).isEmpty()) {
+      store.put(answerKey, generate(store, folder, seed, accounts, rowsPerFile).answer().save());
+    }
+    Answer answer = new Answer(new Clickstream(seed, accounts).billing());
+    answer.restore(store.get(answerKey));
+    long bytes = store.list(folder + "/clicks/").stream().mapToLong(ObjectInfo::size).sum();
+    return in(folder, rowsPerFile, bytes, answer);
+  }
+
+  private static Dataset generate(
+      ObjectStore store, String folder, long seed, int accounts, int[] rowsPerFile)
+      throws IOException {
     Clickstream source = new Clickstream(seed, accounts);
     byte[] billing = source.billing();
     store.put(folder + "/billing/part-00000.csv", billing);
@@ -34,6 +56,10 @@ public record Dataset(String clicks, String billing, long rows, long bytes, Answ
                   return csv.length;
                 })
             .sum();
+    return in(folder, rowsPerFile, bytes, answer);
+  }
+
+  private static Dataset in(String folder, int[] rowsPerFile, long bytes, Answer answer) {
     return new Dataset(
         folder + "/clicks/",
         folder + "/billing/",

@@ -13,6 +13,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,6 +47,14 @@ public final class NightlyBench implements Callable<Integer> {
   @Option(names = "--start-rate", description = "instant (the default) or lambda.")
   private String startRate = "instant";
 
+  @Option(
+      names = "--input-seed",
+      description = "Reuse the input that an earlier run stored with this seed, or store it.")
+  private @Nullable Long inputSeed;
+
+  @Option(names = "--store-only", description = "Stop once the input is stored.")
+  private boolean storeOnly;
+
   private static int slotsForMachine() {
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -62,7 +71,13 @@ public final class NightlyBench implements Callable<Integer> {
       slots = bed.client().api().cluster().slots();
       Report.progress("Generating %d tasks for %d slots", slots * waves, slots);
       PacedWorkload workload =
-          PacedWorkload.generate(bed.client().store(), options.seed(), slots * waves, taskTime);
+          inputSeed == null
+              ? PacedWorkload.generate(
+                  bed.client().store(), options.seed(), slots * waves, taskTime)
+              : PacedWorkload.kept(bed.client().store(), inputSeed, slots * waves, taskTime);
+      if (storeOnly) {
+        return 0;
+      }
       double ideal = workload.workSeconds() / slots;
       Report.progress(
           "%.1f GB, paced at %.0f rows a second; the ideal is %.1f s",

@@ -22,12 +22,23 @@ public record PacedWorkload(Dataset data, int tasks, double rowsPerSecond) {
   /** Generates and stores the input. */
   public static PacedWorkload generate(ObjectStore store, long seed, int tasks, Duration taskTime)
       throws IOException {
-    int[] rows =
-        new SplittableRandom(seed)
-            .doubles(tasks)
-            .mapToInt(x -> (int) (FEWEST_ROWS * Math.pow(2, x)))
-            .toArray();
-    Dataset data = Dataset.generate(store, seed, ACCOUNTS, rows);
+    return paced(Dataset.generate(store, seed, ACCOUNTS, rows(seed, tasks)), tasks, taskTime);
+  }
+
+  /** The same workload, on input that stays in the store for later runs. */
+  public static PacedWorkload kept(ObjectStore store, long seed, int tasks, Duration taskTime)
+      throws IOException {
+    return paced(Dataset.kept(store, seed, ACCOUNTS, rows(seed, tasks)), tasks, taskTime);
+  }
+
+  private static int[] rows(long seed, int tasks) {
+    return new SplittableRandom(seed)
+        .doubles(tasks)
+        .mapToInt(x -> (int) (FEWEST_ROWS * Math.pow(2, x)))
+        .toArray();
+  }
+
+  private static PacedWorkload paced(Dataset data, int tasks, Duration taskTime) {
     return new PacedWorkload(
         data, tasks, (double) data.rows() / tasks * 1000 / (double) taskTime.toMillis());
   }

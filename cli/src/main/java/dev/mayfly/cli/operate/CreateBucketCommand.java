@@ -1,0 +1,23 @@
+package dev.mayfly.cli.operate;
+
+import dev.mayfly.cli.Subcommand;
+import dev.mayfly.client.Profile;
+import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.StorageSettings;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+/** {@code mayfly create-bucket}. */
+@Command(description = "Create the cluster's bucket, unless it exists. Waits for a starting store.")
+public final class CreateBucketCommand extends Subcommand {
+  @Override
+  protected boolean run() throws IOException {
+    StorageSettings settings =
+        StorageSettings.fromEnvironment(Profile.read(folder()).environment());
+    try (S3Store store = new S3Store(settings)) {
+      store.ensureBucket();
+    }
+    terminal().print("the bucket " + settings.bucket() + " is ready");
+    return true;
+  }
+}
