@@ -4,6 +4,7 @@ import dev.mayfly.benchmarks.join.JoinBench;
 import dev.mayfly.benchmarks.nightly.Demo;
 import dev.mayfly.benchmarks.nightly.NightlyBench;
 import dev.mayfly.benchmarks.recovery.RecoveryBench;
+import dev.mayfly.benchmarks.storm.StormBench;
 import dev.mayfly.http.Durations;
 import java.time.Duration;
 import java.util.Objects;
@@ -20,7 +21,7 @@ public final class BenchMain {
   @Command(
       name = "bench",
       description = "Runs a benchmark, sized to this machine. A wrong answer fails it.",
-      subcommands = {JoinBench.class, NightlyBench.class, RecoveryBench.class})
+      subcommands = {JoinBench.class, NightlyBench.class, RecoveryBench.class, StormBench.class})
   static final class Bench {}
 
   private BenchMain() {}
@@ -28,6 +29,7 @@ public final class BenchMain {
   public static void main(String[] arguments) {
     CommandLine command =
         new CommandLine(new BenchMain())
+            .setCaseInsensitiveEnumValuesAllowed(true)
             .registerConverter(Duration.class, Durations::parse)
             .setExecutionExceptionHandler(
                 (error, line, _) -> {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The cluster that a benchmark runs on: a temporary local one, or one that the user names. */
 public final class Testbed implements AutoCloseable {
   private final MayflyClient client;
+  private final Profile profile;
   private final PlatformClient platform;
   private final @Nullable LocalCluster local;
   private final Path scratch;
@@ -36,6 +37,7 @@ public final class Testbed implements AutoCloseable {
       PlatformClient platform)
       throws IOException {
     this.client = MayflyClient.connect(profile);
+    this.profile = profile;
     this.platform = platform;
     this.local = local;
     this.scratch = scratch;
@@ -69,6 +71,14 @@ public final class Testbed implements AutoCloseable {
 
   public MayflyClient client() {
     return client;
+  }
+
+  public Profile profile() {
+    return profile;
+  }
+
+  public boolean isLocal() {
+    return local != null;
   }
 
   public PlatformClient platform() {

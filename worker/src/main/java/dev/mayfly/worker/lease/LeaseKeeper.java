@@ -115,7 +115,8 @@ public final class LeaseKeeper {
       case LEASE_LOST -> ifHeld(message.getLeaseLost().getToken(), _ -> dropLease(How.LOST));
       case YIELD -> ifHeld(message.getYield().getToken(), held -> held.giveBack(now));
       case SAVE_NOW -> ifHeld(message.getSaveNow().getToken(), Tenure::saveNow);
-      case HEARTBEAT_ACK, MESSAGE_NOT_SET -> {}
+      case HEARTBEAT_ACK -> link.stopWaiting(now);
+      case MESSAGE_NOT_SET -> {}
     }
     tick(now);
   }

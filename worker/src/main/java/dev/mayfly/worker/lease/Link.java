@@ -22,6 +22,12 @@ final class Link {
   private Duration silentAt = Times.NEVER;
   private long sequence;
 
+  /** When the oldest heartbeat that has no acknowledgement was sent. */
+  private Duration askedAt = Times.NEVER;
+
+  /** The wait that the next heartbeat reports. */
+  private Duration roundTrip = Duration.ZERO;
+
   Link(List<String> addresses, RandomGenerator random, Consumer<Action> actions) {
     this.dialer = new Dialer(addresses, random, actions);
     this.random = random;
@@ -57,6 +63,13 @@ final class Link {
     silentAt = Times.NEVER;
   }
 
+  void stopWaiting(Duration now) {
+    if (!askedAt.equals(Times.NEVER)) {
+      roundTrip = now.minus(askedAt);
+      askedAt = Times.NEVER;
+    }
+  }
+
   void redirected(int from, String leader, Duration now) {
     closed(from, leader.isEmpty() ? "knows of no leader" : "says that " + leader + " leads", now);
     dialer.prefer(leader);
@@ -69,6 +82,7 @@ final class Link {
       actions.accept(new Action.Close(connection));
       connection = DOWN;
       downSince = now;
+      stopWaiting(now);
       silentAt = Times.NEVER;
       dialer.restart(problem, now);
     }
@@ -89,6 +103,9 @@ final class Link {
     heartbeatAt = now.plus(period);
     // Counted from a question, so that a pause of this process is not taken for the leader's.
     silentAt = Times.min(silentAt, now.plus(period.multipliedBy(2)));
+    askedAt = Times.min(askedAt, now);
+    heartbeat.setRoundTripMicros(roundTrip.toNanos() / 1000);
+    roundTrip = Duration.ZERO;
     send(FromWorker.newBuilder().setHeartbeat(heartbeat.setSequence(++sequence)).build());
   }
 

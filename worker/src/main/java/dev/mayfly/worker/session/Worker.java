@@ -1,6 +1,7 @@
 package dev.mayfly.worker.session;
 
 import com.google.protobuf.ByteString;
+import dev.mayfly.protocol.FetchProbe;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.protocol.WorkerIds;
 import dev.mayfly.storage.ObjectStore;
@@ -13,6 +14,7 @@ import dev.mayfly.worker.task.Sandbox;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -69,6 +71,19 @@ public final class Worker implements AutoCloseable {
     Identity identity = new Identity(invocation, ByteString.copyFrom(secret), host, memoryMb);
     Session.Equipment equipment = new Session.Equipment(route, sandbox, taskThread, console);
     return new Session(identity, began, lifetime, new Random(secrets.nextLong()), equipment).run();
+  }
+
+  /** Reads what a probe names, announced as an attempt would be, and returns the bytes read. */
+  public int fetch(FetchProbe probe) throws IOException, InterruptedException {
+    console.announce("attempt-start probe 0 0 0");
+    try (InputStream in = sandbox.store().read(probe.key(), 0, probe.length(), null)) {
+      int read = in.readNBytes(new byte[probe.length()], 0, probe.length());
+      console.announce("attempt-running 0");
+      Thread.sleep(probe.hold());
+      return read;
+    } finally {
+      console.announce("attempt-end 0 finished");
+    }
   }
 
   @Override

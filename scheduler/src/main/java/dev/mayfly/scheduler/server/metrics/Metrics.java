@@ -39,6 +39,9 @@ public final class Metrics {
   private final Timer logAppend =
       timer("log.append", "From appending an entry to its being durable on a majority")
           .register(registry);
+  private final Timer heartbeatRoundTrip =
+      timer("heartbeat.round.trip", "How long workers say that they waited for acknowledgements")
+          .register(registry);
   private final Counter logRecords =
       counter("log.records", "Records in the entries that this member appended").register(registry);
   private final Counter heartbeats =
@@ -89,7 +92,11 @@ public final class Metrics {
     logAppend.record(nanos, TimeUnit.NANOSECONDS);
   }
 
-  public void heartbeatAcknowledged() {
+  /** Counts a heartbeat, and the wait for an earlier answer that it reports, if any. */
+  public void heartbeatAcknowledged(long roundTripMicros) {
+    if (roundTripMicros > 0) {
+      heartbeatRoundTrip.record(roundTripMicros, TimeUnit.MICROSECONDS);
+    }
     heartbeats.increment();
   }
 

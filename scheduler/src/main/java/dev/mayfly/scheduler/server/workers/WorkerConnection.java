@@ -124,7 +124,7 @@ final class WorkerConnection extends SimpleChannelInboundHandler<FromWorker> imp
       HeartbeatAck.Builder ack =
           HeartbeatAck.newBuilder().setSequence(message.getHeartbeat().getSequence());
       send(List.of(ToWorker.newBuilder().setHeartbeatAck(ack).build()), false);
-      services.metrics().heartbeatAcknowledged();
+      services.metrics().heartbeatAcknowledged(message.getHeartbeat().getRoundTripMicros());
     }
   }
 

@@ -1,0 +1,86 @@
+package dev.mayfly.benchmarks.storm;
+
+import dev.mayfly.benchmarks.harness.Testbed;
+import dev.mayfly.platform.admin.Injection;
+import dev.mayfly.platform.admin.InvocationView;
+import dev.mayfly.platform.admin.PlatformClient;
+import dev.mayfly.platform.profile.FaultKind;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+
+/**
+ * What the platform and storage need by themselves. The same worker program is invoked directly,
+ * reads its payload, and neither dials, loads job code nor checks a hash.
+ *
+ * @param platformAheadMs what to add to this machine's clock to get the platform's. It includes one
+ *     request's way there, which the floor's times leave out as well.
+ */
+record Floor(Arrivals arrivals, long platformAheadMs) {
+  private static final String INVOKE = "/2015-03-31/functions/mayfly-worker/invocations";
+  private static final Duration LIMIT = Duration.ofMinutes(3);
+  private static final Duration POLL = Duration.ofSeconds(1);
+
+  /** Leaves the platform with no sandboxes. */
+  static Floor measure(Testbed bed, StormJob job) throws IOException, InterruptedException {
+    PlatformClient platform = bed.platform();
+    coolDown(bed);
+    AtomicReference<IOException> problem = new AtomicReference<>();
+    long startMs = System.currentTimeMillis();
+    for (int task = 0; task < job.tasks(); task++) {
+      String payload = job.probe(task, LIMIT).toJson().replace("\"", "");
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              Object answer = platform.call("POST", INVOKE, payload, Object.class);
+              problem.compareAndSet(null, new IOException("a probe ended early: " + answer));
+            } catch (PlatformClient.Refused e) {
+              problem.compareAndSet(null, e);
+            } catch (IOException e) {
+              // The call has timed out, and its run goes on.
+            }
+          });
+    }
+    try {
+      List<InvocationView> runs = awaitRunning(platform, job.tasks(), problem);
+      long firstMs = runs.stream().mapToLong(InvocationView::invokedAt).min().orElseThrow();
+      return new Floor(
+          Arrivals.of(runs, firstMs, job.tasks(), platform.profile().bandwidthMbit()),
+          firstMs - startMs);
+    } finally {
+      platform.inject(Injection.all(FaultKind.KILL));
+      coolDown(bed);
+    }
+  }
+
+  /** Waits until nothing runs and no sandbox is left. */
+  static void coolDown(Testbed bed) throws IOException, InterruptedException {
+    bed.awaitIdle();
+    bed.platform().dropWarm();
+    // The kernel is still taking the processes apart.
+    Thread.sleep(Duration.ofSeconds(2));
+  }
+
+  private static List<InvocationView> awaitRunning(
+      PlatformClient platform, int probes, AtomicReference<IOException> problem)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(LIMIT);
+    while (problem.get() == null && Instant.now().isBefore(deadline)) {
+      Thread.sleep(POLL);
+      List<InvocationView> running =
+          platform.hosts().stream()
+              .flatMap(host -> host.running().stream())
+              .filter(InvocationView::working)
+              .toList();
+      if (running.size() >= probes) {
+        return running;
+      }
+    }
+    throw new IOException(
+        "the floor could not be measured: "
+            + Objects.requireNonNullElse(problem.get(), "not every probe started and fetched"));
+  }
+}

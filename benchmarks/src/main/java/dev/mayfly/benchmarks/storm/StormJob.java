@@ -1,0 +1,123 @@
+package dev.mayfly.benchmarks.storm;
+
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.benchmarks.harness.Testbed;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Parallel;
+import dev.mayfly.client.submit.StageCode;
+import dev.mayfly.cluster.Installation;
+import dev.mayfly.protocol.FetchProbe;
+import dev.mayfly.protocol.Hashes;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.SubmitRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * A job of one task a worker. It is reserved and uploaded well before it is submitted, so that the
+ * floor can read the very same objects, and no more than a few payloads are ever in memory.
+ */
+final class StormJob {
+  private record Payload(SubmitRequest.Stored stored, long checksum) {}
+
+  private final MayflyClient client;
+  private final JobStatus reserved;
+  private final int tasks;
+  private final SubmitRequest.Stored jar;
+  private final List<Payload> payloads;
+  private long steps;
+
+  /** Reserves a job, and stores one payload for each task or one for all. */
+  StormJob(MayflyClient client, int tasks, boolean distinct, int payloadBytes, long seed)
+      throws IOException {
+    this.client = client;
+    this.tasks = tasks;
+    String key = UUID.randomUUID().toString();
+    reserved =
+        client
+            .api()
+            .reserve(
+                new ReserveRequest(
+                    key, key, System.currentTimeMillis(), "bench-out/" + key, false));
+    jar = store(Files.readAllBytes(Installation.find().jar("benchmarks")));
+    payloads =
+        Parallel.map(
+            IntStream.range(0, distinct ? tasks : 1).boxed().toList(),
+            Parallel.TRANSFERS,
+            index -> {
+              byte[] bytes = new byte[payloadBytes];
+              new SplittableRandom(seed * 1_000_003 + index).nextBytes(bytes);
+              return new Payload(store(bytes), StormTask.checksum(bytes));
+            });
+  }
+
+  private SubmitRequest.Stored store(byte[] bytes) throws IOException {
+    String hash = HexFormat.of().formatHex(Hashes.sha256().digest(bytes));
+    String name = Layout.uploadName(hash);
+    client.store().put(Layout.jobFolder(id()) + name, bytes);
+    return new SubmitRequest.Stored(name, 0, bytes.length, hash);
+  }
+
+  String id() {
+    return reserved.id();
+  }
+
+  int tasks() {
+    return tasks;
+  }
+
+  private Payload payload(int task) {
+    return payloads.get(task % payloads.size());
+  }
+
+  /** An invocation that moves the same bytes as a task does. */
+  FetchProbe probe(int task, Duration hold) {
+    SubmitRequest.Stored stored = payload(task).stored();
+    return new FetchProbe(Layout.jobFolder(id()) + stored.name(), (int) stored.length(), hold);
+  }
+
+  /** Plans tasks that each take this long once they run. */
+  SubmitRequest plan(Duration taskTime) throws IOException {
+    steps = taskTime.toSeconds() * StormTask.STEPS_A_SECOND;
+    byte[] code =
+        StageCode.serialize(
+            new TaskGraph.Stage("storm", new StormTask(), List.of(), List.of(), 0), _ -> {});
+    List<SubmitRequest.Task> planned =
+        IntStream.range(0, tasks)
+            .mapToObj(
+                task ->
+                    new SubmitRequest.Task(
+                        0, steps, 0, new SubmitRequest.Part(null, payload(task).stored())))
+            .toList();
+    var stage =
+        new SubmitRequest.Stage("storm", new SubmitRequest.Part(code, null), List.of(), planned, 0);
+    return new SubmitRequest(
+        "storm", new SubmitRequest.Part(null, jar), List.of(stage), "csv", List.of());
+  }
+
+  /** Waits for the job, and fails unless every task wrote exactly its line. */
+  JobStatus awaitExactAnswer(Testbed bed) throws IOException {
+    JobStatus status = client.await(id());
+    if (status.state() != JobState.SUCCEEDED) {
+      throw new IOException("the job ended as " + status.state() + ": " + status.failure());
+    }
+    List<String> expected =
+        IntStream.range(0, tasks)
+            .mapToObj(task -> StormTask.answer(task, payload(task).checksum(), steps))
+            .sorted()
+            .toList();
+    if (!bed.lines(status.output()).stream().sorted().toList().equals(expected)) {
+      throw new IOException("the output of job " + id() + " is wrong");
+    }
+    return status;
+  }
+}

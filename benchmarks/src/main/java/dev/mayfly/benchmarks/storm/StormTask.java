@@ -1,0 +1,69 @@
+package dev.mayfly.benchmarks.storm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.api.task.ResumableTask;
+import dev.mayfly.api.task.Snapshot;
+import dev.mayfly.api.task.TaskContext;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Holds its worker for one pause a position, then writes what it saw of its payload and range. */
+final class StormTask implements ResumableTask {
+  private static final long serialVersionUID = 1;
+  private static final Duration STEP = Duration.ofMillis(250);
+
+  /** A range of this many positions takes a second. */
+  static final int STEPS_A_SECOND = 4;
+
+  private transient @Nullable TaskContext context;
+  private transient long position;
+  private transient long steps;
+
+  /** The line that a task with this payload and range must write. */
+  static String answer(int task, long payloadChecksum, long steps) {
+    return task + "," + payloadChecksum + "," + steps;
+  }
+
+  static long checksum(byte[] payload) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(payload);
+    return checksum.getValue();
+  }
+
+  @Override
+  public void restore(TaskContext restored) throws IOException {
+    context = restored;
+    position = restored.position();
+    steps = restored.savedState().isPresent() ? restored.savedState().get().readLong() : 0;
+  }
+
+  @Override
+  public boolean step() throws IOException, InterruptedException {
+    TaskContext task = Objects.requireNonNull(context);
+    Thread.sleep(STEP);
+    steps++;
+    if (position + 1 < task.end()) {
+      position++;
+      return true;
+    }
+    ObjectWriter out = task.createSegment("csv");
+    out.write((answer(task.origin(), checksum(task.payload()), steps) + "\n").getBytes(UTF_8));
+    out.finish(1);
+    return false;
+  }
+
+  @Override
+  public long position() {
+    return position;
+  }
+
+  @Override
+  public void snapshot(Snapshot snapshot) throws IOException {
+    snapshot.state().writeLong(steps);
+  }
+}
