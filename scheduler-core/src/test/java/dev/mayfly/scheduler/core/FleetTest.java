@@ -137,4 +137,27 @@ class FleetTest {
     slow.commit(Commit.Kind.YIELDED, 6);
     assertThat(slow.got(ToWorker.MessageCase.DISMISS)).isTrue();
   }
+
+  @Test
+  void lastTaskInTheQueueIsSplitBeforeItStarts() {
+    String job = rig.submit(ANA, stage(11).setMinSplit(5));
+    List<ScriptedWorker> workers = dial(10);
+    workers.forEach(worker -> worker.positionsPerBeat = 5);
+    rig.passSeconds(20);
+    workers.forEach(ScriptedWorker::finish);
+    assertThat(rig.status(job).stages().getFirst().running()).isGreaterThanOrEqualTo(5);
+    assertThat(askedToYield(workers)).isEmpty();
+  }
+
+  @Test
+  void silentWorkerHasHalfALeaseAtTheEndOfAStage() {
+    String job = rig.submit(ANA, stage(10));
+    List<ScriptedWorker> workers = dial(10);
+    workers.getFirst().silent = true;
+    rig.passSeconds(6);
+    assertThat(rig.status(job).counts().lost()).isZero();
+    workers.stream().skip(1).forEach(ScriptedWorker::finish);
+    rig.passSeconds(1);
+    assertThat(rig.status(job).counts().lost()).isEqualTo(1);
+  }
 }

@@ -91,6 +91,11 @@ final class ExecutorProxy implements Executor {
     return connection != 0;
   }
 
+  /** Whether it can be expected to answer. */
+  boolean responsive() {
+    return connected() && term.since(heardAtMs) <= 2 * term.settings.heartbeat().toMillis();
+  }
+
   void connect(long newConnection) {
     connection = newConnection;
     disconnectedAtMs = NEVER;

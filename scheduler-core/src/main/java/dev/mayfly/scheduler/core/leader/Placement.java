@@ -69,9 +69,9 @@ final class Placement {
     }
   }
 
-  /** Keeps a task from being granted until {@link #settle}. */
-  void hold(Task task) {
-    pending.add(task);
+  /** Keeps a task from being granted until {@link #settle}. False if it already is kept. */
+  boolean hold(Task task) {
+    return pending.add(task);
   }
 
   /** Queues a task, if it can run, once the log has decided what became of it. */
@@ -91,7 +91,7 @@ final class Placement {
     while (queue.waiting() > 0 && !idle.isEmpty() && queue.held() < term.settings.slots()) {
       JobQueue.Waiting next = queue.take();
       Task task = next.task();
-      if (!stages.placeable(task) || !pending.add(task)) {
+      if (!stages.placeable(task) || !hold(task)) {
         continue;
       }
       ExecutorProxy proxy = executorFor(task);

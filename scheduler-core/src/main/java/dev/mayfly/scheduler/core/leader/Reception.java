@@ -138,7 +138,7 @@ final class Reception {
       boolean wasRunning = attempt.phase == Heartbeat.Phase.RUNNING;
       long pauseMs = attempt.observe(heartbeat, term.nowMs());
       if (wasRunning) {
-        workforce.stragglers.paused(attempt.lease.task().stage(), pauseMs);
+        workforce.stragglers.pace(attempt.lease.task().stage()).paused(pauseMs);
       }
       return;
     }
