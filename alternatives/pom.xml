@@ -16,6 +16,16 @@
   <dependencies>
     <dependency>
       <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-benchmarks</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-scheduler-core</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
       <artifactId>mayfly-formats</artifactId>
       <version>${project.version}</version>
     </dependency>

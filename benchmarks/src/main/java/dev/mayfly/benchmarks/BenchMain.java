@@ -4,6 +4,7 @@ import dev.mayfly.benchmarks.join.JoinBench;
 import dev.mayfly.benchmarks.nightly.Demo;
 import dev.mayfly.benchmarks.nightly.NightlyBench;
 import dev.mayfly.benchmarks.recovery.RecoveryBench;
+import dev.mayfly.benchmarks.scheduler.SchedulerBench;
 import dev.mayfly.benchmarks.storm.StormBench;
 import dev.mayfly.http.Durations;
 import java.time.Duration;
@@ -21,7 +22,13 @@ public final class BenchMain {
   @Command(
       name = "bench",
       description = "Runs a benchmark, sized to this machine. A wrong answer fails it.",
-      subcommands = {JoinBench.class, NightlyBench.class, RecoveryBench.class, StormBench.class})
+      subcommands = {
+        JoinBench.class,
+        NightlyBench.class,
+        RecoveryBench.class,
+        StormBench.class,
+        SchedulerBench.class
+      })
   static final class Bench {}
 
   private BenchMain() {}

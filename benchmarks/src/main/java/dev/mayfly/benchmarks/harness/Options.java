@@ -31,6 +31,10 @@ public final class Options {
   @Option(names = "--seed", description = "Seeds the data and the faults. Default: a fresh one.")
   long seed = new SplittableRandom().nextLong(1_000_000);
 
+  public boolean namesCluster() {
+    return cluster != null;
+  }
+
   public long seed() {
     return seed;
   }

@@ -44,6 +44,10 @@ import software.amazon.awssdk.services.lambda.model.InvokeResponse;
 public final class LambdaInvoker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LambdaInvoker.class);
   private static final int THROTTLED = 429;
+
+  /** Events are answered at once, and a socket for each would double a storm's descriptors. */
+  private static final int EVENT_CALLS = 256;
+
   private static final int DETAIL_CHARACTERS = 2000;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -107,7 +111,7 @@ public final class LambdaInvoker implements AutoCloseable {
             NettyNioAsyncHttpClient.builder()
                 .eventLoopGroupBuilder(SdkEventLoopGroup.builder().numberOfThreads(2))
                 // Zombies and the workers of earlier terms keep their calls, beyond the slots.
-                .maxConcurrency(4 * settings.slots() + 64)
+                .maxConcurrency(platform.asEvent() ? EVENT_CALLS : 4 * settings.slots() + 64)
                 .maxPendingConnectionAcquires(settings.slots() + 64)
                 .connectionTimeout(CONNECT_TIMEOUT)
                 .connectionAcquisitionTimeout(CONNECT_TIMEOUT.multipliedBy(2))

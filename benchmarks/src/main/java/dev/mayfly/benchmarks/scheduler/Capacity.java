@@ -1,0 +1,67 @@
+package dev.mayfly.benchmarks.scheduler;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.mayfly.benchmarks.harness.Machine;
+import dev.mayfly.benchmarks.harness.Options;
+import dev.mayfly.benchmarks.harness.Report;
+import dev.mayfly.benchmarks.harness.Scrape;
+import dev.mayfly.cluster.ClusterSpec;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** Ten times the big job, on as many simulated workers as a process has descriptors for. */
+final class Capacity {
+  private static final int GOAL = 30_000;
+  private static final int SPARE_DESCRIPTORS = 2000;
+  private static final int RUNS = 3;
+
+  private Capacity() {}
+
+  static int workersForMachine() {
+    long descriptors =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    return Machine.holds(
+        Math.clamp(descriptors - SPARE_DESCRIPTORS, 100, GOAL), /* perCore= */ 2000, 64 << 10);
+  }
+
+  static void measure(Options options, int workers, int tasks, Report report)
+      throws IOException, InterruptedException {
+    try (var cluster = new SimulatedCluster(options, ClusterSpec.builder().workers(workers))) {
+      report.figure(
+          "seconds to invoke and grant to every simulated worker", cluster.gather(workers));
+      Scrape before = Scrape.of(cluster.bed.profile());
+      List<Double> rates = new ArrayList<>();
+      long grants = 0;
+      int connected = workers;
+      for (int run = 0; run < RUNS; run++) {
+        SimulatedCluster.Timed job = cluster.run(tasks);
+        rates.add(Math.rint(tasks / job.seconds()));
+        grants += job.status().counts().grants();
+        connected = Math.min(connected, cluster.bed.client().api().cluster().workers());
+        Report.progress("%d tasks on %d simulated workers: %.2f s", tasks, workers, job.seconds());
+      }
+      Scrape load = Scrape.of(cluster.bed.profile()).since(before);
+      report.atLeast(
+          workers < GOAL
+              ? "simulated workers connected (sized to this machine; the aim is 30,000)"
+              : "simulated workers connected",
+          workers,
+          connected);
+      report.atLeast("durable commits a second, worst run", 20_000, Collections.min(rates));
+      report.figure("durable commits a second, from submit to manifest", rates);
+      report.figure("tasks a job", tasks);
+      report.figure("grants a task", (double) grants / RUNS / tasks);
+      report.figure(
+          "heartbeat reply at p99, ms, rounded up to a bucket",
+          load.percentileMs("mayfly_heartbeat_round_trip_seconds", 0.99));
+      report.figure(
+          "records a log entry",
+          load.sum("mayfly_log_records_total") / load.sum("mayfly_log_append_seconds_count"));
+      report.figure("leader's live heap afterwards, MiB", cluster.liveBytes() >> 20);
+    }
+  }
+}

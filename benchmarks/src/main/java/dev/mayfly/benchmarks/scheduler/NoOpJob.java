@@ -1,0 +1,36 @@
+package dev.mayfly.benchmarks.scheduler;
+
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.cluster.Installation;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** A job of tasks that do nothing. */
+final class NoOpJob {
+  private NoOpJob() {}
+
+  /** A job whose task with index i covers position i. */
+  static Submission of(int tasks) throws IOException {
+    List<TaskGraph.Task> planned =
+        IntStream.range(0, tasks).mapToObj(task -> new TaskGraph.Task(task, task + 1L)).toList();
+    var stage = new TaskGraph.Stage("no-op", new NoOpTask(), List.of(), planned, 0);
+    return Submission.of(
+        "no-op",
+        Installation.find().jar("benchmarks"),
+        new TaskGraph(List.of(stage), "csv", List.of()),
+        "bench-out/" + UUID.randomUUID());
+  }
+
+  /** Fails unless the job published, with every task finished. */
+  static JobStatus requireDone(JobStatus status, int tasks) throws IOException {
+    if (status.state() != JobState.SUCCEEDED || status.stages().getFirst().finished() != tasks) {
+      throw new IOException("a job of " + tasks + " tasks did not finish them all: " + status);
+    }
+    return status;
+  }
+}

@@ -1,0 +1,65 @@
+package dev.mayfly.benchmarks.scheduler;
+
+import dev.mayfly.benchmarks.harness.Options;
+import dev.mayfly.benchmarks.harness.Report;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** How much the scheduler has in reserve. Each part starts a cluster of its own. */
+@Command(
+    name = "scheduler",
+    description = "Three schedulers at ten times the big job, mostly with simulated workers.")
+public final class SchedulerBench implements Callable<Integer> {
+  enum Part {
+    CAPACITY,
+    SCALING,
+    HISTORY,
+    REAL
+  }
+
+  @Mixin private Options options;
+
+  @Option(
+      names = "--workers",
+      description = "Simulated workers. Default: 30,000, or what descriptors and cores allow.")
+  private int workers = Capacity.workersForMachine();
+
+  @Option(names = "--tasks", description = "The largest job. Default: ${DEFAULT-VALUE}.")
+  private int tasks = 150_000;
+
+  @Option(names = "--past-jobs", description = "The longest history. Default: ${DEFAULT-VALUE}.")
+  private int pastJobs = 2000;
+
+  @Option(
+      names = "--parts",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Default: capacity, scaling, history and real.")
+  private List<Part> parts = List.of(Part.values());
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (options.namesCluster()) {
+      throw new IllegalArgumentException(
+          "this benchmark stands in for the platform, so it cannot use --cluster");
+    }
+    if (workers < 1 || tasks < 100 || pastJobs < 200) {
+      throw new IllegalArgumentException("it needs at least 1 worker, 100 tasks and 200 past jobs");
+    }
+    Report report = options.newReport("scheduler");
+    for (Part part : parts) {
+      switch (part) {
+        case CAPACITY -> Capacity.measure(options, workers, tasks, report);
+        case SCALING -> Scaling.measure(options, tasks, report);
+        case HISTORY -> History.measure(options, pastJobs, report);
+        case REAL -> RealWorkers.measure(options, report);
+      }
+    }
+    report.print();
+    return 0;
+  }
+}

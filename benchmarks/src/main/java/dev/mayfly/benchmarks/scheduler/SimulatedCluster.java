@@ -1,0 +1,113 @@
+package dev.mayfly.benchmarks.scheduler;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.benchmarks.harness.Options;
+import dev.mayfly.benchmarks.harness.Testbed;
+import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.cluster.Installation;
+import dev.mayfly.cluster.NodeStatus;
+import dev.mayfly.cluster.Role;
+import dev.mayfly.http.Exchange;
+import dev.mayfly.http.HttpServer;
+import dev.mayfly.http.Response;
+import dev.mayfly.protocol.Invocation;
+import dev.mayfly.scheduler.api.JobStatus;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Three real schedulers with a heap of 1 GB each and a real store, whose Lambda API is this
+ * process: each invocation starts a {@link SimulatedWorker}. They invoke with events, since a call
+ * that stays open would take a second descriptor for each worker.
+ */
+final class SimulatedCluster implements AutoCloseable {
+  /** A checked job, timed from before its plan was encoded until its manifest was reported. */
+  record Timed(JobStatus status, double seconds) {}
+
+  final Tally tally = new Tally();
+  final Testbed bed;
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(
+          Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8),
+          NioIoHandler.newFactory());
+  private final HttpServer lambda;
+
+  SimulatedCluster(Options options, ClusterSpec.Builder spec) throws IOException {
+    lambda = HttpServer.start(HttpServer.Options.of("lambda", "127.0.0.1", 0), this::invoked);
+    bed =
+        Testbed.open(
+            options,
+            spec.javaOptions(Role.SCHEDULER, "-Xmx1g")
+                .schedulerOption("platform", lambda.uri().toString())
+                .schedulerOption("invocation-type", "Event")
+                .schedulerOption("idle-timeout", "30m")
+                .build());
+  }
+
+  private void invoked(Exchange call) {
+    boolean event = "Event".equals(call.header("X-Amz-Invocation-Type"));
+    if (event) {
+      new SimulatedWorker(Invocation.parse(new String(call.body(), UTF_8)), loops.next(), tally)
+          .start();
+    }
+    call.respond(Response.empty(event ? 202 : 204));
+  }
+
+  String submit(int tasks) throws IOException {
+    return bed.client().submit(NoOpJob.of(tasks)).id();
+  }
+
+  JobStatus finish(String job, int tasks) throws IOException, InterruptedException {
+    JobStatus status = NoOpJob.requireDone(bed.client().await(job), tasks);
+    tally.check(job, tasks);
+    return status;
+  }
+
+  Timed run(int tasks) throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    JobStatus status = finish(submit(tasks), tasks);
+    return new Timed(status, (double) (System.nanoTime() - start) / 1e9);
+  }
+
+  /** Has this many workers hold a lease at the same moment, and returns how long that took. */
+  double gather(int workers) throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    tally.hold(_ -> true);
+    String job = submit(workers);
+    tally.awaitHeld(workers);
+    double seconds = (double) (System.nanoTime() - start) / 1e9;
+    tally.release();
+    finish(job, workers);
+    return seconds;
+  }
+
+  /** The bytes that the leader's heap holds after a full collection. */
+  long liveBytes() throws IOException {
+    Long pid =
+        bed.local().nodes().stream().filter(NodeStatus::leader).findAny().orElseThrow().pid();
+    Process jcmd =
+        new ProcessBuilder(Installation.jdkTool("jcmd"), "" + pid, "GC.class_histogram").start();
+    try (InputStream out = jcmd.getInputStream()) {
+      Matcher total =
+          Pattern.compile("Total +\\d+ +(\\d+)").matcher(new String(out.readAllBytes(), UTF_8));
+      if (!total.find()) {
+        throw new IOException("jcmd gave no histogram of the leader's heap");
+      }
+      return Long.parseLong(total.group(1));
+    }
+  }
+
+  @Override
+  public void close() {
+    bed.close();
+    lambda.close();
+    loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+}

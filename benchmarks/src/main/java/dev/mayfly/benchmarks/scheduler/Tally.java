@@ -1,0 +1,84 @@
+package dev.mayfly.benchmarks.scheduler;
+
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.LeaseRef;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+
+/** What simulated workers were granted and were told is durable. Thread-safe. */
+final class Tally {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+  private final Map<String, BitSet> acknowledged = new HashMap<>();
+  private final List<Runnable> held = new ArrayList<>();
+  private IntPredicate holding = _ -> false;
+  private long wrong;
+
+  /** Takes a grant of a task from {@link NoOpJob#of}, and finishes it unless it is to be held. */
+  synchronized void started(Grant grant, Runnable finish) {
+    int task = grant.getLease().getTask();
+    wrong += grant.getStart() == task && grant.getEnd() == task + 1L ? 0 : 1;
+    if (holding.test(task)) {
+      held.add(finish);
+    } else {
+      finish.run();
+    }
+  }
+
+  synchronized void acknowledged(LeaseRef lease) {
+    BitSet tasks = acknowledged.computeIfAbsent(lease.getJob(), _ -> new BitSet());
+    wrong += tasks.get(lease.getTask()) ? 1 : 0;
+    tasks.set(lease.getTask());
+  }
+
+  /** From now on, workers keep the tasks with these indexes until {@link #release}. */
+  synchronized void hold(IntPredicate tasks) {
+    holding = tasks;
+  }
+
+  synchronized void release() {
+    holding = _ -> false;
+    held.forEach(Runnable::run);
+    held.clear();
+  }
+
+  void awaitHeld(int tasks) throws IOException, InterruptedException {
+    await(() -> held.size() >= tasks, "never had " + tasks + " tasks at once");
+  }
+
+  void awaitAcknowledged(String job, int tasks) throws IOException, InterruptedException {
+    await(
+        () -> acknowledged.getOrDefault(job, new BitSet()).cardinality() >= tasks,
+        "were not told that " + tasks + " results of job " + job + " are durable");
+  }
+
+  /** Fails unless each of a job's tasks was granted as planned and acknowledged exactly once. */
+  void check(String job, int tasks) throws IOException, InterruptedException {
+    awaitAcknowledged(job, tasks);
+    synchronized (this) {
+      if (wrong > 0 || Objects.requireNonNull(acknowledged.remove(job)).length() != tasks) {
+        throw new IOException("a task was committed twice, or granted with another's range");
+      }
+    }
+  }
+
+  private synchronized void await(BooleanSupplier condition, String problem)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(PATIENCE);
+    while (!condition.getAsBoolean()) {
+      if (Instant.now().isAfter(deadline)) {
+        throw new IOException("the simulated workers " + problem);
+      }
+      wait(10);
+    }
+  }
+}
