@@ -82,7 +82,8 @@ record CommandLines(Installation installation, Path folder, Topology topology) {
         command.add(folder.resolve(node.name()).resolve("drive-" + drive).toString());
       } else {
         Node peer = topology.nodes(Role.STORAGE).get(drive - 1);
-        command.add(topology.url(peer) + folder.resolve(peer.name()).toUri().getRawPath());
+        // Every node must spell the list alike, and only an existing folder's URI ends in a slash.
+        command.add(topology.url(peer) + folder.toUri().getRawPath() + peer.name());
       }
     }
     return command;

@@ -76,6 +76,11 @@ record Launch(Path folder, ClusterSpec spec) {
         external == null
             ? Secrets.newStore(topology.urls(Role.STORAGE))
             : Secrets.existingStore(external);
+    if (topology.nodes(Role.STORAGE).size() > 1 && folder.toUri().getRawPath().contains("%")) {
+      // Its nodes name each other's folders by URL, and never find one that needs escaping.
+      throw new IOException(
+          "MinIO's nodes need a path without spaces or special characters, unlike " + folder);
+    }
     // Before anything is recorded, so that a wrong port, address or key can still be corrected.
     Nodes.requireFreePorts(topology.nodes());
     if (external != null) {

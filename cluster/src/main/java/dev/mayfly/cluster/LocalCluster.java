@@ -9,6 +9,8 @@ import dev.mayfly.cluster.Topology.Node;
 import dev.mayfly.scheduler.api.MemberStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -126,6 +128,16 @@ public final class LocalCluster implements AutoCloseable {
   /** The URL of a scheduler's API, the platform or a storage node. */
   public URI url(String name) {
     return topology.url(topology.node(name));
+  }
+
+  /** The address at which workers dial a scheduler. */
+  public InetSocketAddress workerAddress(String scheduler) {
+    Node node = topology.node(scheduler);
+    if (node.role() != Role.SCHEDULER) {
+      throw new IllegalArgumentException(scheduler + " is not a scheduler");
+    }
+    return new InetSocketAddress(
+        InetAddress.ofLiteral(node.host()), topology.ports().workers(node.number()));
   }
 
   /** Describes every node. */

@@ -34,11 +34,12 @@ public final class JobText {
     for (Stage stage : stages) {
       int filled = Math.clamp((long) (stage.done() * BAR), 0, BAR);
       table.row(
-          "  " + stage.name(),
-          "[" + "#".repeat(filled) + ".".repeat(BAR - filled) + "]",
+          "  [" + "#".repeat(filled) + ".".repeat(BAR - filled) + "]",
           format("%3d%%", percent(stage)),
           stage.finished() + "/" + stage.tasks() + " tasks",
-          activity(stage));
+          activity(stage),
+          // Last, so that a narrow terminal cuts the name and not the figures.
+          stage.name());
     }
     List<String> lines = new ArrayList<>(List.of(heading(job)));
     lines.addAll(table.lines());
