@@ -61,6 +61,13 @@ public record Gates(String folder) implements Serializable {
     return true;
   }
 
+  /** For job code. Returns when the place is open. */
+  void pass(long place) throws IOException, InterruptedException {
+    while (holds(place)) {
+      // Each look pauses.
+    }
+  }
+
   /** For job code. */
   void started(TaskContext context) throws IOException {
     String line = context.origin() + " " + context.position() + " " + ProcessHandle.current().pid();

@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Counting;
+import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
+import java.net.http.HttpRequest;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -55,6 +58,71 @@ class DurableJobsTest {
             nodes.start(member);
           }
         });
+  }
+
+  @Test
+  void theLeaderIsKilledJustAfterItAcknowledges() throws Exception {
+    Counting counting = Counting.of(folder, TASKS).holdingFrom(0);
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.schedulers(3))) {
+      String leader = cluster.nodes().leader();
+
+      RunningJob job = cluster.submit(counting);
+      cluster.nodes().kill(leader);
+      counting.release();
+
+      job.awaitExact(counting);
+      assertThat(cluster.nodes().leader()).isNotEqualTo(leader);
+    }
+  }
+
+  @Test
+  void aLeaseWhoseWorkerDiedWithTheLeaderEnds() throws Exception {
+    Counting counting = Counting.of(folder, 2).holdingFrom(0);
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.schedulers(3))) {
+      RunningJob job = cluster.submit(counting);
+      counting.awaitHeld(2);
+
+      // Frozen first, so that it cannot reach the next leader between the two deaths.
+      String leader = cluster.nodes().leader();
+      cluster.signalWorker(counting.pid(0), "STOP");
+      cluster.nodes().kill(leader);
+      cluster.signalWorker(counting.pid(0), "KILL");
+      counting.release();
+
+      job.awaitExact(counting);
+      assertThat(job.audit().endings()).containsExactly("EXPIRED");
+      assertThat(counting.starts(1)).hasSize(1);
+    }
+  }
+
+  @Test
+  void aPausedLeaderWakesAndChangesNothing() throws Exception {
+    Counting counting = Counting.of(folder, 2).holdingFrom(0);
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.schedulers(3))) {
+      RunningJob job = cluster.submit(counting);
+      counting.awaitHeld(2);
+      String old = cluster.nodes().leader();
+      cluster.nodes().pause(old);
+      // This waits in the paused leader's socket. So do heartbeats, long overdue when it wakes.
+      HttpRequest.Builder cancel =
+          cluster
+              .request(old, "/v1/jobs/" + job.id() + "/cancel")
+              .POST(HttpRequest.BodyPublishers.noBody());
+      var stale = new FutureTask<>(() -> TestCluster.send(cancel));
+      Thread.startVirtualThread(stale);
+      counting.gates().open(counting.middle(0));
+      job.awaitFinished(1);
+      Thread.sleep(TestCluster.LEASE);
+      long applied = cluster.leaderStatus().appliedIndex();
+
+      cluster.nodes().resume(old);
+      assertThat(stale.get().statusCode()).isIn(307, 503);
+      Eventually.until("it has caught up", () -> cluster.member(old).appliedIndex() >= applied);
+      counting.release();
+
+      assertThat(job.awaitExact(counting).counts().grants()).isEqualTo(2);
+      assertThat(job.audit().endings()).isEmpty();
+    }
   }
 
   /** Crashes with some tasks committed, and the rest halfway. */

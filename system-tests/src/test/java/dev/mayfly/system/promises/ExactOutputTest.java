@@ -2,16 +2,18 @@ package dev.mayfly.system.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mayfly.platform.admin.FiredFault;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Audit;
 import dev.mayfly.system.fixture.Counting;
+import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Nightly;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.system.fixture.Totals;
 import dev.mayfly.system.jobs.Gates;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The output equals a single-machine run's, whatever the platform does to the workers. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -47,10 +51,7 @@ class ExactOutputTest {
               FaultKind.CUT_RESET,
               FaultKind.CUT_SILENT,
               FaultKind.FREEZE)) {
-        assertThat(cluster.platform().inject(Injection.any(kind)))
-            .as(kind.label())
-            .singleElement()
-            .matches(FiredFault::midTask);
+        cluster.strike(Injection.any(kind));
       }
 
       JobStatus status = job.awaitExact(nightly);
@@ -74,6 +75,67 @@ class ExactOutputTest {
       assertThat(job.audit().done("commit").stream().map(Audit.Entry::worker).distinct())
           .hasSizeGreaterThanOrEqualTo(3);
       assertThat(counting.starts(0).stream().map(Gates.Start::position)).isSorted();
+    }
+  }
+
+  @Test
+  void aLongAggregationIsExactAcrossManyLifetimesUnderFaults() throws Exception {
+    Totals totals = new Totals(2, 16, Duration.ofSeconds(25));
+    try (TestCluster cluster =
+        TestCluster.start(
+            folder,
+            spec ->
+                spec.lifetime(Duration.ofSeconds(6))
+                    .faults("20%")
+                    .platformOption("fault-duration", "2s-5s")
+                    .seed(2))) {
+      JobStatus status = cluster.runExactly(totals);
+
+      assertThat(status.counts().handoffs()).isGreaterThanOrEqualTo(5);
+      assertThat(cluster.platform().faults().midTask()).isPositive();
+    }
+  }
+
+  @Test
+  void theMainJobIsExactWhenStorageLosesRepliesAndWritesLate() throws Exception {
+    Path profile = folder.resolve("storage.json");
+    Files.writeString(
+        profile,
+        """
+        {"slowDown": 0.1, "lostReply": 0.1, "lateWrite": 0.1, "lateBy": "2s", "stall": 0.03, "stallFor": "2s"}
+        """);
+    try (TestCluster cluster =
+        TestCluster.start(folder, spec -> spec.storageProfile(profile).seed(3))) {
+      cluster.runExactly(new Nightly("in", 40, 1000));
+
+      assertThat(Files.readString(cluster.nodes().log("storage-1")))
+          .contains("lostReply")
+          .contains("lateWrite");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"platform", "host-1", "storage-1"})
+  void aNodeDiesAndComesBack(String node) throws Exception {
+    Counting counting = Counting.of(folder, 12).withStoredState().holdingFrom(4);
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      RunningJob job = cluster.submit(counting);
+      counting.awaitHeld(4);
+      job.awaitCheckpointAt(counting.middle(4));
+
+      cluster.nodes().kill(node);
+      assertThat(cluster.nodes().nodes()).anyMatch(each -> each.name().equals(node) && !each.up());
+      Thread.sleep(TestCluster.LEASE);
+      cluster.nodes().start(node);
+      counting.release();
+
+      JobStatus status = job.awaitExact(counting);
+      assertThat(status.counts().lost())
+          .as("workers lost")
+          .isEqualTo(node.equals("host-1") ? 4 : 0);
+      // Only a new invocation shows that the platform is in use again.
+      Eventually.until("the workers have left", () -> cluster.client().api().workers().isEmpty());
+      cluster.runExactly(Counting.of(folder, 1));
     }
   }
 }

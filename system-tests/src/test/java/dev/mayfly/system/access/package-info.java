@@ -1,0 +1,2 @@
+/** Nobody gets in who doesn't belong. */
+package dev.mayfly.system.access;

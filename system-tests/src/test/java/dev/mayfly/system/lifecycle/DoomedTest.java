@@ -1,0 +1,106 @@
+package dev.mayfly.system.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.system.fixture.Counting;
+import dev.mayfly.system.fixture.RunningJob;
+import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.system.fixture.WorkerProxy;
+import dev.mayfly.system.jobs.DoomedTask;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What cannot succeed fails after a bounded number of tries, with its cause. */
+@Execution(ExecutionMode.CONCURRENT)
+class DoomedTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource({
+    "HALTS, 20, 42",
+    "RUNS_OUT_OF_MEMORY, 3, ran out of memory",
+    "HANGS, 4, no progress",
+    "THROWS_UNSERIALIZABLE, 3, rates are unknown"
+  })
+  void aFlawedTaskFailsWhileAnotherJobGoesOn(DoomedTask.Flaw flaw, int tries, String cause)
+      throws Exception {
+    Counting bystander = Counting.of(folder, 1).holdingFrom(0);
+    try (TestCluster cluster =
+        TestCluster.start(folder, spec -> spec.schedulerOption("stuck-after", "2s"))) {
+      RunningJob other = cluster.submit(bystander);
+      RunningJob job = submit(cluster, flaw);
+
+      JobStatus.Failure failure = job.awaitFailure();
+      bystander.release();
+
+      assertThat(failure.message()).contains(cause);
+      assertThat(failure.task()).isZero();
+      if (flaw == DoomedTask.Flaw.THROWS_UNSERIALIZABLE) {
+        assertThat(failure.stackTrace()).contains("DoomedTask.step(DoomedTask.java:");
+      }
+      assertThat(job.attempts()).hasSizeBetween(2, tries);
+      other.awaitExact(bystander);
+    }
+  }
+
+  @Test
+  void aTaskThatHandsOffWithoutProgressFails() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(
+            folder,
+            spec -> spec.lifetime(Duration.ofSeconds(4)).schedulerOption("stuck-after", "2s"))) {
+      RunningJob job = submit(cluster, DoomedTask.Flaw.TREADS_WATER);
+
+      assertThat(job.awaitFailure().message()).contains("without moving");
+      assertThat(job.status().counts().handoffs()).isPositive();
+    }
+  }
+
+  @Test
+  void stateThatOutgrowsALifetimeIsSavedEarlierAndThenFails() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(folder, spec -> spec.lifetime(Duration.ofSeconds(8)))) {
+      cluster.platform().changeProfile(Map.of("bandwidthMbit", 24));
+      RunningJob job = submit(cluster, DoomedTask.Flaw.GROWS);
+
+      assertThat(job.awaitFailure().message())
+          .containsPattern("state last held \\d+ bytes")
+          .contains("a worker lives");
+      // Saving takes seconds by then, so with its usual margin of 0.8 s no hand-off would be done.
+      assertThat(job.status().counts().handoffs()).isPositive();
+    }
+  }
+
+  @Test
+  void workersThatNeverDialFailTheJobWithTheReason() throws Exception {
+    try (WorkerProxy proxy = new WorkerProxy();
+        TestCluster cluster =
+            proxy.startCluster(folder, spec -> spec.schedulerOption("dial-timeout", "5s"))) {
+      proxy.fromWorkers((_, _) -> false);
+      RunningJob job = cluster.submit(Counting.of(folder, 2));
+
+      job.await(
+          "it says why it waits", status -> String.valueOf(status.waitingFor()).contains("dial"));
+      assertThat(job.awaitFailure().message()).contains("no worker has dialled back");
+
+      proxy.fromWorkers((_, _) -> true);
+      cluster.runExactly(Counting.of(folder, 2));
+    }
+  }
+
+  private static RunningJob submit(TestCluster cluster, DoomedTask.Flaw flaw) throws IOException {
+    List<TaskGraph.Task> endless = List.of(new TaskGraph.Task(0, Integer.MAX_VALUE));
+    return cluster.submit(Counting.oneStage(new DoomedTask(flaw), endless, "doomed"));
+  }
+}
