@@ -36,6 +36,7 @@
     <module>benchmarks</module>
     <module>simulation</module>
     <module>system-tests</module>
+    <module>chaos</module>
     <module>alternatives</module>
   </modules>
 

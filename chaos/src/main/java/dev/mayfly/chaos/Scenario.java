@@ -1,0 +1,195 @@
+package dev.mayfly.chaos;
+
+import dev.mayfly.chaos.check.Checker;
+import dev.mayfly.chaos.faults.Rig.Fault;
+import dev.mayfly.chaos.faults.SchedulerFaults;
+import dev.mayfly.chaos.faults.StorageFaults;
+import dev.mayfly.chaos.faults.WorkerFaults;
+import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.platform.profile.FaultKind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A cluster, what is done to it, and what must be seen for the run to count. */
+final class Scenario {
+  /** Retried or cut off, and never killed, so that every victim lives to write late. */
+  private static final String ZOMBIE_PROFILE =
+      """
+      {"faults": {"duplicate": 2, "cut-reset": 1, "cut-silent": 1, "freeze": 1}}
+      """;
+
+  private static final String RESERVE = "disk-reserve-bytes";
+
+  /** The scenarios. Their names are the command's. */
+  enum Name {
+    ZOMBIES,
+    CUTOFFS,
+    FAILOVER,
+    DISKS,
+    STORAGE,
+    EVERYTHING
+  }
+
+  final ClusterSpec.Builder spec;
+
+  /** Each series runs on its own thread, in a shuffled order, through at least once. */
+  final List<List<Fault>> series = new ArrayList<>();
+
+  /** The counts that must be above zero. */
+  final Set<String> expected = new LinkedHashSet<>(List.of("jobs succeeded", "submits repeated"));
+
+  Duration duration = Duration.ofSeconds(30);
+  Duration longestTask = Duration.ofSeconds(8);
+
+  /** Whether only schedulers are hit, so that no lease may be lost and failovers can be timed. */
+  boolean workersSpared;
+
+  private final Path folder;
+
+  /** Adds to {@code spec}, and writes the profiles that it needs to {@code folder}. */
+  Scenario(Name name, ClusterSpec.Builder spec, Path folder) throws IOException {
+    this.spec = spec;
+    this.folder = folder;
+    switch (name) {
+      case ZOMBIES -> zombies();
+      case CUTOFFS -> cutoffs();
+      case FAILOVER -> failover();
+      case DISKS -> disks();
+      case STORAGE -> storage();
+      case EVERYTHING -> everything();
+    }
+  }
+
+  /** Short leases let a cut of a few seconds make a zombie. Short lives let clean-up finish. */
+  private void faultyWorkers(Duration lifetime) {
+    spec.lifetime(lifetime)
+        .schedulerOption("heartbeat", "500ms")
+        .schedulerOption("lease", "3s")
+        .platformOption("faults-per", "attempt")
+        .platformOption("fault-window", "1s")
+        .platformOption("fault-duration", "4s-6s")
+        .platformOption("relay", "true");
+  }
+
+  private void zombies() throws IOException {
+    faultyWorkers(Duration.ofSeconds(15));
+    spec.profile(Files.writeString(folder.resolve("platform.json"), ZOMBIE_PROFILE));
+    duration = Duration.ofSeconds(35);
+    makeZombies();
+    expect("resumes", "splits", "jobs swept");
+  }
+
+  private void makeZombies() {
+    List<Fault> hits = new ArrayList<>();
+    for (FaultKind kind :
+        List.of(FaultKind.DUPLICATE, FaultKind.CUT_RESET, FaultKind.CUT_SILENT, FaultKind.FREEZE)) {
+      hits.add(WorkerFaults.hit(kind));
+      expect("workers hit: " + kind.label());
+    }
+    series.add(hits);
+    series.add(List.of(WorkerFaults.scriptedMistakes()));
+    expect(
+        "zombies refused",
+        "scripted late commits refused",
+        "bad predecessors refused",
+        "bad positions refused");
+  }
+
+  private void cutoffs() {
+    faultyWorkers(Duration.ofSeconds(6));
+    spec.faults("5%");
+    longestTask = Duration.ofSeconds(18);
+    series.add(List.of(WorkerFaults.hit(FaultKind.KILL), WorkerFaults.hit(FaultKind.FREEZE)));
+    expect("commits: handoff", "tasks that spanned three workers", "splits", "jobs swept");
+  }
+
+  private void failover() {
+    workersSpared = true;
+    series.add(
+        List.of(
+            SchedulerFaults::killLeader,
+            SchedulerFaults::killLeader,
+            SchedulerFaults::pauseLeader,
+            SchedulerFaults::pauseLeader,
+            SchedulerFaults::restartAll));
+    expect(Checker.LEADER_KILLED, Checker.LEADER_PAUSED, "all members killed");
+  }
+
+  private void disks() {
+    spec.schedulerOption("snapshot-entries", "100");
+    series.add(
+        List.of(
+            SchedulerFaults::oldDisk,
+            SchedulerFaults::emptyDisk,
+            SchedulerFaults::forgetfulMajority,
+            SchedulerFaults::failingDisk,
+            rig ->
+                SchedulerFaults.diskUnderReserve(
+                    rig, spec.schedulerOption(RESERVE, "" + Long.MAX_VALUE).build())));
+    expect(
+        "old disk",
+        "empty disk",
+        "forgetful majority",
+        "writes failing",
+        "submits put off for disk space",
+        "snapshots restored");
+  }
+
+  private void storage() throws IOException {
+    spec.lifetime(Duration.ofSeconds(20));
+    longestTask = Duration.ofSeconds(10);
+    breakStorage();
+    StorageFaults objects = new StorageFaults();
+    series.add(Stream.of(StorageFaults.Damage.values()).map(objects::damage).toList());
+    expect("roll-backs for .routed", "roll-backs for .csv", "checkpoints corrupted");
+  }
+
+  private void breakStorage() throws IOException {
+    List<Fault> faults =
+        new ArrayList<>(List.of(StorageFaults::killNode, StorageFaults::pauseNode));
+    expect("storage killed", "storage paused");
+    if (spec.build().storageNodes() > 1) {
+      faults.add(StorageFaults::emptyDisk);
+      expect("storage disk emptied");
+    } else {
+      spec.storageProfile(Files.writeString(folder.resolve("storage.json"), StorageFaults.PROFILE));
+      Stream.of("slowDown", "stall", "lostReply", "lateWrite")
+          .forEach(kind -> expect("storage faults: " + kind));
+    }
+    series.add(faults);
+  }
+
+  private void everything() throws IOException {
+    faultyWorkers(Duration.ofSeconds(15));
+    spec.faults("5%").schedulerOption("snapshot-entries", "100");
+    duration = Duration.ofSeconds(50);
+    makeZombies();
+    breakStorage();
+    StorageFaults objects = new StorageFaults();
+    series.add(
+        List.of(
+            objects.damage(StorageFaults.Damage.INTERMEDIATE_LOST),
+            objects.damage(StorageFaults.Damage.INTERMEDIATE_CORRUPT)));
+    series.add(List.of(WorkerFaults::killPlatform, WorkerFaults::killHost));
+    series.add(
+        List.of(
+            SchedulerFaults::killLeader,
+            SchedulerFaults::pauseLeader,
+            SchedulerFaults::restartAll,
+            SchedulerFaults::oldDisk,
+            SchedulerFaults::emptyDisk));
+    expect(Checker.LEADER_KILLED, "old disk", "empty disk", "platform killed", "host killed");
+    expect("resumes", "roll-backs");
+  }
+
+  private void expect(String... counts) {
+    expected.addAll(List.of(counts));
+  }
+}

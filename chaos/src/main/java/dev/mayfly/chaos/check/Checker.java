@@ -1,0 +1,91 @@
+package dev.mayfly.chaos.check;
+
+import dev.mayfly.chaos.history.Event;
+import dev.mayfly.chaos.history.History;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks one run. */
+public final class Checker {
+  /** The kinds of fault that take the leader away while a majority lives. */
+  public static final String LEADER_KILLED = "leader killed";
+
+  public static final String LEADER_PAUSED = "leader paused";
+
+  private final History history;
+  private final Findings findings = new Findings();
+
+  /** When each commit that counted was proposed. */
+  private final long[] commits;
+
+  /** How long after a fault began the next task's commit reached a leader. */
+  public record Failover(String fault, String member, double seconds) {}
+
+  public Checker(History history, Trails trails) {
+    this.history = history;
+    Map<String, Event.Planned> plans = new HashMap<>();
+    history.all(Event.Planned.class).forEach(plan -> plans.put(plan.key(), plan));
+    List<Line> log = trails.merge(findings);
+    Map<String, JobModel> jobs = new LogCheck(history, plans, findings).replay(log);
+    new ClientCheck(history, jobs, findings).run();
+    new OutputCheck(history, jobs, findings).run();
+    history.all(Event.Fault.class).forEach(fault -> findings.count(fault.kind()));
+    history.all(Event.Counted.class).forEach(told -> findings.count(told.what(), told.times()));
+    history.all(Event.Waited.class).stream()
+        .filter(wait -> wait.notice().contains("under its reserve"))
+        .forEach(_ -> findings.count("submits put off for disk space"));
+    commits =
+        log.stream()
+            .filter(line -> line.record().equals("commit") && line.done())
+            .mapToLong(line -> line.number("at"))
+            .sorted()
+            .toArray();
+  }
+
+  public Findings findings() {
+    return findings;
+  }
+
+  /** What makes the run worthless as evidence, whatever it found. */
+  public List<String> problems() {
+    List<String> problems = new ArrayList<>();
+    history.all(Event.Broke.class).forEach(broke -> problems.add(broke.problem()));
+    if (history.all(Event.Settled.class).isEmpty()) {
+      problems.add("the load did not run to its end");
+    }
+    if (history.all(Event.Read.class).isEmpty()) {
+      problems.add("no result was read");
+    }
+    return problems;
+  }
+
+  /** One for each loss of the leader. The schedulers must share the history's clock. */
+  public List<Failover> failovers() {
+    List<Failover> failovers = new ArrayList<>();
+    for (Event.Fault fault : history.all(Event.Fault.class)) {
+      if (fault.kind().equals(LEADER_KILLED) || fault.kind().equals(LEADER_PAUSED)) {
+        Event.Span span = fault.span();
+        Arrays.stream(commits)
+            .filter(at -> at > span.answered())
+            .findFirst()
+            .ifPresent(
+                at ->
+                    failovers.add(
+                        new Failover(fault.kind(), fault.target(), (at - span.sent()) / 1e3)));
+      }
+    }
+    return failovers;
+  }
+
+  /** The longest time without a task's commit, whatever the cause. */
+  public double longestGapSeconds() {
+    long longest = 0;
+    for (int i = 1; i < commits.length; i++) {
+      longest = Math.max(longest, commits[i] - commits[i - 1]);
+    }
+    return longest / 1e3;
+  }
+}

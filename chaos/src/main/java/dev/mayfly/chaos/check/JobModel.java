@@ -1,0 +1,104 @@
+package dev.mayfly.chaos.check;
+
+import dev.mayfly.chaos.history.Event;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the log has said so far about one job. */
+final class JobModel {
+  /** The id of a task's start. */
+  static final String START = "0.0";
+
+  final Event.Planned plan;
+  final List<List<Task>> stages = new ArrayList<>();
+
+  /** The ids of the checkpoints that counted. */
+  final Set<String> committed = new HashSet<>();
+
+  Phase phase = Phase.RESERVED;
+  boolean submitted;
+
+  /** The last stage's segments at the seal. */
+  @Nullable List<String> files;
+
+  @Nullable Long sweptAt;
+
+  enum Phase {
+    RESERVED,
+    RUNNING,
+    SEALED,
+    PUBLISHED,
+    CANCELLED,
+    FAILED;
+
+    boolean holdsPath() {
+      return compareTo(SEALED) <= 0;
+    }
+  }
+
+  /** A task. It has a live lease while its token is not zero. */
+  static final class Task {
+    final long start;
+    final List<String> segments = new ArrayList<>();
+    final Set<Long> tokens = new HashSet<>();
+    long end;
+    long position;
+    String head = START;
+    boolean finished;
+    long token;
+    String worker = "";
+
+    /** The workers whose checkpoints lead up to the head. */
+    final Set<String> contributors = new HashSet<>();
+
+    Task(long start, long end) {
+      this.start = start;
+      this.end = end;
+      position = start;
+    }
+
+    void reset() {
+      segments.clear();
+      contributors.clear();
+      position = start;
+      head = START;
+      finished = false;
+      token = 0;
+    }
+  }
+
+  JobModel(Event.Planned plan) {
+    this.plan = plan;
+    for (Event.Stage stage : plan.stages()) {
+      List<Task> tasks = new ArrayList<>();
+      stage.tasks().forEach(range -> tasks.add(new Task(range.start(), range.end())));
+      stages.add(tasks);
+    }
+  }
+
+  @Nullable Task task(Line line) {
+    long stage = line.number("stage");
+    long task = line.number("task");
+    return stage < stages.size() && task < stages.get((int) stage).size()
+        ? stages.get((int) stage).get((int) task)
+        : null;
+  }
+
+  Stream<Task> tasks() {
+    return stages.stream().flatMap(List::stream);
+  }
+
+  boolean inputsFinished(int stage) {
+    return plan.stages().get(stage).inputs().stream()
+        .allMatch(input -> stages.get(input).stream().allMatch(task -> task.finished));
+  }
+
+  void end(Phase how) {
+    phase = how;
+    tasks().forEach(task -> task.token = 0);
+  }
+}

@@ -1,0 +1,52 @@
+package dev.mayfly.chaos.check;
+
+import dev.mayfly.chaos.history.Rows;
+import dev.mayfly.chaos.jobs.LedgerJob;
+import dev.mayfly.chaos.jobs.Work;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/** Each job's answer from a plain loop on one machine. */
+final class Oracle {
+  private Oracle() {}
+
+  static Rows answer(Work work) {
+    return Rows.of(
+        switch (work.kind()) {
+          case SHUFFLE ->
+              LongStream.range(0, work.totalRows()).mapToObj(i -> i + "," + work.value(i)).toList();
+          case CHAIN -> chain(work);
+          case LEDGER -> ledger(work);
+        });
+  }
+
+  private static List<String> chain(Work work) {
+    List<String> lines = new ArrayList<>();
+    long id = 0;
+    for (int rows : work.rows()) {
+      long hash = 0;
+      for (int i = 0; i < rows; i++, id++) {
+        hash = hash * 31 + work.value(id);
+        lines.add(id + "," + hash);
+      }
+    }
+    return lines;
+  }
+
+  private static List<String> ledger(Work work) {
+    long[] hashes = new long[Work.ACCOUNTS];
+    Map<String, Long> totals = new HashMap<>();
+    for (long id = 0, end = work.totalRows(); id < end; id++) {
+      int account = (int) work.account(id);
+      if (account < Work.ACCOUNTS - 1) {
+        long cost = work.value(id) * (account + 1);
+        hashes[account] = (hashes[account] * 31 + cost) % LedgerJob.MODULUS;
+        totals.merge(account + "," + id / LedgerJob.BLOCK, hashes[account], Long::sum);
+      }
+    }
+    return totals.entrySet().stream().map(e -> e.getKey() + "," + e.getValue()).toList();
+  }
+}

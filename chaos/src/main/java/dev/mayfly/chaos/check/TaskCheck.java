@@ -1,0 +1,169 @@
+package dev.mayfly.chaos.check;
+
+import static dev.mayfly.chaos.check.Promise.DURABLE_JOBS;
+import static dev.mayfly.chaos.check.Promise.EXACT_OUTPUT;
+import static dev.mayfly.chaos.check.Promise.FENCING;
+import static dev.mayfly.chaos.check.Promise.SAFE_RESUME;
+
+import dev.mayfly.chaos.check.JobModel.Phase;
+import dev.mayfly.chaos.check.JobModel.Task;
+import dev.mayfly.chaos.load.ScriptedWorker;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/** Replays the log's records about leases, checkpoints and splits. */
+final class TaskCheck {
+  private static final Set<String> LOSSES = Set.of("EXPIRED", "DISCONNECTED", "DIED", "STUCK");
+
+  private final Findings findings;
+  private final Set<String> scripted = new HashSet<>();
+
+  TaskCheck(Findings findings) {
+    this.findings = findings;
+  }
+
+  void apply(JobModel job, Line line) {
+    Task task = job.task(line);
+    if (task == null) {
+      findings.require(DURABLE_JOBS, !line.done(), "%s: the job has no such task", line);
+    } else if (line.record().equals("commit")) {
+      commit(job, task, line);
+    } else if (line.done()) {
+      switch (line.record()) {
+        case "grant" -> grant(job, task, line);
+        case "split" -> split(job, task, line);
+        default -> endLease(task, line);
+      }
+    }
+  }
+
+  private void grant(JobModel job, Task task, Line line) {
+    findings.require(FENCING, task.token == 0, "%s: lease %d is still live", line, task.token);
+    findings.require(FENCING, job.phase == Phase.RUNNING, "%s: the job is %s", line, job.phase);
+    findings.require(DURABLE_JOBS, !task.finished, "%s: a committed task runs again", line);
+    findings.require(
+        EXACT_OUTPUT,
+        job.inputsFinished((int) line.number("stage")),
+        "%s: the stages that it reads are not committed",
+        line);
+    task.token = line.number("token");
+    task.tokens.add(task.token);
+    task.worker = line.text("worker");
+    if (line.text("host").startsWith(ScriptedWorker.HOST)) {
+      scripted.add(task.worker);
+    }
+    findings.count("grants");
+  }
+
+  private void commit(JobModel job, Task task, Line line) {
+    boolean live = holds(task, line);
+    boolean repeat = job.committed.contains(line.text("checkpoint"));
+    boolean follows = line.text("predecessor").equals(task.head);
+    long position = line.number("position");
+    boolean inRange =
+        line.text("kind").equals("FINISHED")
+            ? position == task.end
+            : position >= task.position && position <= task.end;
+    switch (line.outcome()) {
+      case "DONE" -> {
+        findings.require(FENCING, live, "%s: it counted, and its lease was not live", line);
+        findings.require(
+            SAFE_RESUME,
+            follows && !repeat,
+            "%s: it follows %s, and the task's head was %s",
+            line,
+            line.text("predecessor"),
+            task.head);
+        findings.require(
+            SAFE_RESUME,
+            inRange,
+            "%s: position %d does not fit the unread range from %d to %d",
+            line,
+            position,
+            task.position,
+            task.end);
+        advance(job, task, line);
+      }
+      case "REPEAT" -> {
+        findings.require(SAFE_RESUME, repeat, "%s: acknowledged, and never applied", line);
+        findings.count("commits repeated");
+      }
+      case "FENCED" -> {
+        findings.require(FENCING, !live, "%s: a live lease was refused", line);
+        findings.count(isScripted(line) ? "scripted late commits refused" : "zombies refused");
+      }
+      default -> {
+        findings.require(
+            SAFE_RESUME, isScripted(line), "%s: a real worker's checkpoint was invalid", line);
+        findings.count(follows ? "bad positions refused" : "bad predecessors refused");
+      }
+    }
+  }
+
+  private void advance(JobModel job, Task task, Line line) {
+    String folder = "/" + line.number("token") + "-" + line.text("worker") + "/";
+    findings.require(
+        FENCING,
+        line.texts("segments").stream().allMatch(key -> key.contains(folder)),
+        "%s: it names another attempt's segment",
+        line);
+    if (task.contributors.add(line.text("worker")) && task.contributors.size() == 3) {
+      findings.count("tasks that spanned three workers");
+    }
+    if (!task.head.equals(JobModel.START) && line.text("checkpoint").endsWith(".1")) {
+      findings.count("resumes");
+    }
+    job.committed.add(line.text("checkpoint"));
+    task.head = line.text("checkpoint");
+    task.position = line.number("position");
+    task.segments.addAll(line.texts("segments"));
+    String kind = line.text("kind");
+    task.finished = kind.equals("FINISHED");
+    if (!kind.equals("PERIODIC")) {
+      task.token = 0;
+    }
+    findings.count("commits: " + kind.toLowerCase(Locale.ROOT));
+  }
+
+  private void endLease(Task task, Line line) {
+    findings.require(FENCING, holds(task, line), "%s: that lease was not live", line);
+    task.token = 0;
+    if (!isScripted(line)) {
+      findings.count("leases ended: " + line.text("ending").toLowerCase(Locale.ROOT));
+      findings.count("leases lost", LOSSES.contains(line.text("ending")) ? 1 : 0);
+    }
+  }
+
+  private void split(JobModel job, Task task, Line line) {
+    findings.require(
+        SAFE_RESUME, task.token == 0 && !task.finished, "%s: the task is held or done", line);
+    List<Long> cuts = line.texts("cuts").stream().map(Long::valueOf).toList();
+    long previous = task.position;
+    for (int i = 0; i < cuts.size(); i++) {
+      long start = cuts.get(i);
+      long end = i + 1 < cuts.size() ? cuts.get(i + 1) : task.end;
+      findings.require(
+          SAFE_RESUME,
+          previous < start && start < end,
+          "%s: the cut at %d is outside the unread range",
+          line,
+          start);
+      job.stages.get((int) line.number("stage")).add(new Task(start, end));
+      previous = start;
+    }
+    task.end = cuts.getFirst();
+    findings.count("splits");
+  }
+
+  private boolean isScripted(Line line) {
+    return scripted.contains(line.text("worker"));
+  }
+
+  private static boolean holds(Task task, Line line) {
+    return task.token != 0
+        && task.token == line.number("token")
+        && task.worker.equals(line.text("worker"));
+  }
+}

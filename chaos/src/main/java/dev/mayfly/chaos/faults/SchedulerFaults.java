@@ -1,0 +1,176 @@
+package dev.mayfly.chaos.faults;
+
+import dev.mayfly.chaos.check.Checker;
+import dev.mayfly.chaos.history.Event;
+import dev.mayfly.client.Parallel;
+import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.cluster.NodeStatus;
+import dev.mayfly.cluster.Role;
+import dev.mayfly.scheduler.api.MemberStatus;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/** Faults of the schedulers' processes and disks. Each ends with all three members caught up. */
+public final class SchedulerFaults {
+  private static final List<String> MEMBERS = List.of("scheduler-1", "scheduler-2", "scheduler-3");
+
+  private SchedulerFaults() {}
+
+  public static void killLeader(Rig rig) throws IOException, InterruptedException {
+    rig.crash(Checker.LEADER_KILLED, rig.cluster().leader());
+    awaitCaughtUp(rig);
+  }
+
+  public static void pauseLeader(Rig rig) throws IOException, InterruptedException {
+    rig.freeze(Checker.LEADER_PAUSED, rig.cluster().leader());
+    awaitCaughtUp(rig);
+  }
+
+  public static void restartAll(Rig rig) throws IOException, InterruptedException {
+    rig.strike("all members killed", "at once", () -> together(MEMBERS, rig.cluster()::kill));
+    together(MEMBERS, rig.cluster()::start);
+    awaitCaughtUp(rig);
+  }
+
+  /** A member comes back with the disk that it had some seconds ago. */
+  public static void oldDisk(Rig rig) throws IOException, InterruptedException {
+    String member = rig.anyOf(MEMBERS);
+    Path copy = copyDisk(rig, member);
+    rig.rest(2000, 4000);
+    rig.strike("old disk", member, () -> rig.cluster().kill(member));
+    Folders.copy(copy, rig.cluster().folder(member));
+    rig.cluster().start(member);
+    awaitCaughtUp(rig);
+  }
+
+  public static void emptyDisk(Rig rig) throws IOException, InterruptedException {
+    String member = rig.anyOf(MEMBERS);
+    rig.strike("empty disk", member, () -> rig.cluster().kill(member));
+    Folders.empty(rig.cluster().folder(member));
+    rig.cluster().start(member);
+    awaitCaughtUp(rig);
+  }
+
+  /**
+   * A job is acknowledged by A and B alone, B's disk is rolled back, and A stops. B and C are then
+   * a majority that has never heard of the job: first before A has spoken to them, then after.
+   */
+  public static void forgetfulMajority(Rig rig) throws IOException, InterruptedException {
+    LocalCluster cluster = rig.cluster();
+    List<String> followers = followers(rig);
+    Path copy = copyDisk(rig, followers.getFirst());
+    String b = followers.getFirst();
+    String c = followers.getLast();
+    String a = MEMBERS.stream().filter(m -> !followers.contains(m)).findFirst().orElseThrow();
+    cluster.kill(c);
+    int before = rig.jobs().all().size();
+    rig.await("a job to be acknowledged without " + c, () -> rig.jobs().all().size() > before + 1);
+    rig.strike(
+        "forgetful majority",
+        "%s stopped, %s rolled back, %s behind".formatted(a, b, c),
+        () -> together(List.of(a, b), cluster::kill));
+    Folders.copy(copy, cluster.folder(b));
+    together(followers, cluster::start);
+    rig.rest(4000, 4500);
+    cluster.start(a);
+    rig.await(
+        "the members to hear from " + a,
+        () -> followers.stream().allMatch(member -> takesPart(rig, member)));
+    rig.freeze("only current member paused", a);
+    awaitCaughtUp(rig);
+  }
+
+  /** Every write to a member's files fails, as on a full disk, until it is restarted. */
+  public static void failingDisk(Rig rig) throws IOException, InterruptedException {
+    String member = rig.cluster().leader();
+    ProcessBuilder limit =
+        new ProcessBuilder("prlimit", "--pid=" + rig.node(member).pid(), "--fsize=0").inheritIO();
+    rig.strike("writes failing", member, () -> limit.start().waitFor());
+    rig.await(member + " to stop, as it cannot write", () -> !rig.node(member).up());
+    rig.cluster().start(member);
+    awaitCaughtUp(rig);
+  }
+
+  /**
+   * Every process is killed, and the cluster comes back with less free space than its reserve. The
+   * reserve is raised instead of the disk being filled, which others share.
+   */
+  public static void diskUnderReserve(Rig rig, ClusterSpec withHugeReserve)
+      throws IOException, InterruptedException {
+    rig.strike("disks under their reserve", "all members", () -> restartWith(rig, withHugeReserve));
+    rig.rest(4000, 5000);
+    restartWith(rig, rig.cluster().spec());
+    rig.history().add(new Event.Counted("whole cluster killed", 2));
+    awaitCaughtUp(rig);
+  }
+
+  private static void restartWith(Rig rig, ClusterSpec spec) throws IOException {
+    together(rig.cluster().nodes().stream().map(NodeStatus::name).toList(), rig.cluster()::kill);
+    LocalCluster.up(rig.folder(), spec).detach();
+  }
+
+  /** The copy is what a power cut at this moment would leave, at best. */
+  private static Path copyDisk(Rig rig, String member) throws IOException, InterruptedException {
+    Path copy = rig.folder().resolveSibling("old-disk");
+    rig.cluster().pause(member);
+    try {
+      // A thread that is inside a system call finishes it before it stops.
+      Thread.sleep(100);
+      Folders.copy(rig.cluster().folder(member), copy);
+    } finally {
+      rig.cluster().resume(member);
+    }
+    return copy;
+  }
+
+  private static List<String> followers(Rig rig) throws IOException {
+    List<String> followers = new ArrayList<>(rig.names(Role.SCHEDULER));
+    followers.remove(rig.cluster().leader());
+    Collections.shuffle(followers, rig.random());
+    return followers;
+  }
+
+  /** The promises cover one bad disk at a time, so the next fault waits for this. */
+  private static void awaitCaughtUp(Rig rig) throws IOException, InterruptedException {
+    long applied = describe(rig, rig.cluster().leader()).map(MemberStatus::appliedIndex).orElse(0L);
+    for (String member : MEMBERS) {
+      rig.await(
+          member + " to catch up",
+          () ->
+              describe(rig, member)
+                  .filter(status -> status.waitingFor() == null && status.appliedIndex() >= applied)
+                  .isPresent());
+    }
+  }
+
+  private static boolean takesPart(Rig rig, String member) {
+    return describe(rig, member).filter(status -> status.waitingFor() == null).isPresent();
+  }
+
+  private static Optional<MemberStatus> describe(Rig rig, String member) {
+    try {
+      return Optional.of(rig.cluster().client().api().member(rig.cluster().url(member)));
+    } catch (IOException down) {
+      return Optional.empty();
+    }
+  }
+
+  private interface NodeAction {
+    void apply(String node) throws IOException;
+  }
+
+  private static void together(List<String> nodes, NodeAction action) throws IOException {
+    Parallel.map(
+        nodes,
+        nodes.size(),
+        node -> {
+          action.apply(node);
+          return node;
+        });
+  }
+}

@@ -1,0 +1,179 @@
+package dev.mayfly.chaos.faults;
+
+import dev.mayfly.chaos.history.Event;
+import dev.mayfly.chaos.jobs.ShuffleJob;
+import dev.mayfly.chaos.jobs.Work;
+import dev.mayfly.chaos.load.Jobs;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.platform.admin.Injection;
+import dev.mayfly.platform.profile.FaultKind;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.NoSuchObjectException;
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.SigV4;
+import dev.mayfly.storage.StorageSettings;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Faults of storage nodes, and of single objects. */
+public final class StorageFaults {
+  /** What the bundled store does to requests all the time. */
+  public static final String PROFILE =
+      """
+      {"latency": "2ms", "jitter": "10ms", "slowDown": 0.03, "stall": 0.004, "stallFor": "2s",
+       "lostReply": 0.02, "lateWrite": 0.02, "lateBy": "2s"}
+      """;
+
+  /** Always the same node, since MinIO heals a node's objects only some time after it is back. */
+  private static final String NODE = "storage-1";
+
+  /** The work that a job must have ahead of it, so that damage comes well before its seal. */
+  private static final double SAFE_MARGIN_MILLIS = 2500;
+
+  private static final int RECENT_JOBS = 30;
+
+  private final Set<String> damagedJobs = ConcurrentHashMap.newKeySet();
+
+  /** What can happen to the objects of a running job. */
+  public enum Damage {
+    INTERMEDIATE_LOST("intermediates lost", Work.Kind.SHUFFLE, ShuffleJob.INTERMEDIATE),
+    INTERMEDIATE_CORRUPT("intermediates corrupted", Work.Kind.SHUFFLE, ShuffleJob.INTERMEDIATE),
+    STATE_CORRUPT("checkpoints corrupted", Work.Kind.CHAIN, "state"),
+    OUTPUT_LOST("unsealed output lost", Work.Kind.CHAIN, "csv");
+
+    private final String label;
+    private final Work.Kind kind;
+    private final String extension;
+
+    Damage(String label, Work.Kind kind, String extension) {
+      this.label = label;
+      this.kind = kind;
+      this.extension = "." + extension;
+    }
+  }
+
+  public static void killNode(Rig rig) throws IOException, InterruptedException {
+    countFaults(rig);
+    rig.crash("storage killed", NODE);
+  }
+
+  public static void pauseNode(Rig rig) throws IOException, InterruptedException {
+    rig.freeze("storage paused", NODE);
+  }
+
+  /** For a replicated store only. */
+  public static void emptyDisk(Rig rig) throws IOException, InterruptedException {
+    LocalCluster cluster = rig.cluster();
+    Path folder = cluster.folder(NODE);
+    rig.strike("storage disk emptied", NODE, () -> cluster.kill(NODE));
+    Folders.empty(cluster.storageIsOneProcess() ? folder.resolve("drive-1") : folder);
+    cluster.start(NODE);
+  }
+
+  /** Damages the objects of the next job that has any. Each job is damaged at most once. */
+  public Rig.Fault damage(Damage damage) {
+    return rig -> rig.await("a job for " + damage.label, () -> damageAnyJob(rig, damage));
+  }
+
+  private boolean damageAnyJob(Rig rig, Damage damage) throws IOException, InterruptedException {
+    MayflyClient client = rig.cluster().client();
+    for (Jobs.Known job : rig.jobs().all().reversed().stream().limit(RECENT_JOBS).toList()) {
+      if (job.work().kind() != damage.kind
+          || job.work().rows().getFirst() < SAFE_MARGIN_MILLIS
+          || damagedJobs.contains(job.id())) {
+        continue;
+      }
+      List<String> keys =
+          client.store().list(Layout.jobFolder(job.id())).stream()
+              .map(ObjectInfo::key)
+              .filter(key -> key.endsWith(damage.extension))
+              .toList();
+      if (!keys.isEmpty() && isFarFromSeal(client.api().status(job.id()), job.work(), damage)) {
+        damagedJobs.add(job.id());
+        rig.strike(damage.label, "job " + job.id(), () -> spoil(rig, keys, damage));
+        return true;
+      }
+    }
+    Thread.sleep(200);
+    return false;
+  }
+
+  /** Output that is lost after the last check before the seal is beyond the promises. */
+  private static boolean isFarFromSeal(JobStatus job, Work work, Damage damage) {
+    double left = job.stages().isEmpty() ? 0 : 1 - job.stages().getFirst().done();
+    return job.state() == JobState.RUNNING
+        && left * work.totalRows() > (damage == Damage.OUTPUT_LOST ? SAFE_MARGIN_MILLIS * 2 : 500);
+  }
+
+  private static void spoil(Rig rig, List<String> keys, Damage damage) throws IOException {
+    ObjectStore store = rig.cluster().client().store();
+    keys.forEach(key -> rig.history().add(new Event.Damaged(rig.history().now(), key)));
+    switch (damage) {
+      case INTERMEDIATE_LOST, OUTPUT_LOST -> store.delete(keys);
+      case INTERMEDIATE_CORRUPT, STATE_CORRUPT -> {
+        for (String key : keys) {
+          flipBit(store, key);
+        }
+      }
+    }
+    if (damage == Damage.STATE_CORRUPT) {
+      // Only a task's next attempt reads its state.
+      WorkerFaults.inject(rig, Injection.all(FaultKind.KILL));
+    }
+  }
+
+  /** The bit is in the last digit of a line or of the state, so the object still parses. */
+  private static void flipBit(ObjectStore store, String key) throws IOException {
+    byte[] bytes;
+    try {
+      bytes = store.get(key);
+    } catch (NoSuchObjectException sweptMeanwhile) {
+      return;
+    }
+    bytes[bytes.length - 2] ^= 1;
+    store.put(key, bytes);
+  }
+
+  /** Records the faults that the bundled store has drawn. It forgets them when it stops. */
+  public static void countFaults(Rig rig) throws IOException, InterruptedException {
+    if (rig.cluster().spec().storageNodes() > 1) {
+      return;
+    }
+    URI url = rig.cluster().url(NODE).resolve("/_mayfly/stats");
+    Credentials keys =
+        Credentials.fromEnvironment(rig.cluster().environment(), StorageSettings.PREFIX);
+    var unsigned =
+        new SigV4.Request(
+            "GET", url.getPath(), "", Map.of("host", url.getAuthority()), SigV4.UNSIGNED_PAYLOAD);
+    Map<String, String> headers =
+        new SigV4(keys, StorageSettings.DEFAULT_REGION, "s3").sign(unsigned, Instant.now());
+    headers.remove("host");
+    HttpRequest.Builder request = HttpRequest.newBuilder(url).timeout(Duration.ofSeconds(30));
+    headers.forEach(request::header);
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      String body = http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body();
+      JsonMapper.shared()
+          .readTree(body)
+          .required("faults")
+          .forEachEntry(
+              (kind, times) ->
+                  rig.history().add(new Event.Counted("storage faults: " + kind, times.asLong())));
+    }
+  }
+}

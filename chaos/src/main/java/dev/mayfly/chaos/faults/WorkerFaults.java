@@ -1,0 +1,90 @@
+package dev.mayfly.chaos.faults;
+
+import dev.mayfly.chaos.history.Event;
+import dev.mayfly.chaos.load.ScriptedWorker;
+import dev.mayfly.cluster.NodeStatus;
+import dev.mayfly.cluster.Role;
+import dev.mayfly.platform.admin.Injection;
+import dev.mayfly.platform.admin.PlatformClient;
+import dev.mayfly.platform.profile.FaultKind;
+import dev.mayfly.protocol.Tickets;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Faults of workers, their hosts and the platform, besides those that the platform draws. */
+public final class WorkerFaults {
+  private WorkerFaults() {}
+
+  /** Hits one worker that is in the middle of a task. */
+  public static Rig.Fault hit(FaultKind kind) {
+    return rig -> rig.await("a worker to " + kind.label(), () -> inject(rig, Injection.any(kind)));
+  }
+
+  static boolean inject(Rig rig, Injection injection) {
+    try {
+      return !rig.platform().inject(injection).isEmpty();
+    } catch (IOException platformDownOrNoWorker) {
+      return false;
+    }
+  }
+
+  /** Has a scripted worker make each of its mistakes. */
+  public static Rig.Fault scriptedMistakes() {
+    Set<String> spared = ConcurrentHashMap.newKeySet();
+    return rig -> {
+      String secret = rig.cluster().environment().get("MAYFLY_CLUSTER_SECRET");
+      Tickets tickets = new Tickets(Objects.requireNonNull(secret));
+      for (ScriptedWorker.Mistake mistake : ScriptedWorker.Mistake.values()) {
+        rig.await(
+            "a task for the scripted worker",
+            () -> {
+              InetSocketAddress leader = workerPort(rig.node(rig.cluster().leader()));
+              return leader != null && ScriptedWorker.play(leader, tickets, mistake, spared);
+            });
+      }
+    };
+  }
+
+  /** From its own {@code --member=NAME=HOST:RAFT:WORKERS:HTTP}, or null if it has just died. */
+  private static @Nullable InetSocketAddress workerPort(NodeStatus scheduler) {
+    String option = "--member=" + scheduler.name() + "=";
+    return Optional.ofNullable(scheduler.pid())
+        .flatMap(ProcessHandle::of)
+        .flatMap(process -> process.info().arguments())
+        .flatMap(words -> Stream.of(words).filter(word -> word.startsWith(option)).findFirst())
+        .map(member -> member.substring(option.length()).split(":", -1))
+        .map(parts -> new InetSocketAddress(parts[0], Integer.parseInt(parts[2])))
+        .orElse(null);
+  }
+
+  public static void killPlatform(Rig rig) throws IOException, InterruptedException {
+    rig.crash("platform killed", "platform");
+  }
+
+  public static void killHost(Rig rig) throws IOException, InterruptedException {
+    rig.crash("host killed", rig.anyOf(rig.names(Role.HOST)));
+  }
+
+  /** Stops the platform's own faults, and records those that fired, in all its runs. */
+  public static void heal(Rig rig) throws IOException {
+    PlatformClient platform = rig.platform();
+    platform.changeProfile(Map.of("faults", "0%"));
+    Path log = rig.cluster().folder("platform").resolve("faults.jsonl");
+    if (Files.exists(log)) {
+      for (String line : Files.readAllLines(log)) {
+        String kind = JsonMapper.shared().readTree(line).required("kind").asString();
+        rig.history().add(new Event.Counted("workers hit: " + kind, 1));
+      }
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package dev.mayfly.chaos.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.mayfly.chaos.jobs.Work;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.Refusal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One line of a history. Times are Unix milliseconds on one clock that never goes back. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  /** When a request was first sent, and when its answer came. */
+  record Span(long sent, long answered) {}
+
+  /** The first line. */
+  record Began(int formatVersion, long at, long seed) implements Event {}
+
+  /** An analyst is about to submit a key for the first time. */
+  record Planned(String key, Work work, String output, boolean replace, List<Stage> stages)
+      implements Event {}
+
+  /** The shape of a planned stage. */
+  record Stage(List<Integer> inputs, List<Range> tasks) {}
+
+  /** The positions {@code [start, end)}. */
+  record Range(long start, long end) {}
+
+  /** What an analyst can ask. */
+  enum Verb {
+    SUBMIT,
+    STATUS,
+    CANCEL
+  }
+
+  /**
+   * A request that the scheduler answered with a job.
+   *
+   * @param key the submit key of the job that was meant
+   * @param started whether the job had got past its reservation
+   * @param grants a count that only grows, so that a stale answer shows
+   */
+  record Answered(
+      Span span,
+      Verb verb,
+      String key,
+      String job,
+      JobState state,
+      boolean started,
+      long grants,
+      @Nullable String manifest,
+      @Nullable String failure)
+      implements Event {}
+
+  /** A request that was refused for good. */
+  record Refused(Span span, Verb verb, String key, Refusal.Reason reason, String message)
+      implements Event {}
+
+  /** A request whose outcome stayed unknown. */
+  record Unanswered(Span span, Verb verb, String key, String problem) implements Event {}
+
+  /** A client was told to wait, and why. */
+  record Waited(long at, String notice) implements Event {}
+
+  /** Every key under an output path. */
+  record Listed(Span span, String path, List<String> keys) implements Event {}
+
+  /** A manifest, and the rows of the files that it names, which all matched their checksums. */
+  record Read(Span span, String manifest, String sha256, List<String> files, Rows rows)
+      implements Event {}
+
+  /** A listed manifest that was malformed, or named a file that is missing or different. */
+  record Unreadable(Span span, String manifest, String problem) implements Event {}
+
+  /** What a job's folder held after the run. */
+  record Left(Span span, String job, List<String> keys) implements Event {}
+
+  /** The load has stopped, every job had its time to end, and storage was read once more. */
+  record Settled(long at) implements Event {}
+
+  /** A fault that was carried out. The span is that of the signal or call that began it. */
+  record Fault(Span span, String kind, String target) implements Event {}
+
+  /** An object that is about to be deleted or corrupted on purpose. */
+  record Damaged(long at, String key) implements Event {}
+
+  /** Something that a part of the cluster says it did this often. */
+  record Counted(String what, long times) implements Event {}
+
+  /** The run itself went wrong, or the cluster did not recover from a fault. */
+  record Broke(long at, String problem) implements Event {}
+}

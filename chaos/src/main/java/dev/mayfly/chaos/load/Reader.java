@@ -1,0 +1,78 @@
+package dev.mayfly.chaos.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.chaos.history.Event;
+import dev.mayfly.chaos.history.Recorder;
+import dev.mayfly.chaos.history.Rows;
+import dev.mayfly.protocol.Hashes;
+import dev.mayfly.storage.NoSuchObjectException;
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.CRC32C;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Reads output as docs/manifest.md tells an outside program to, without the product's own manifest
+ * code. Thread-safe.
+ */
+final class Reader {
+  private final ObjectStore store;
+  private final Recorder history;
+  private final Set<String> seen = ConcurrentHashMap.newKeySet();
+
+  Reader(ObjectStore store, Recorder history) {
+    this.store = store;
+    this.history = history;
+  }
+
+  /** Lists a path, and reads what is new there, or everything {@code again}. */
+  void look(String path, boolean again) throws IOException {
+    long sent = history.now();
+    List<String> keys = keysUnder(path + "/");
+    history.add(new Event.Listed(history.since(sent), path, keys));
+    for (String key : keys) {
+      if (seen.add(key) || again) {
+        history.add(read(key));
+      }
+    }
+  }
+
+  List<String> keysUnder(String prefix) throws IOException {
+    return store.list(prefix).stream().map(ObjectInfo::key).toList();
+  }
+
+  private Event read(String key) throws IOException {
+    long sent = history.now();
+    try {
+      byte[] manifest = store.get(key);
+      List<String> files = new ArrayList<>();
+      List<String> rows = new ArrayList<>();
+      for (JsonNode file : JsonMapper.shared().readTree(manifest).required("files")) {
+        files.add(file.required("key").asString());
+        byte[] bytes = store.get(files.getLast());
+        List<String> lines = new String(bytes, UTF_8).lines().toList();
+        CRC32C crc = new CRC32C();
+        crc.update(bytes);
+        if (bytes.length != file.required("size").asLong()
+            || crc.getValue() != file.required("crc32c").asLong()
+            || lines.size() != file.required("rows").asLong()) {
+          return new Event.Unreadable(history.since(sent), key, "a file differs from " + file);
+        }
+        rows.addAll(lines);
+      }
+      String hash = HexFormat.of().formatHex(Hashes.sha256().digest(manifest));
+      return new Event.Read(history.since(sent), key, hash, files, Rows.of(rows));
+    } catch (NoSuchObjectException | JacksonException e) {
+      return new Event.Unreadable(history.since(sent), key, e.toString());
+    }
+  }
+}
