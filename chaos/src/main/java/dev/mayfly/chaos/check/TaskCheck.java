@@ -19,6 +19,7 @@ final class TaskCheck {
 
   private final Findings findings;
   private final Set<String> scripted = new HashSet<>();
+  private final Set<Long> lost = new HashSet<>();
 
   TaskCheck(Findings findings) {
     this.findings = findings;
@@ -92,7 +93,14 @@ final class TaskCheck {
       }
       case "FENCED" -> {
         findings.require(FENCING, !live, "%s: a live lease was refused", line);
-        findings.count(isScripted(line) ? "scripted late commits refused" : "zombies refused");
+        if (isScripted(line)) {
+          findings.count("scripted late commits refused");
+        } else {
+          findings.count(
+              lost.contains(line.number("token"))
+                  ? "zombies refused"
+                  : "commits refused after a cancel or roll-back");
+        }
       }
       default -> {
         findings.require(
@@ -132,7 +140,10 @@ final class TaskCheck {
     task.token = 0;
     if (!isScripted(line)) {
       findings.count("leases ended: " + line.text("ending").toLowerCase(Locale.ROOT));
-      findings.count("leases lost", LOSSES.contains(line.text("ending")) ? 1 : 0);
+      if (LOSSES.contains(line.text("ending"))) {
+        lost.add(line.number("token"));
+        findings.count("leases lost");
+      }
     }
   }
 

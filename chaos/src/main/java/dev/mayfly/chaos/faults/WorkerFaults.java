@@ -2,23 +2,18 @@ package dev.mayfly.chaos.faults;
 
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.load.ScriptedWorker;
-import dev.mayfly.cluster.NodeStatus;
 import dev.mayfly.cluster.Role;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.admin.PlatformClient;
 import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.protocol.Tickets;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Faults of workers, their hosts and the platform, besides those that the platform draws. */
@@ -47,24 +42,11 @@ public final class WorkerFaults {
       for (ScriptedWorker.Mistake mistake : ScriptedWorker.Mistake.values()) {
         rig.await(
             "a task for the scripted worker",
-            () -> {
-              InetSocketAddress leader = workerPort(rig.node(rig.cluster().leader()));
-              return leader != null && ScriptedWorker.play(leader, tickets, mistake, spared);
-            });
+            () ->
+                ScriptedWorker.play(
+                    rig.cluster().workerAddress(rig.cluster().leader()), tickets, mistake, spared));
       }
     };
-  }
-
-  /** From its own {@code --member=NAME=HOST:RAFT:WORKERS:HTTP}, or null if it has just died. */
-  private static @Nullable InetSocketAddress workerPort(NodeStatus scheduler) {
-    String option = "--member=" + scheduler.name() + "=";
-    return Optional.ofNullable(scheduler.pid())
-        .flatMap(ProcessHandle::of)
-        .flatMap(process -> process.info().arguments())
-        .flatMap(words -> Stream.of(words).filter(word -> word.startsWith(option)).findFirst())
-        .map(member -> member.substring(option.length()).split(":", -1))
-        .map(parts -> new InetSocketAddress(parts[0], Integer.parseInt(parts[2])))
-        .orElse(null);
   }
 
   public static void killPlatform(Rig rig) throws IOException, InterruptedException {

@@ -29,7 +29,7 @@ import java.util.function.Predicate;
  * One dial by a worker with a bug, for the checks that a healthy worker never meets. It takes a
  * task, does none of it, and claims to have finished, so a claim that counts loses rows.
  */
-public final class ScriptedWorker {
+public final class ScriptedWorker implements AutoCloseable {
   /** The start of its host's name, by which a checker tells it from real workers. */
   public static final String HOST = "scripted-";
 
@@ -37,6 +37,7 @@ public final class ScriptedWorker {
   private static final long TIME_LEFT_MS = 600_000;
   private static final SecureRandom RANDOM = new SecureRandom();
 
+  private final Socket socket = new Socket();
   private final DataInputStream in;
   private final DataOutputStream out;
 
@@ -50,7 +51,10 @@ public final class ScriptedWorker {
     BEYOND_ITS_RANGE
   }
 
-  private ScriptedWorker(Socket socket) throws IOException {
+  private ScriptedWorker(InetSocketAddress leader) throws IOException {
+    // A socket that fails to connect closes itself.
+    socket.connect(leader, (int) PATIENCE.toMillis());
+    socket.setSoTimeout((int) PATIENCE.toMillis());
     in = new DataInputStream(socket.getInputStream());
     out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
   }
@@ -63,21 +67,37 @@ public final class ScriptedWorker {
   public static boolean play(
       InetSocketAddress leader, Tickets tickets, Mistake mistake, Set<String> spared)
       throws InterruptedException {
-    try (Socket socket = new Socket()) {
-      socket.connect(leader, (int) PATIENCE.toMillis());
-      socket.setSoTimeout((int) PATIENCE.toMillis());
-      ScriptedWorker worker = new ScriptedWorker(socket);
-      boolean played = worker.play(worker.dial(tickets), mistake, spared);
-      worker.send(FromWorker.newBuilder().setGoodbye(Goodbye.getDefaultInstance()));
-      return played;
+    byte[] secret = new byte[WorkerIds.SECRET_BYTES];
+    RANDOM.nextBytes(secret);
+    try (ScriptedWorker worker = new ScriptedWorker(leader)) {
+      worker.greet(tickets, secret);
+      Grant grant = worker.await(ToWorker::hasGrant).getGrant();
+      boolean invalid = mistake == Mistake.WRONG_PREDECESSOR || mistake == Mistake.BEYOND_ITS_RANGE;
+      if (invalid && !spared.add(grant.getLease().getJob())) {
+        worker.giveBack(grant, 0);
+        return false;
+      }
+      if (mistake == Mistake.LONG_AFTER_ITS_LEASE) {
+        worker.giveBack(grant, 0);
+        Thread.sleep(100);
+        try (ScriptedWorker redialled = new ScriptedWorker(leader)) {
+          redialled.greet(tickets, secret);
+          redialled.claim(grant, mistake);
+        }
+      } else {
+        if (mistake == Mistake.JUST_AFTER_ITS_LEASE) {
+          // With no time left, it would be dismissed before its claim was read.
+          worker.giveBack(grant, TIME_LEFT_MS);
+        }
+        worker.claim(grant, mistake);
+      }
+      return true;
     } catch (IOException dismissedOrLeaderLost) {
       return false;
     }
   }
 
-  private Grant dial(Tickets tickets) throws IOException {
-    byte[] secret = new byte[WorkerIds.SECRET_BYTES];
-    RANDOM.nextBytes(secret);
+  private void greet(Tickets tickets, byte[] secret) throws IOException {
     var ticket = new Tickets.Ticket(RANDOM.nextLong(Long.MAX_VALUE), Instant.now().plusSeconds(60));
     send(
         FromWorker.newBuilder()
@@ -89,50 +109,48 @@ public final class ScriptedWorker {
                     .setHost(HOST + WorkerIds.of(secret))
                     .setMemoryMb(2048)
                     .setTimeLeftMs(TIME_LEFT_MS)));
-    return await(ToWorker::hasGrant).getGrant();
+    await(ToWorker::hasWelcome);
   }
 
-  private boolean play(Grant grant, Mistake mistake, Set<String> spared)
-      throws IOException, InterruptedException {
+  private void claim(Grant grant, Mistake mistake) throws IOException {
     long token = grant.getLease().getToken();
-    Checkpoint.Builder claim =
+    Checkpoint.Builder checkpoint =
         Checkpoint.newBuilder()
             .setId(CheckpointId.newBuilder().setToken(token).setSequence(1))
             .setPredecessor(grant.getHead().getId())
             .setPosition(grant.getEnd());
     Commit.Kind kind = Commit.Kind.FINISHED;
-    switch (mistake) {
-      case JUST_AFTER_ITS_LEASE -> giveBack(grant);
-      case LONG_AFTER_ITS_LEASE -> {
-        giveBack(grant);
-        await(ToWorker::hasLeaseLost);
-        Thread.sleep(50);
-      }
-      case WRONG_PREDECESSOR ->
-          claim.setPredecessor(CheckpointId.newBuilder().setToken(grant.hasHead() ? 0 : token));
-      case BEYOND_ITS_RANGE -> {
-        claim.setPosition(grant.getEnd() + 1);
-        kind = Commit.Kind.HANDOFF;
-      }
-    }
-    boolean invalid = mistake == Mistake.WRONG_PREDECESSOR || mistake == Mistake.BEYOND_ITS_RANGE;
-    if (invalid && !spared.add(grant.getLease().getJob())) {
-      giveBack(grant);
-      return false;
+    if (mistake == Mistake.WRONG_PREDECESSOR) {
+      checkpoint.setPredecessor(CheckpointId.newBuilder().setToken(grant.hasHead() ? 0 : token));
+    } else if (mistake == Mistake.BEYOND_ITS_RANGE) {
+      checkpoint.setPosition(grant.getEnd() + 1);
+      kind = Commit.Kind.HANDOFF;
     }
     send(
         FromWorker.newBuilder()
             .setCommit(
-                Commit.newBuilder().setLease(grant.getLease()).setCheckpoint(claim).setKind(kind)));
+                Commit.newBuilder()
+                    .setLease(grant.getLease())
+                    .setCheckpoint(checkpoint)
+                    .setKind(kind)
+                    .setTimeLeftMs(TIME_LEFT_MS)));
     await(answer -> answer.hasCommitted() || answer.hasLeaseLost());
-    return true;
+    send(FromWorker.newBuilder().setGoodbye(Goodbye.getDefaultInstance()));
   }
 
-  private void giveBack(Grant grant) throws IOException {
+  private void giveBack(Grant grant, long timeLeftMs) throws IOException {
     send(
         FromWorker.newBuilder()
             .setFailure(
-                Failure.newBuilder().setLease(grant.getLease()).setCause(Failure.Cause.RETURNED)));
+                Failure.newBuilder()
+                    .setLease(grant.getLease())
+                    .setCause(Failure.Cause.RETURNED)
+                    .setTimeLeftMs(timeLeftMs)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
   }
 
   private ToWorker await(Predicate<ToWorker> wanted) throws IOException {
