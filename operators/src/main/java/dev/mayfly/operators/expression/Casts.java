@@ -7,6 +7,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 
 /** Conversions between types. */
 public final class Casts {
@@ -22,7 +23,8 @@ public final class Casts {
     return ScalarFunction.strict(ofRow(from, to));
   }
 
-  private static ScalarFunction.OfRow ofRow(Type from, Type to) {
+  /** Like {@link #bind}, for one value that is not null. */
+  public static ScalarFunction.OfRow ofRow(Type from, Type to) {
     if (from.equals(to)) {
       return (in, row, out) -> out.appendFrom(in[0], row);
     } else if (to.equals(Type.VARCHAR)) {
@@ -33,6 +35,8 @@ public final class Casts {
       return (in, row, out) -> fromExact(in[0], row, out);
     } else if (from.equals(Type.DOUBLE) && to.isExact()) {
       return (in, row, out) -> fromDouble(in[0].getDouble(row), out);
+    } else if (from.isIntegral() && to.equals(Type.BOOLEAN)) {
+      return (in, row, out) -> out.appendLong(in[0].getLong(row) == 0 ? 0 : 1);
     } else if (from.equals(Type.DATE) && to.equals(Type.TIMESTAMP)) {
       return (in, row, out) ->
           out.appendLong(Math.multiplyExact(in[0].getLong(row), MICROS_PER_DAY));
@@ -57,7 +61,7 @@ public final class Casts {
     if (!Double.isFinite(value)) {
       throw new ArithmeticException(value + " does not fit in " + out.type());
     }
-    Numbers.append(out, BigDecimal.valueOf(value));
+    Numbers.append(out, out.type().isIntegral() ? new BigDecimal(Math.rint(value)) : BigDecimal.valueOf(value));
   }
 
   private static String format(Vector in, int row) {
@@ -76,7 +80,7 @@ public final class Casts {
       switch (out.type().kind()) {
         case BOOLEAN -> out.append(parseBoolean(text));
         case INTEGER, BIGINT, DECIMAL -> Numbers.append(out, parseExact(text));
-        case DOUBLE -> out.appendDouble(Double.parseDouble(text));
+        case DOUBLE -> out.appendDouble(parseDouble(text));
         case VARCHAR -> out.appendString(original);
         case DATE -> out.append(LocalDate.parse(text));
         case TIMESTAMP ->
@@ -96,6 +100,16 @@ public final class Casts {
       throw new NumberFormatException(text);
     }
     return value;
+  }
+
+  /** Java's parser would also take {@code 1d} and hexadecimal. */
+  private static double parseDouble(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "nan" -> Double.NaN;
+      case "inf", "infinity", "+inf", "+infinity" -> Double.POSITIVE_INFINITY;
+      case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+      default -> new BigDecimal(text).doubleValue();
+    };
   }
 
   private static boolean parseBoolean(String text) {

@@ -1,37 +1,62 @@
 package dev.mayfly.operators.expression;
 
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.function.Definition;
+import dev.mayfly.operators.function.GenericFunctions;
+import dev.mayfly.operators.function.MathFunctions;
+import dev.mayfly.operators.function.TextFunctions;
+import dev.mayfly.operators.function.TimeFunctions;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
-import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** The registry of scalar functions. */
+/**
+ * The registry of scalar functions. It is made of switches, since a table of lambdas would cost
+ * every cold worker the time to link them all.
+ */
 public final class Functions {
   private Functions() {}
 
+  /** Finds a function that has one signature, or returns null. */
+  public static @Nullable Definition find(String name) {
+    Definition found = TextFunctions.find(name);
+    found = found != null ? found : TimeFunctions.find(name);
+    return found != null ? found : MathFunctions.find(name);
+  }
+
   /** Returns the code for a call, or throws {@link IllegalArgumentException} if there is none. */
   public static ScalarFunction bind(Expr.Call call) {
-    return switch (call.name()) {
-      case "lower" -> ofText(call, text -> text.toLowerCase(Locale.ROOT));
-      case "upper" -> ofText(call, text -> text.toUpperCase(Locale.ROOT));
-      default -> throw new IllegalArgumentException("There is no function '" + call.name() + "'");
-    };
+    Definition definition = find(call.name());
+    if (definition == null) {
+      ScalarFunction generic = GenericFunctions.bind(call);
+      if (generic == null) {
+        throw new IllegalArgumentException("There is no function '" + call.name() + "'");
+      }
+      return generic;
+    }
+    List<Expr> arguments = call.arguments();
+    boolean fits =
+        arguments.size() >= definition.required()
+            && arguments.size() <= definition.parameters().size()
+            && call.type().equals(definition.result());
+    for (int index = 0; fits && index < arguments.size(); index++) {
+      fits = definition.accepts(index, arguments.get(index).type());
+    }
+    if (!fits) {
+      throw new IllegalArgumentException(
+          "%s takes %s and returns %s, but is given %s".formatted(call.name(), definition.parameters(), definition.result(), arguments.stream().map(Expr::type).toList()));
+    }
+    return ScalarFunction.strict(definition.code());
   }
 
   /** Whether a call succeeds on any arguments, so that the planner may move it below a join. */
   public static boolean cannotFail(Expr.Call call) {
-    return Set.of("lower", "upper").contains(call.name());
-  }
-
-  private static ScalarFunction ofText(Expr.Call call, UnaryOperator<String> function) {
-    List<Type> types = call.arguments().stream().map(Expr::type).toList();
-    if (!types.equals(List.of(Type.VARCHAR)) || !call.type().equals(Type.VARCHAR)) {
-      throw new IllegalArgumentException(call.name() + " takes and returns one VARCHAR");
+    if (call.name().equals("substring")) {
+      return call.arguments().size() == 2
+          || (call.arguments().getLast() instanceof Expr.Literal length
+              && length.value() instanceof Number number
+              && number.longValue() >= 0);
     }
-    return ScalarFunction.strict(
-        (arguments, row, result) ->
-            result.appendString(function.apply(arguments[0].getString(row))));
+    Definition definition = find(call.name());
+    return definition == null ? GenericFunctions.cannotFail(call.name()) : !definition.mayFail();
   }
 }

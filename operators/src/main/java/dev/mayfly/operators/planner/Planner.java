@@ -28,7 +28,7 @@ public final class Planner {
     Sizes sizes = new Sizes(catalog, output.tuning());
     Stages stages = new Stages(sizes);
     try {
-      Plan plan = FilterPushdown.apply(output.plan());
+      Plan plan = new JoinOrder(sizes).apply(FilterPushdown.apply(output.plan()));
       plan = new JoinRewrites(sizes).apply(ColumnPruning.apply(plan));
       Flow flow = new Compiler(sizes, stages).compile(ColumnPruning.apply(plan));
       stages.close(flow.named("write"), new TableSink.Spec(schema, format, output.options()));

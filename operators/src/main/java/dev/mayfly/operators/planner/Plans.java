@@ -12,11 +12,11 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Small tools for rewriting plans and expressions. */
-final class Plans {
+public final class Plans {
   private Plans() {}
 
   /** Replaces each direct input with one of the same schema. */
-  static Plan mapInputs(Plan plan, UnaryOperator<Plan> change) {
+  public static Plan mapInputs(Plan plan, UnaryOperator<Plan> change) {
     return switch (plan) {
       case Plan.Scan _, Plan.Values _ -> plan;
       case Plan.Filter p -> new Plan.Filter(change.apply(p.input()), p.condition());
@@ -40,13 +40,13 @@ final class Plans {
   }
 
   /** Renumbers an expression's columns. */
-  static Expr renumber(Expr expr, IntUnaryOperator change) {
+  public static Expr renumber(Expr expr, IntUnaryOperator change) {
     return Exprs.mapColumns(
         expr, column -> new Expr.Column(change.applyAsInt(column.index()), column.type()));
   }
 
   /** Replaces each column with the expression that computes it. */
-  static Expr inline(Expr expr, List<Expr> definitions) {
+  public static Expr inline(Expr expr, List<Expr> definitions) {
     return Exprs.mapColumns(expr, column -> definitions.get(column.index()));
   }
 
@@ -56,18 +56,18 @@ final class Plans {
   }
 
   /** Each of the types' columns, as it is. */
-  static List<Expr> identity(List<Type> types) {
+  public static List<Expr> identity(List<Type> types) {
     return IntStream.range(0, types.size())
         .<Expr>mapToObj(index -> new Expr.Column(index, types.get(index)))
         .toList();
   }
 
-  static List<String> names(Schema schema) {
+  public static List<String> names(Schema schema) {
     return schema.columns().stream().map(Schema.Column::name).toList();
   }
 
   /** Some columns of a plan, in the given order. */
-  static Plan select(Plan plan, List<Integer> columns) {
+  public static Plan select(Plan plan, List<Integer> columns) {
     Schema schema = plan.schema();
     List<Expr> exprs = columns.stream().map(index -> Exprs.column(schema, index)).toList();
     return exprs.equals(identity(schema.types()))

@@ -1,0 +1,35 @@
+package dev.mayfly.operators.function;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.operators.expression.ScalarFunction;
+import java.util.List;
+
+/**
+ * A function with one signature, which is null wherever an argument is.
+ *
+ * @param required how many of the parameters a call must have
+ * @param mayFail whether some arguments fail the job
+ */
+public record Definition(
+    List<Type> parameters, int required, Type result, boolean mayFail, ScalarFunction.OfRow code) {
+
+  static Definition of(Type result, List<Type> parameters, ScalarFunction.OfRow code) {
+    return new Definition(parameters, parameters.size(), result, false, code);
+  }
+
+  Definition lastIsOptional() {
+    return new Definition(parameters, required - 1, result, mayFail, code);
+  }
+
+  Definition failing() {
+    return new Definition(parameters, required, result, true, code);
+  }
+
+  /** Whether a parameter takes the type as it is: INTEGER serves as BIGINT, DATE as TIMESTAMP. */
+  public boolean accepts(int parameter, Type type) {
+    Type wanted = parameters.get(parameter);
+    return wanted.equals(type)
+        || (wanted.equals(Type.BIGINT) && type.equals(Type.INTEGER))
+        || (wanted.equals(Type.TIMESTAMP) && type.equals(Type.DATE));
+  }
+}

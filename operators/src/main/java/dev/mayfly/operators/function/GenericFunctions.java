@@ -1,0 +1,98 @@
+package dev.mayfly.operators.function;
+
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.expression.Casts;
+import dev.mayfly.operators.expression.Comparing;
+import dev.mayfly.operators.expression.Numbers;
+import dev.mayfly.operators.expression.ScalarFunction;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of several types, each of which yields the type that its call names. */
+public final class GenericFunctions {
+  /** Past this many digits either way, rounding a double leaves all of it or nothing. */
+  private static final int MAX_DIGITS = 400;
+
+  private GenericFunctions() {}
+
+  /** The code for a call, or null if it names none of these. */
+  public static @Nullable ScalarFunction bind(Expr.Call call) {
+    return switch (call.name()) {
+      case "round" -> rounding(RoundingMode.HALF_UP);
+      case "trunc" -> rounding(RoundingMode.DOWN);
+      case "floor" -> rounding(RoundingMode.FLOOR);
+      case "ceil" -> rounding(RoundingMode.CEILING);
+      case "greatest" -> extreme(1);
+      case "least" -> extreme(-1);
+      case "only value" -> GenericFunctions::onlyValue;
+      case "try_cast" -> tryCast(Casts.ofRow(call.arguments().getFirst().type(), call.type()));
+      default -> null;
+    };
+  }
+
+  /** Whether one of these succeeds on any arguments. */
+  public static boolean cannotFail(String name) {
+    return Set.of("greatest", "least", "try_cast").contains(name);
+  }
+
+  /** Rounds the first argument to the second's digits after the point. */
+  private static ScalarFunction rounding(RoundingMode mode) {
+    return ScalarFunction.strict((in, row, out) -> {
+          int digits = Math.clamp(in[1].getLong(row), -MAX_DIGITS, MAX_DIGITS);
+          if (in[0].type().isExact()) {
+            Numbers.append(out, in[0].getDecimal(row).setScale(digits, mode));
+          } else {
+            out.appendDouble(round(in[0].getDouble(row), digits, mode));
+          }
+        });
+  }
+
+  /** Rounds the digits that the value prints as, so 2.675 becomes 2.68. */
+  private static double round(double value, int digits, RoundingMode mode) {
+    if (digits == 0 && (mode == RoundingMode.FLOOR || mode == RoundingMode.CEILING)) {
+      return mode == RoundingMode.FLOOR ? Math.floor(value) : Math.ceil(value);
+    }
+    return Double.isFinite(value)
+        ? BigDecimal.valueOf(value).setScale(digits, mode).doubleValue()
+        : value;
+  }
+
+  /** Skips nulls. */
+  private static ScalarFunction extreme(int sign) {
+    return (in, rows, out) -> {
+      for (int row = 0; row < rows; row++) {
+        Vector best = in[0];
+        for (Vector other : in) {
+          if (!other.isNull(row) && (best.isNull(row) || sign * Comparing.compare(other, row, best, row) > 0)) {
+            best = other;
+          }
+        }
+        out.appendFrom(best, row);
+      }
+    };
+  }
+
+  /** A scalar subquery's result, from a value of it and its number of rows. */
+  private static void onlyValue(Vector[] in, int rows, Vector out) {
+    for (int row = 0; row < rows; row++) {
+      if (in[1].getLong(row) > 1) {
+        throw new ArithmeticException("A subquery that is used as a value has " + in[1].getLong(row) + " rows");
+      }
+      out.appendFrom(in[0], row);
+    }
+  }
+
+  private static ScalarFunction tryCast(ScalarFunction.OfRow cast) {
+    return ScalarFunction.strict((in, row, out) -> {
+          try {
+            cast.apply(in, row, out);
+          } catch (ArithmeticException e) {
+            out.resize(row);
+            out.appendNull();
+          }
+        });
+  }
+}

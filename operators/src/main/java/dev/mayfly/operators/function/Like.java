@@ -1,0 +1,61 @@
+package dev.mayfly.operators.function;
+
+import dev.mayfly.api.data.Vector;
+import org.jspecify.annotations.Nullable;
+
+/** Matches LIKE patterns in place. It backs up only to the last {@code %}, so it never explodes. */
+final class Like {
+  private Like() {}
+
+  /** The arguments are the text, the pattern, and perhaps an escape character. */
+  static void apply(Vector[] in, int row, Vector out) {
+    boolean escapes = in.length == 3 && Utf8.size(in[2], row) > 0;
+    if (escapes && Utf8.next(in[2].bytes(), Utf8.start(in[2], row)) != Utf8.end(in[2], row)) {
+      throw new ArithmeticException("An ESCAPE is one character: '" + in[2].getString(row) + "'");
+    }
+    out.appendLong(matches(in[0], in[1], escapes ? in[2] : null, row) ? 1 : 0);
+  }
+
+  private static boolean matches(Vector texts, Vector patterns, @Nullable Vector escape, int row) {
+    byte[] text = texts.bytes();
+    byte[] pattern = patterns.bytes();
+    int textEnd = Utf8.end(texts, row);
+    int patternEnd = Utf8.end(patterns, row);
+    int at = Utf8.start(texts, row);
+    int place = Utf8.start(patterns, row);
+    int retryAt = -1;
+    int retryPlace = -1;
+    while (place < patternEnd || at < textEnd) {
+      if (place < patternEnd) {
+        boolean literal =
+            escape != null && Utf8.startsWith(pattern, place, patternEnd, escape, row);
+        place = literal ? Utf8.next(pattern, place) : place;
+        if (place == patternEnd) {
+          throw new ArithmeticException(
+              "The pattern '" + patterns.getString(row) + "' ends with its ESCAPE character");
+        }
+        byte wanted = pattern[place++];
+        if (wanted == '%' && !literal) {
+          retryAt = at;
+          retryPlace = place;
+          if (place == patternEnd) {
+            return true;
+          }
+          continue;
+        }
+        boolean any = wanted == '_' && !literal;
+        if (at < textEnd && (any || text[at] == wanted)) {
+          at = any ? Utf8.next(text, at) : at + 1;
+          continue;
+        }
+      }
+      if (retryAt < 0 || retryAt == textEnd) {
+        return false;
+      }
+      retryAt = Utf8.next(text, retryAt);
+      at = retryAt;
+      place = retryPlace;
+    }
+    return true;
+  }
+}

@@ -1,0 +1,233 @@
+package dev.mayfly.operators.function;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import static dev.mayfly.api.data.Type.BIGINT;
+import static dev.mayfly.api.data.Type.BOOLEAN;
+import static dev.mayfly.api.data.Type.VARCHAR;
+import static dev.mayfly.operators.function.Utf8.end;
+import static dev.mayfly.operators.function.Utf8.start;
+
+/** Functions of text. Positions and lengths count code points, from 1. */
+public final class TextFunctions {
+  /** The most characters in a value that padding, repeating or replacing makes. */
+  private static final int MAX_LENGTH = 16 << 20;
+
+  /** The most bytes that such a function makes of one batch. */
+  private static final int MAX_BATCH_BYTES = 256 << 20;
+
+  private static final List<Type> TEXT = List.of(VARCHAR);
+  private static final List<Type> TWO_TEXTS = List.of(VARCHAR, VARCHAR);
+  private static final List<Type> THREE_TEXTS = List.of(VARCHAR, VARCHAR, VARCHAR);
+  private static final List<Type> TEXT_AND_COUNT = List.of(VARCHAR, BIGINT);
+
+  private TextFunctions() {}
+
+  /** The function of that name, or null. */
+  public static @Nullable Definition find(String name) {
+    return switch (name) {
+      case "lower" -> mapping(text -> text.toLowerCase(Locale.ROOT));
+      case "upper" -> mapping(text -> text.toUpperCase(Locale.ROOT));
+      case "fold case" -> mapping(TextFunctions::foldCase);
+      case "reverse" -> mapping(text -> new StringBuilder(text).reverse().toString());
+      case "length" -> Definition.of(BIGINT, TEXT, (in, row, out) -> out.appendLong(length(in[0], row)));
+      case "octet_length" -> Definition.of(BIGINT, TEXT, (in, row, out) -> out.appendLong(Utf8.size(in[0], row)));
+      case "||" -> Definition.of(VARCHAR, TWO_TEXTS, TextFunctions::concatenate);
+      case "substring" -> Definition.of(VARCHAR, List.of(VARCHAR, BIGINT, BIGINT), TextFunctions::substring).lastIsOptional().failing();
+      case "left" -> Definition.of(VARCHAR, TEXT_AND_COUNT, (in, row, out) -> side(in, row, out, true));
+      case "right" -> Definition.of(VARCHAR, TEXT_AND_COUNT, (in, row, out) -> side(in, row, out, false));
+      case "btrim" -> trimming(true, true);
+      case "ltrim" -> trimming(true, false);
+      case "rtrim" -> trimming(false, true);
+      case "lpad" -> padding(true);
+      case "rpad" -> padding(false);
+      case "repeat" -> Definition.of(VARCHAR, TEXT_AND_COUNT, TextFunctions::repeat).failing();
+      case "replace" -> Definition.of(VARCHAR, THREE_TEXTS, TextFunctions::replace).failing();
+      case "split_part" -> Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR, BIGINT), TextFunctions::splitPart);
+      case "strpos" -> Definition.of(BIGINT, TWO_TEXTS, (in, row, out) -> out.appendLong(position(in, row)));
+      case "contains" -> Definition.of(BOOLEAN, TWO_TEXTS, (in, row, out) -> out.appendLong(position(in, row) > 0 ? 1 : 0));
+      case "starts_with" -> Definition.of(BOOLEAN, TWO_TEXTS, (in, row, out) -> occursAt(in, row, out, start(in[0], row)));
+      case "ends_with" -> Definition.of(BOOLEAN, TWO_TEXTS, (in, row, out) -> occursAt(in, row, out, end(in[0], row) - Utf8.size(in[1], row)));
+      case "like" -> Definition.of(BOOLEAN, TWO_TEXTS, Like::apply);
+      case "like escape" -> Definition.of(BOOLEAN, THREE_TEXTS, Like::apply).failing();
+      case "regexp_matches" -> Definition.of(BOOLEAN, TWO_TEXTS, new Regex()::matches).failing();
+      case "regexp_extract" -> Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR, BIGINT), new Regex()::extract).lastIsOptional().failing();
+      default -> null;
+    };
+  }
+
+  private static Definition mapping(UnaryOperator<String> function) {
+    return Definition.of(VARCHAR, TEXT, (in, row, out) -> out.appendString(function.apply(in[0].getString(row))));
+  }
+
+  /** Folds each code point by itself, so that a pattern's wildcards change nothing beside them. */
+  private static String foldCase(String text) {
+    StringBuilder folded = new StringBuilder(text.length());
+    text.codePoints().forEach(each -> folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(each))));
+    return folded.toString();
+  }
+
+  private static int length(Vector text, int row) {
+    return Utf8.count(text.bytes(), start(text, row), end(text, row));
+  }
+
+  /** Adds bytes to the end of the last value. */
+  private static void extend(Vector out, byte[] bytes, int from, int to) {
+    int end = out.offsets()[out.size()];
+    out.reserveBytes(Math.addExact(end, to - from));
+    System.arraycopy(bytes, from, out.bytes(), end, to - from);
+    out.offsets()[out.size()] = end + to - from;
+  }
+
+  private static void extend(Vector out, Vector text, int row) {
+    extend(out, text.bytes(), start(text, row), end(text, row));
+  }
+
+  private static void requireRoom(Vector out, double length) {
+    if (length > MAX_LENGTH || out.usedBytes() > MAX_BATCH_BYTES) {
+      throw new ArithmeticException("A function makes more text than fits in a worker");
+    }
+  }
+
+  private static void concatenate(Vector[] in, int row, Vector out) {
+    out.appendFrom(in[0], row);
+    extend(out, in[1], row);
+  }
+
+  /** Appends the code points {@code [from, to)}, counted from 0, as far as the text has them. */
+  private static void slice(Vector text, int row, long from, long to, Vector out) {
+    int first = Utf8.skip(text.bytes(), start(text, row), end(text, row), from);
+    int last = Utf8.skip(text.bytes(), first, end(text, row), Math.max(0, to) - Math.max(0, from));
+    out.appendUtf8(text.bytes(), first, last - first);
+  }
+
+  /** No text is longer than an int, so this changes no result, and sums cannot overflow. */
+  private static long count(Vector counts, int row) {
+    return Math.clamp(counts.getLong(row), Long.MIN_VALUE / 2, Long.MAX_VALUE / 2);
+  }
+
+  private static void substring(Vector[] in, int row, Vector out) {
+    long from = count(in[1], row) - 1;
+    if (in.length == 3 && in[2].getLong(row) < 0) {
+      throw new ArithmeticException("The length of a SUBSTRING is " + in[2].getLong(row));
+    }
+    slice(in[0], row, from, in.length == 3 ? from + count(in[2], row) : Long.MAX_VALUE, out);
+  }
+
+  /** A negative count says how much to drop from the other side. */
+  private static void side(Vector[] in, int row, Vector out, boolean left) {
+    long length = length(in[0], row);
+    long count = count(in[1], row);
+    long kept = count < 0 ? length + count : count;
+    slice(in[0], row, left ? 0 : length - kept, left ? kept : length, out);
+  }
+
+  private static Definition trimming(boolean leading, boolean trailing) {
+    return Definition.of(VARCHAR, TWO_TEXTS, (in, row, out) -> {
+          byte[] bytes = in[0].bytes();
+          int from = start(in[0], row);
+          int to = end(in[0], row);
+          while (leading && from < to && isTrimmed(in, row, from)) {
+            from = Utf8.next(bytes, from);
+          }
+          while (trailing && from < to && isTrimmed(in, row, Utf8.previous(bytes, to))) {
+            to = Utf8.previous(bytes, to);
+          }
+          out.appendUtf8(bytes, from, to - from);
+        }).lastIsOptional();
+  }
+
+  private static boolean isTrimmed(Vector[] in, int row, int at) {
+    byte[] bytes = in[0].bytes();
+    if (in.length == 1) {
+      return bytes[at] == ' ';
+    }
+    byte[] set = in[1].bytes();
+    for (int each = start(in[1], row); each < end(in[1], row); each = Utf8.next(set, each)) {
+      if (Arrays.equals(bytes, at, Utf8.next(bytes, at), set, each, Utf8.next(set, each))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Definition padding(boolean before) {
+    return Definition.of(VARCHAR, List.of(VARCHAR, BIGINT, VARCHAR), (in, row, out) -> {
+          long wanted = count(in[1], row);
+          long missing = wanted - length(in[0], row);
+          int fill = length(in[2], row);
+          if (missing <= 0 || fill == 0) {
+            slice(in[0], row, 0, wanted, out);
+            return;
+          }
+          requireRoom(out, (double) wanted);
+          slice(in[0], row, 0, before ? 0 : wanted, out);
+          for (int from = start(in[2], row); missing > 0; missing -= fill) {
+            extend(out, in[2].bytes(), from, Utf8.skip(in[2].bytes(), from, end(in[2], row), missing));
+          }
+          if (before) {
+            extend(out, in[0], row);
+          }
+        }).failing();
+  }
+
+  private static void repeat(Vector[] in, int row, Vector out) {
+    long times = Utf8.size(in[0], row) == 0 ? 0 : in[1].getLong(row);
+    requireRoom(out, (double) times * length(in[0], row));
+    out.appendEmpty(1);
+    for (long time = 0; time < times; time++) {
+      extend(out, in[0], row);
+    }
+  }
+
+  /** Where the second argument next occurs in the first, or -1. Empty text occurs nowhere. */
+  private static int occurrence(Vector[] in, int row, int from) {
+    return Utf8.size(in[1], row) == 0 ? -1 : Utf8.find(in[0].bytes(), from, end(in[0], row), in[1], row);
+  }
+
+  private static void replace(Vector[] in, int row, Vector out) {
+    out.appendEmpty(1);
+    int from = start(in[0], row);
+    for (int at = occurrence(in, row, from); at >= 0; at = occurrence(in, row, from)) {
+      requireRoom(out, 0);
+      extend(out, in[0].bytes(), from, at);
+      extend(out, in[2], row);
+      from = at + Utf8.size(in[1], row);
+    }
+    extend(out, in[0].bytes(), from, end(in[0], row));
+  }
+
+  /** A negative number counts from the end. */
+  private static void splitPart(Vector[] in, int row, Vector out) {
+    int step = Utf8.size(in[1], row);
+    int from = start(in[0], row);
+    long wanted = in[2].getLong(row);
+    if (wanted < 0) {
+      wanted += 2;
+      for (int at = occurrence(in, row, from); at >= 0; at = occurrence(in, row, at + step)) {
+        wanted++;
+      }
+    }
+    int to = occurrence(in, row, from);
+    for (; wanted > 1 && to >= 0; wanted--) {
+      from = to + step;
+      to = occurrence(in, row, from);
+    }
+    out.appendUtf8(in[0].bytes(), from, wanted != 1 ? 0 : (to < 0 ? end(in[0], row) : to) - from);
+  }
+
+  private static int position(Vector[] in, int row) {
+    int at = Utf8.find(in[0].bytes(), start(in[0], row), end(in[0], row), in[1], row);
+    return at < 0 ? 0 : 1 + Utf8.count(in[0].bytes(), start(in[0], row), at);
+  }
+
+  private static void occursAt(Vector[] in, int row, Vector out, int at) {
+    boolean occurs = at >= start(in[0], row) && Utf8.startsWith(in[0].bytes(), at, end(in[0], row), in[1], row);
+    out.appendLong(occurs ? 1 : 0);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.mayfly.operators.function;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.temporal.IsoFields;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
+import static dev.mayfly.api.data.Type.BIGINT;
+import static dev.mayfly.api.data.Type.DATE;
+import static dev.mayfly.api.data.Type.DOUBLE;
+import static dev.mayfly.api.data.Type.TIMESTAMP;
+
+/**
+ * Functions of dates and timestamps. Those that take a unit have it in their names, as in {@code
+ * date_trunc MONTH}.
+ */
+public final class TimeFunctions {
+  private static final List<Type> TIME = List.of(TIMESTAMP);
+
+  /** The years 1 to 9999, which every format can write. */
+  private static final long EARLIEST = -62_135_596_800_000_000L;
+
+  private static final long LATEST = 253_402_300_799_999_999L;
+
+  private TimeFunctions() {}
+
+  /** The function of that name, or null. */
+  public static @Nullable Definition find(String name) {
+    return switch (name) {
+      case "year" -> ofDate(LocalDate::getYear);
+      case "quarter" -> ofDate(date -> (date.getMonthValue() + 2) / 3);
+      case "month" -> ofDate(LocalDate::getMonthValue);
+      case "week" -> ofDate(date -> date.get(IsoFields.WEEK_OF_WEEK_BASED_YEAR));
+      case "isoyear" -> ofDate(date -> date.get(IsoFields.WEEK_BASED_YEAR));
+      case "day" -> ofDate(LocalDate::getDayOfMonth);
+      case "dow" -> ofDate(date -> date.getDayOfWeek().getValue() % 7);
+      case "isodow" -> ofDate(date -> date.getDayOfWeek().getValue());
+      case "doy" -> ofDate(LocalDate::getDayOfYear);
+      case "hour" -> ofTime(BIGINT, time -> Math.floorMod(TimeUnits.HOUR.period(time), 24));
+      case "minute" -> ofTime(BIGINT, time -> Math.floorMod(TimeUnits.MINUTE.period(time), 60));
+      case "second" -> ofTime(BIGINT, time -> Math.floorMod(TimeUnits.SECOND.period(time), 60));
+      case "epoch" -> ofTime(DOUBLE, time -> Double.doubleToLongBits((double) time / 1e6));
+      case "epoch_ms" -> ofTime(BIGINT, time -> Math.floorDiv(time, 1000));
+      case "epoch_us" -> ofTime(BIGINT, time -> time);
+      case "last_day" -> ofTime(DATE, time -> TimeUnits.dateOf(time).withDayOfMonth(1).plusMonths(1).toEpochDay() - 1);
+      case "make_date" -> Definition.of(DATE, List.of(BIGINT, BIGINT, BIGINT), TimeFunctions::makeDate).failing();
+      case "to_timestamp" -> Definition.of(TIMESTAMP, List.of(DOUBLE), TimeFunctions::fromSeconds).failing();
+      default -> withUnit(name.split(" ", -1));
+    };
+  }
+
+  private static @Nullable Definition withUnit(String[] words) {
+    return words.length != 2 ? null : switch (words[0]) {
+      case "date_trunc" -> ofTime(TIMESTAMP, TimeUnits.parse(words[1])::truncate);
+      case "date_diff" -> difference(TimeUnits.parse(words[1]));
+      case "date_add" -> addition(TimeUnits.parse(words[1]));
+      default -> null;
+    };
+  }
+
+  private static long time(Vector in, int row) {
+    return in.type().kind() == Type.Kind.DATE
+        ? Math.multiplyExact(in.getLong(row), TimeUnits.DAY.micros())
+        : in.getLong(row);
+  }
+
+  private static Definition ofTime(Type result, LongUnaryOperator function) {
+    return Definition.of(result, TIME, (in, row, out) -> out.appendLong(function.applyAsLong(time(in[0], row))));
+  }
+
+  private static Definition ofDate(ToIntFunction<LocalDate> function) {
+    return ofTime(BIGINT, time -> function.applyAsInt(TimeUnits.dateOf(time)));
+  }
+
+  /** Counts the boundaries that lie between two times. */
+  private static Definition difference(TimeUnits unit) {
+    return Definition.of(BIGINT, List.of(TIMESTAMP, TIMESTAMP), (in, row, out) -> out.appendLong(unit.period(time(in[1], row)) - unit.period(time(in[0], row))));
+  }
+
+  private static Definition addition(TimeUnits unit) {
+    return Definition.of(TIMESTAMP, List.of(TIMESTAMP, BIGINT), (in, row, out) -> out.appendLong(inRange(unit.add(time(in[0], row), in[1].getLong(row))))).failing();
+  }
+
+  private static void fromSeconds(Vector[] in, int row, Vector out) {
+    double micros = in[0].getDouble(row) * 1e6;
+    out.appendLong(inRange(Double.isNaN(micros) ? Long.MAX_VALUE : (long) Math.rint(micros)));
+  }
+
+  private static void makeDate(Vector[] in, int row, Vector out) {
+    try {
+      LocalDate date = LocalDate.of(Math.toIntExact(in[0].getLong(row)), Math.toIntExact(in[1].getLong(row)), Math.toIntExact(in[2].getLong(row)));
+      out.appendLong(inRange(TimeUnits.midnight(date)) / TimeUnits.DAY.micros());
+    } catch (DateTimeException e) {
+      throw new ArithmeticException("There is no date " + in[0].get(row) + "-" + in[1].get(row) + "-" + in[2].get(row));
+    }
+  }
+
+  private static long inRange(long time) {
+    if (time < EARLIEST || time > LATEST) {
+      throw new ArithmeticException("A date is outside the years 1 to 9999");
+    }
+    return time;
+  }
+}

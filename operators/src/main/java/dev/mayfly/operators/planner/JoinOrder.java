@@ -1,0 +1,138 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Gives keys and an order to the joins that have only conditions, as SQL's do.
+ *
+ * <p>Only sizes are known, so inner joins are taken to form a snowflake. The largest input is its
+ * centre, and each other input hangs from the largest one that it has an equality with. That keeps
+ * two small tables that share a coarse attribute from being joined to each other on it.
+ */
+final class JoinOrder {
+  private final Sizes sizes;
+
+  JoinOrder(Sizes sizes) {
+    this.sizes = sizes;
+  }
+
+  Plan apply(Plan plan) {
+    if (isInnerJoin(plan)) {
+      return new Group().order(plan);
+    }
+    if (plan instanceof Plan.Join join && isOpen(join)) {
+      return JoinKeys.join(apply(join.left()), apply(join.right()), join.kind(), JoinKeys.conjuncts(join.condition()));
+    }
+    return Plans.mapInputs(plan, this::apply);
+  }
+
+  private static boolean isOpen(Plan.Join join) {
+    return join.keys().isEmpty() && join.strategy() == Plan.JoinStrategy.AUTO;
+  }
+
+  private static boolean isInnerJoin(Plan plan) {
+    return plan instanceof Plan.Filter filter
+        ? isInnerJoin(filter.input())
+        : plan instanceof Plan.Join join && join.kind() == Plan.JoinKind.INNER && isOpen(join);
+  }
+
+  /** Some inputs, joined. Its columns are numbered as they are in the result of the whole group. */
+  private record Part(Plan plan, List<Integer> columns, long bytes) {
+    boolean covers(Expr expr) {
+      return Exprs.columns(List.of(expr)).stream().allMatch(columns::contains);
+    }
+  }
+
+  /** Inner joins of any number of inputs, with the filters between and above them. */
+  private final class Group {
+    private final List<Part> inputs = new ArrayList<>();
+    private final List<Expr> conditions = new ArrayList<>();
+
+    Plan order(Plan plan) {
+      gather(plan, 0);
+      // A later rewrite picks the sides of a single join.
+      if (inputs.size() > 2) {
+        inputs.sort(Comparator.comparingLong(Part::bytes).reversed());
+      }
+      Part all = snowflake();
+      while (!inputs.isEmpty()) {
+        all = join(all, snowflake());
+      }
+      List<Integer> columns = all.columns();
+      Plan result = all.plan();
+      // What is left can fail, so it sees only the rows that every join keeps.
+      for (Expr condition : conditions) {
+        result = new Plan.Filter(result, Plans.renumber(condition, columns::indexOf));
+      }
+      return Plans.select(result, IntStream.range(0, columns.size()).mapToObj(columns::indexOf).toList());
+    }
+
+    private void gather(Plan plan, int offset) {
+      if (!isInnerJoin(plan)) {
+        List<Integer> columns = IntStream.range(offset, offset + plan.schema().size()).boxed().toList();
+        inputs.add(new Part(apply(plan), columns, sizes.bytes(plan)));
+      } else if (plan instanceof Plan.Filter filter) {
+        gather(filter.input(), offset);
+        conditions.addAll(JoinKeys.conjuncts(Plans.renumber(filter.condition(), index -> index + offset)));
+      } else if (plan instanceof Plan.Join join) {
+        gather(join.left(), offset);
+        gather(join.right(), offset + join.left().schema().size());
+        conditions.addAll(JoinKeys.conjuncts(Plans.renumber(join.condition(), index -> index + offset)));
+      }
+    }
+
+    /** Takes the first input and all that equalities connect it to, and joins them. */
+    private Part snowflake() {
+      Part centre = inputs.removeFirst();
+      IdentityHashMap<Part, List<Part>> children = new IdentityHashMap<>();
+      Queue<Part> placed = new PriorityQueue<>(Comparator.comparingLong(Part::bytes).reversed());
+      placed.add(centre);
+      while (!placed.isEmpty()) {
+        Part parent = placed.remove();
+        List<Part> neighbours = inputs.stream().filter(other -> areConnected(parent, other)).toList();
+        inputs.removeIf(other -> areConnected(parent, other));
+        children.put(parent, neighbours);
+        placed.addAll(neighbours);
+      }
+      return assemble(centre, children);
+    }
+
+    private Part assemble(Part parent, IdentityHashMap<Part, List<Part>> children) {
+      Part joined = parent;
+      for (Part child : children.getOrDefault(parent, List.of()).reversed()) {
+        joined = join(joined, assemble(child, children));
+      }
+      return joined;
+    }
+
+    private boolean areConnected(Part first, Part second) {
+      return conditions.stream().anyMatch(each -> connects(each, first, second));
+    }
+
+    private static boolean connects(Expr condition, Part first, Part second) {
+      return condition instanceof Expr.Compare compare
+          && JoinKeys.isEquality(compare)
+          && ((first.covers(compare.left()) && second.covers(compare.right()))
+              || (second.covers(compare.left()) && first.covers(compare.right())));
+    }
+
+    private Part join(Part left, Part right) {
+      List<Integer> columns = Stream.concat(left.columns().stream(), right.columns().stream()).toList();
+      Predicate<Expr> belongs = each -> connects(each, left, right) || (Plans.cannotFail(each) && Exprs.columns(List.of(each)).stream().allMatch(columns::contains));
+      List<Expr> here = conditions.stream().filter(belongs).map(each -> Plans.renumber(each, columns::indexOf)).toList();
+      conditions.removeIf(belongs);
+      return new Part(JoinKeys.join(left.plan(), right.plan(), Plan.JoinKind.INNER, here), columns, left.bytes() + right.bytes());
+    }
+  }
+}

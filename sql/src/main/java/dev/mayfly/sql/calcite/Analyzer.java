@@ -1,0 +1,140 @@
+package dev.mayfly.sql.calcite;
+
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.SqlException;
+import java.util.List;
+import java.util.Objects;
+import org.apache.calcite.avatica.util.Casing;
+import org.apache.calcite.config.CalciteConnectionConfig;
+import org.apache.calcite.config.CalciteConnectionProperty;
+import org.apache.calcite.config.NullCollation;
+import org.apache.calcite.jdbc.CalciteSchema;
+import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.plan.hep.HepPlanner;
+import org.apache.calcite.plan.hep.HepProgram;
+import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.rel.type.RelDataTypeSystem;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.schema.impl.AbstractTable;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
+import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
+import org.apache.calcite.sql.util.SqlOperatorTables;
+import org.apache.calcite.sql.validate.SqlAbstractConformance;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+
+/** Takes a script's query through Calcite. */
+public final class Analyzer {
+  private static final int MAX_NAME_LENGTH = 1024;
+
+  /** A declared table, as Calcite sees it. */
+  public static final class Table extends AbstractTable {
+    private final Plan.Scan scan;
+
+    Table(Plan.Scan scan) {
+      this.scan = scan;
+    }
+
+    public Plan.Scan scan() {
+      return scan;
+    }
+
+    @Override
+    public RelDataType getRowType(RelDataTypeFactory types) {
+      RelDataTypeFactory.Builder row = types.builder();
+      scan.table().columns().forEach(column -> row.add(column.name(), Opaque.anyType(types)));
+      return row.build();
+    }
+  }
+
+  /** Standard SQL, and the additions that PostgreSQL and DuckDB have made usual. */
+  private static final class Dialect extends SqlAbstractConformance {
+    /** Allows LEFT SEMI JOIN and LEFT ANTI JOIN. */
+    @Override
+    public boolean isLiberal() { return true; }
+
+    @Override
+    public boolean isGroupByAlias() { return true; }
+
+    @Override
+    public boolean isGroupByOrdinal() { return true; }
+
+    @Override
+    public boolean isHavingAlias() { return true; }
+
+    @Override
+    public boolean isBangEqualAllowed() { return true; }
+
+    @Override
+    public boolean isPercentRemainderAllowed() { return true; }
+
+    @Override
+    public boolean isOffsetLimitAllowed() { return true; }
+
+    @Override
+    public boolean allowPluralTimeUnits() { return true; }
+  }
+
+  private Analyzer() {}
+
+  /**
+   * Returns the query's algebra.
+   *
+   * @throws SqlException if it is wrong or unsupported
+   */
+  public static RelRoot analyze(Script script) {
+    SqlNode parsed = parse(script.query());
+    SqlNode query = new QueryMask().query(parsed);
+    RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
+    CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
+    script.tables().forEach((name, scan) -> schema.add(name, new Table(scan)));
+    CalciteCatalogReader catalog = new CalciteCatalogReader(schema, List.of(), types, CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false"));
+    SqlValidator validator = SqlValidatorUtil.newValidator(SqlOperatorTables.of(), catalog, types,
+            SqlValidator.Config.DEFAULT.withConformance(new Dialect()).withIdentifierExpansion(true).withCallRewrite(false).withTypeCoercionEnabled(false).withDefaultNullCollation(NullCollation.LAST));
+    RelOptCluster cluster = RelOptCluster.create(new HepPlanner(HepProgram.builder().build()), new RexBuilder(types));
+    try {
+      return new Converter(validator, catalog, cluster).convertQuery(validator.validate(query), false, true);
+    } catch (RuntimeException | AssertionError e) {
+      throw explain(e, parsed);
+    }
+  }
+
+  /** Calcite wraps some errors, and reports others by a failed assertion. */
+  private static SqlException explain(Throwable failure, SqlNode query) {
+    Throwable last = failure;
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof SqlException refusal) {
+        return refusal;
+      } else if (cause instanceof CalciteContextException located && cause.getCause() != null) {
+        return new SqlException(located.getPosLine(), located.getPosColumn(), String.valueOf(cause.getCause().getMessage()));
+      }
+      last = cause;
+    }
+    SqlException refusal = Refusals.at(query.getParserPosition(), "Calcite cannot plan this query: " + last);
+    refusal.initCause(failure);
+    return refusal;
+  }
+
+  /** The Babel grammar reserves few words, so columns may be called day, value or user. */
+  private static SqlNode parse(String query) {
+    SqlParser.Config config = SqlParser.config().withParserFactory(SqlBabelParserImpl.FACTORY).withConformance(new Dialect()).withUnquotedCasing(Casing.UNCHANGED).withIdentifierMaxLength(MAX_NAME_LENGTH);
+    try {
+      return SqlParser.create(query, config).parseQuery();
+    } catch (SqlParseException e) {
+      if (e.getCause() instanceof StackOverflowError overflow) {
+        throw overflow;
+      }
+      String message = String.valueOf(e.getMessage()).lines().findFirst().orElse("").replaceFirst(" at line [0-9]+, column [0-9]+\\.?", "").replace("\"<EOF>\"", "the end of the query");
+      throw Refusals.at(Objects.requireNonNullElse(e.getPos(), new SqlParserPos(1, 1)), "Syntax error. " + message);
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package dev.mayfly.sql.calcite;
+
+import dev.mayfly.api.plan.Expr;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.prepare.Prepare;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.fun.SqlQuantifyOperator;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.sql2rel.SqlRexContext;
+import org.apache.calcite.sql2rel.SqlToRelConverter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calcite's conversion to algebra, except for subqueries. Each becomes an opaque call whose
+ * operands are the outer values that it reads, so nothing depends on correlation variables.
+ */
+final class Converter extends SqlToRelConverter {
+  /** A subquery that is being converted, and the outer values that it has read so far. */
+  private record Frame(Blackboard outside, List<RexNode> arguments) {}
+
+  private final Deque<Frame> frames = new ArrayDeque<>();
+  private int subqueries;
+
+  Converter(SqlValidator validator, Prepare.CatalogReader catalog, RelOptCluster cluster) {
+    super((_, _, _, _) -> { throw new IllegalStateException("There are no views"); },
+        validator, catalog, cluster, _ -> Converter::convertCall,
+        config().withExpand(false).withTrimUnusedFields(false).withRelBuilderConfigTransform(builder -> builder.withSimplify(false).withSimplifyValues(false).withBloat(-1).withPushJoinCondition(false)));
+  }
+
+  private static RexNode convertCall(SqlRexContext context, SqlCall call) {
+    // Only Calcite writes a COALESCE of its own, for a column in USING. The left side is never
+    // null there while the right is not, since RIGHT and FULL joins must say ON.
+    if (call.getKind() == SqlKind.AS || call.getKind() == SqlKind.COALESCE) {
+      return context.convertExpression(call.operand(0));
+    }
+    if (!(call.getOperator() instanceof Opaque)) {
+      throw Refusals.unsupported(call, call.getOperator().getName() + " in this place");
+    }
+    return context.getRexBuilder().makeCall(call.getOperator(), call.getOperandList().stream().map(context::convertExpression).toList());
+  }
+
+  @Override
+  protected @Nullable RexNode convertExtendedExpression(SqlNode node, Blackboard board) {
+    return switch (node.getKind()) {
+      case IDENTIFIER -> frames.isEmpty() ? null : outerValue((SqlIdentifier) node, board);
+      case SCALAR_QUERY -> subquery(Meaning.Form.SCALAR, SqlKind.EQUALS, (SqlCall) node, board);
+      case EXISTS -> subquery(Meaning.Form.EXISTS, SqlKind.EQUALS, (SqlCall) node, board);
+      case IN -> subquery(Meaning.Form.ANY, SqlKind.EQUALS, (SqlCall) node, board);
+      case NOT_IN -> not(subquery(Meaning.Form.ANY, SqlKind.EQUALS, (SqlCall) node, board), node);
+      case SOME -> subquery(Meaning.Form.ANY, comparisonOf(node), (SqlCall) node, board);
+      case ALL -> not(subquery(Meaning.Form.ANY, comparisonOf(node).negateNullSafe(), (SqlCall) node, board), node);
+      default -> null;
+    };
+  }
+
+  private static SqlKind comparisonOf(SqlNode node) {
+    return ((SqlQuantifyOperator) ((SqlCall) node).getOperator()).comparisonKind;
+  }
+
+  private RexNode opaque(String name, Meaning meaning, SqlNode at, List<RexNode> operands) {
+    return rexBuilder.makeCall(new Opaque(name, meaning, at.getParserPosition()), operands);
+  }
+
+  private RexNode not(RexNode operand, SqlNode at) {
+    return opaque("not", new Meaning.Call("not"), at, List.of(operand));
+  }
+
+  private RexNode subquery(Meaning.Form form, SqlKind kind, SqlCall call, Blackboard board) {
+    List<RexNode> operands = new ArrayList<>();
+    if (form == Meaning.Form.ANY) {
+      SqlNode left = call.operand(0);
+      (left.getKind() == SqlKind.ROW ? ((SqlCall) left).getOperandList() : List.of(left)).forEach(each -> operands.add(board.convertExpression(each)));
+    }
+    int compared = operands.size();
+    frames.push(new Frame(board, new ArrayList<>()));
+    RelNode query = convertQueryRecursive(call.getOperandList().getLast(), false, null).project();
+    operands.addAll(frames.pop().arguments());
+    Expr.Comparison comparison =
+        switch (kind) {
+          case NOT_EQUALS -> Expr.Comparison.NOT_EQUAL;
+          case LESS_THAN -> Expr.Comparison.LESS;
+          case LESS_THAN_OR_EQUAL -> Expr.Comparison.LESS_OR_EQUAL;
+          case GREATER_THAN -> Expr.Comparison.GREATER;
+          case GREATER_THAN_OR_EQUAL -> Expr.Comparison.GREATER_OR_EQUAL;
+          default -> Expr.Comparison.EQUAL;
+        };
+    return opaque("subquery " + subqueries++, new Meaning.Subquery(form, comparison, compared, query), call, operands);
+  }
+
+  /** A column of an enclosing query as a parameter, or null for a column of this one. */
+  private @Nullable RexNode outerValue(SqlIdentifier name, Blackboard board) {
+    SqlValidatorScope owner = owner(name, board);
+    if (Objects.equals(owner, board.scope)) {
+      return null;
+    }
+    Frame frame = frames.pop();
+    SqlIdentifier qualified = board.scope.fullyQualify(name).identifier;
+    Refusals.refuseIf(!Objects.equals(owner(qualified, frame.outside()), owner), name, "Reading " + name + " where another table hides its own");
+    frame.arguments().add(frame.outside().convertExpression(qualified));
+    frames.push(frame);
+    int index = frame.arguments().size() - 1;
+    return opaque("parameter " + index, new Meaning.Parameter(index), name, List.of());
+  }
+
+  private SqlValidatorScope owner(SqlIdentifier name, Blackboard board) {
+    SqlValidatorScope.ResolvedImpl resolved = new SqlValidatorScope.ResolvedImpl();
+    board.scope.resolve(board.scope.fullyQualify(name).prefix(), catalogReader.nameMatcher(), false, resolved);
+    return resolved.only().scope;
+  }
+}

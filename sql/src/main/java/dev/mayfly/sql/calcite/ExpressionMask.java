@@ -1,0 +1,178 @@
+package dev.mayfly.sql.calcite;
+
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.sql.scalar.Aggregates;
+import dev.mayfly.sql.scalar.Coercion;
+import dev.mayfly.sql.scalar.Scalars;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDataTypeSpec;
+import org.apache.calcite.sql.SqlDynamicParam;
+import org.apache.calcite.sql.SqlFunction;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlIntervalLiteral;
+import org.apache.calcite.sql.SqlIntervalQualifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.fun.SqlCase;
+import org.jspecify.annotations.Nullable;
+import static dev.mayfly.sql.calcite.Refusals.refuseIf;
+import static dev.mayfly.sql.calcite.Refusals.unsupported;
+
+/** Replaces an expression's constants and operators with opaque ones, and refuses unknown ones. */
+final class ExpressionMask {
+  /** Calcite parses these as names. */
+  private static final Set<String> CLOCKS = Set.of("current_date", "current_time", "current_timestamp", "localtime", "localtimestamp");
+
+  private final UnaryOperator<SqlNode> queries;
+
+  /** Calcite compares names in any letter case, so a constant is named by a number. */
+  private final Map<Expr, Integer> constants = new HashMap<>();
+
+  ExpressionMask(UnaryOperator<SqlNode> queries) {
+    this.queries = queries;
+  }
+
+  SqlNode condition(SqlNode node) {
+    return new Opaque("condition", new Meaning.Condition(), node.getParserPosition()).of(List.of(mask(node)));
+  }
+
+  SqlNode mask(SqlNode node) {
+    return Refusals.locating(node.getParserPosition(), "", () -> switch (node) {
+          case SqlIdentifier name -> {
+            refuseIf(name.isSimple() && !name.isComponentQuoted(0) && CLOCKS.contains(lower(name.toString())), name, name.toString());
+            yield name;
+          }
+          case SqlLiteral literal -> constant(Literals.value(literal), node);
+          case SqlDataTypeSpec type -> constant(new Expr.Literal(null, Literals.type(type)), node);
+          case SqlIntervalQualifier unit -> constant(Exprs.literal(Literals.unit(unit)), node);
+          case SqlCall query when query.isA(SqlKind.QUERY) -> queries.apply(query);
+          case SqlCall call -> call(call);
+          default -> throw unsupported(node, node instanceof SqlDynamicParam ? "A parameter" : "A list in this place");
+        });
+  }
+
+  List<SqlNode> mask(List<SqlNode> nodes) {
+    List<SqlNode> masked = new ArrayList<>();
+    for (SqlNode node : nodes) {
+      refuseIf(node instanceof SqlIdentifier name && name.isStar(), node, "* in this place");
+      masked.add(mask(node));
+    }
+    return masked;
+  }
+
+  private static String lower(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+
+  private SqlNode constant(Expr value, SqlNode at) {
+    int number = constants.computeIfAbsent(value, _ -> constants.size());
+    return new Opaque("constant " + number, new Meaning.Constant(value), at.getParserPosition()).of(List.of());
+  }
+
+  private static SqlNode apply(String name, SqlNode at, List<SqlNode> masked) {
+    return new Opaque(name, new Meaning.Call(name), at.getParserPosition()).of(masked);
+  }
+
+  private SqlNode call(SqlCall call) {
+    List<SqlNode> operands = call.getOperandList();
+    return switch (call.getKind()) {
+      case OVER -> throw unsupported(call, "A window function (OVER)");
+      case ROW -> throw unsupported(call, "A row value in this place");
+      case INTERVAL -> throw unsupported(call, "An INTERVAL that is not added to or subtracted from a date or a timestamp");
+      case FILTER -> aggregate(call.operand(0), call.operand(1));
+      case EXISTS -> call.getOperator().createCall(call.getParserPosition(), queries.apply(call.operand(0)));
+      case IN, NOT_IN, SOME, ALL -> membership(call);
+      case CASE -> {
+        SqlCase choice = (SqlCase) call;
+        List<SqlNode> parts = new ArrayList<>(choice.getWhenOperands());
+        parts.addAll(choice.getThenOperands());
+        parts.add(Objects.requireNonNull(choice.getElseOperand()));
+        yield apply("case", call, mask(parts));
+      }
+      case PLUS, MINUS -> {
+        if (isInterval(operands.getLast())) {
+          yield shift(call, operands.getFirst(), operands.getLast());
+        }
+        yield call.getKind() == SqlKind.PLUS && isInterval(operands.getFirst()) ? shift(call, operands.getLast(), operands.getFirst()) : function(call);
+      }
+      default -> function(call);
+    };
+  }
+
+  private SqlNode function(SqlCall call) {
+    String name = lower(call.getOperator().getName());
+    if (Aggregates.exists(name)) {
+      return aggregate(call, null);
+    }
+    boolean named = call.getOperator() instanceof SqlFunction;
+    // Some internal names have spaces, and a quoted name could spell one.
+    refuseIf((named && !name.matches("\\w+")) || !Scalars.exists(name), call, (named ? "The function " : "") + name.toUpperCase(Locale.ROOT));
+    refuseIf(call.getFunctionQuantifier() != null, call, "DISTINCT or ALL in a scalar function");
+    return apply(name, call, mask(call.getOperandList()));
+  }
+
+  /** Aggregates skip nulls, so a FILTER is a CASE around the argument. */
+  private SqlNode aggregate(SqlCall call, @Nullable SqlNode filter) {
+    String name = lower(call.getOperator().getName());
+    refuseIf(!Aggregates.exists(name), call, "The aggregate " + name.toUpperCase(Locale.ROOT));
+    refuseIf(call.operandCount() != 1, call, name.toUpperCase(Locale.ROOT) + " of " + call.operandCount() + " arguments");
+    boolean rows = name.equals("count") && call.getFunctionQuantifier() == null && call.operand(0).toString().equals("*");
+    SqlNode argument = rows ? constant(Exprs.TRUE, call) : mask(call.getOperandList()).getFirst();
+    if (filter != null) {
+      argument = apply("case", filter, List.of(mask(filter), argument, constant(Coercion.NULL, call)));
+    }
+    return new OpaqueAggregate(name).createCall(call.getFunctionQuantifier(), call.getParserPosition(), argument);
+  }
+
+  private SqlNode membership(SqlCall call) {
+    SqlNode left = call.operand(0);
+    SqlNode right = call.operand(1);
+    boolean in = call.getKind() == SqlKind.IN || call.getKind() == SqlKind.NOT_IN;
+    if (right instanceof SqlNodeList list && list.size() == 1 && list.getFirst().isA(SqlKind.QUERY)) {
+      right = list.getFirst();
+    }
+    if (right instanceof SqlNodeList list) {
+      refuseIf(!in, call, "ANY or ALL of a list");
+      List<SqlNode> operands = new ArrayList<>(list);
+      operands.addFirst(left);
+      return apply(lower(call.getOperator().getName()), call, mask(operands));
+    }
+    return call.getOperator().createCall(call.getParserPosition(), in && left.getKind() == SqlKind.ROW ? row((SqlCall) left) : mask(left), queries.apply(right));
+  }
+
+  SqlNode row(SqlCall row) {
+    return row.getOperator().createCall(row.getParserPosition(), mask(row.getOperandList()));
+  }
+
+  private static boolean isInterval(SqlNode node) {
+    return node instanceof SqlIntervalLiteral || node.getKind() == SqlKind.INTERVAL;
+  }
+
+  /** Adds an interval to a time, or subtracts it. */
+  private SqlNode shift(SqlCall call, SqlNode time, SqlNode interval) {
+    boolean negative = call.getKind() == SqlKind.MINUS;
+    SqlNode count;
+    SqlNode unit;
+    if (interval instanceof SqlIntervalLiteral literal) {
+      SqlIntervalLiteral.IntervalValue value = literal.getValueAs(SqlIntervalLiteral.IntervalValue.class);
+      negative ^= value.getSign() < 0;
+      count = constant(Exprs.literal(value.getIntervalLiteral()), interval);
+      unit = value.getIntervalQualifier();
+    } else {
+      count = mask(((SqlCall) interval).<SqlNode>operand(0));
+      unit = ((SqlCall) interval).operand(1);
+    }
+    return apply("+ interval", call, List.of(mask(time), negative ? apply("-", interval, List.of(count)) : count, mask(unit)));
+  }
+}

@@ -1,0 +1,32 @@
+package dev.mayfly.sql.calcite;
+
+import dev.mayfly.api.plan.Expr;
+import org.apache.calcite.rel.RelNode;
+
+/** What an opaque operator stands for. */
+public sealed interface Meaning {
+  record Constant(Expr value) implements Meaning {}
+
+  /** A scalar operator or function. */
+  record Call(String name) implements Meaning {}
+
+  /** Its operand, which Calcite is told is BOOLEAN. */
+  record Condition() implements Meaning {}
+
+  /** A value of the query around this one: the subquery's argument of that index. */
+  record Parameter(int index) implements Meaning {}
+
+  /**
+   * A subquery. Its first operands are compared with its rows, and the others are its arguments.
+   *
+   * @param comparison for IN and ANY
+   */
+  record Subquery(Form form, Expr.Comparison comparison, int compared, RelNode query) implements Meaning {}
+
+  /** The ways to use a subquery. IN is ANY of an equality. */
+  enum Form {
+    SCALAR,
+    EXISTS,
+    ANY
+  }
+}

@@ -1,0 +1,36 @@
+package dev.mayfly.sql.calcite;
+
+import dev.mayfly.sql.script.SqlException;
+import java.util.function.Supplier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.SqlParserPos;
+
+/** Errors at a place in the query. */
+public final class Refusals {
+  private Refusals() {}
+
+  public static SqlException at(SqlParserPos place, String message) {
+    return new SqlException(place.getLineNum(), place.getColumnNum(), message);
+  }
+
+  /** Runs a step, and gives a place to the IllegalArgumentException that it may throw. */
+  public static <T> T locating(SqlParserPos place, String prefix, Supplier<T> step) {
+    try {
+      return step.get();
+    } catch (SqlException e) {
+      throw e;
+    } catch (IllegalArgumentException e) {
+      throw at(place, prefix + e.getMessage());
+    }
+  }
+
+  static SqlException unsupported(SqlNode node, String construct) {
+    return at(node.getParserPosition(), construct + " is not supported");
+  }
+
+  static void refuseIf(boolean present, SqlNode node, String construct) {
+    if (present) {
+      throw unsupported(node, construct);
+    }
+  }
+}

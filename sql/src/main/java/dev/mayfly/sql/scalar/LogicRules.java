@@ -1,0 +1,111 @@
+package dev.mayfly.sql.scalar;
+
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.expression.Casts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import static dev.mayfly.api.plan.Expr.Comparison.EQUAL;
+import static dev.mayfly.api.plan.Expr.Comparison.NOT_EQUAL;
+import static dev.mayfly.api.plan.Expr.Comparison.LESS;
+import static dev.mayfly.api.plan.Expr.Comparison.LESS_OR_EQUAL;
+import static dev.mayfly.api.plan.Expr.Comparison.GREATER;
+import static dev.mayfly.api.plan.Expr.Comparison.GREATER_OR_EQUAL;
+import static dev.mayfly.api.plan.Expr.Comparison.NOT_DISTINCT;
+
+
+/** Comparisons, logic, choices and casts. */
+final class LogicRules {
+  private LogicRules() {}
+
+  static @Nullable Rule find(String name) {
+    return switch (name) {
+      case "=" -> comparing(EQUAL);
+      case "<>", "!=" -> comparing(NOT_EQUAL);
+      case "<" -> comparing(LESS);
+      case "<=" -> comparing(LESS_OR_EQUAL);
+      case ">" -> comparing(GREATER);
+      case ">=" -> comparing(GREATER_OR_EQUAL);
+      case "is not distinct from", "<=>" -> comparing(NOT_DISTINCT);
+      case "is distinct from" -> comparing(NOT_DISTINCT).negated();
+      case "between asymmetric" -> new Rule(3, 3, LogicRules::between);
+      case "not between asymmetric" -> new Rule(3, 3, LogicRules::between).negated();
+      case "in" -> new Rule(2, Rule.MANY, LogicRules::in);
+      case "not in" -> new Rule(2, Rule.MANY, LogicRules::in).negated();
+      case "and" -> new Rule(2, Rule.MANY, in -> logic(Expr.Connective.AND, in));
+      case "or" -> new Rule(2, Rule.MANY, in -> logic(Expr.Connective.OR, in));
+      case "not" -> Rule.unary(Coercion::condition).negated();
+      case "is null", "is unknown" -> Rule.unary(Expr.IsNull::new);
+      case "is not null", "is not unknown" -> Rule.unary(Expr.IsNull::new).negated();
+      case "is true" -> is(true);
+      case "is not true" -> is(true).negated();
+      case "is false" -> is(false);
+      case "is not false" -> is(false).negated();
+      case "case" -> new Rule(3, Rule.MANY, LogicRules::choose);
+      case "if" -> new Rule(3, 3, LogicRules::choose);
+      case "coalesce" -> new Rule(1, Rule.MANY, LogicRules::coalesce);
+      case "ifnull", "nvl" -> new Rule(2, 2, LogicRules::coalesce);
+      case "nullif" -> Rule.binary((value, other) -> new Expr.Case(Coercion.compare(EQUAL, value, other), new Expr.Literal(null, value.type()), value));
+      case "greatest", "least" -> new Rule(1, Rule.MANY, in -> extreme(name, Coercion.unify(in)));
+      case "cast", "::" -> Rule.binary((value, like) -> checked(Exprs.cast(value, like.type())));
+      case "try_cast" -> Rule.binary((value, like) -> checked(new Expr.Call(name, List.of(value), like.type())));
+      default -> null;
+    };
+  }
+
+  private static Rule comparing(Expr.Comparison comparison) {
+    return Rule.binary((left, right) -> Coercion.compare(comparison, left, right));
+  }
+
+  private static Rule is(boolean wanted) {
+    return Rule.unary(value -> new Expr.Compare(NOT_DISTINCT, Coercion.condition(value), Exprs.literal(wanted)));
+  }
+
+  private static Expr between(List<Expr> in) {
+    return Exprs.and(List.of(Coercion.compare(GREATER_OR_EQUAL, in.get(0), in.get(1)), Coercion.compare(LESS_OR_EQUAL, in.get(0), in.get(2))));
+  }
+
+  private static Expr in(List<Expr> in) {
+    return logic(Expr.Connective.OR, in.stream().skip(1).map(each -> Coercion.compare(EQUAL, in.getFirst(), each)).toList());
+  }
+
+  private static Expr logic(Expr.Connective connective, List<Expr> in) {
+    List<Expr> operands = new ArrayList<>();
+    for (Expr operand : in) {
+      if (operand instanceof Expr.Logic logic && logic.connective() == connective) {
+        operands.addAll(logic.operands());
+      } else {
+        operands.add(Coercion.condition(operand));
+      }
+    }
+    return operands.size() == 1 ? operands.getFirst() : new Expr.Logic(connective, operands);
+  }
+
+  /** The operands are the conditions, their results, and the result if none is true. */
+  private static Expr choose(List<Expr> in) {
+    int count = in.size() / 2;
+    List<Expr> results = Coercion.unify(in.subList(count, in.size()));
+    Expr choice = results.getLast();
+    for (int index = count - 1; index >= 0; index--) {
+      choice = new Expr.Case(Coercion.condition(in.get(index)), results.get(index), choice);
+    }
+    return choice;
+  }
+
+  private static Expr coalesce(List<Expr> in) {
+    return Coercion.unify(in).reversed().stream().reduce((later, value) -> new Expr.Case(new Expr.IsNull(value), later, value)).orElseThrow();
+  }
+
+  private static Expr extreme(String name, List<Expr> in) {
+    return new Expr.Call(name, in, in.getFirst().type());
+  }
+
+  private static Expr checked(Expr cast) {
+    if (cast instanceof Expr.Cast || (cast instanceof Expr.Call call && call.name().equals("try_cast"))) {
+      Objects.requireNonNull(Casts.bind(Exprs.children(cast).getFirst().type(), cast.type()));
+    }
+    return cast;
+  }
+}

@@ -1,0 +1,41 @@
+package dev.mayfly.sql.scalar;
+
+import dev.mayfly.api.plan.Expr;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Finds an operator or a function by its lower-case name, and applies it. */
+public final class Scalars {
+  private Scalars() {}
+
+  /** Whether there is such an operator or function. */
+  public static boolean exists(String name) {
+    return find(name) != null;
+  }
+
+  /**
+   * Builds a call.
+   *
+   * @throws IllegalArgumentException if the operands do not suit it
+   */
+  public static Expr apply(String name, List<Expr> operands) {
+    Rule rule = Objects.requireNonNull(find(name), name);
+    if (operands.size() < rule.fewest() || operands.size() > rule.most()) {
+      throw new IllegalArgumentException("It cannot take " + operands.size() + " arguments");
+    }
+    return Coercion.fold(rule.build().apply(operands));
+  }
+
+  public static Expr apply(String name, Expr... operands) {
+    return apply(name, List.of(operands));
+  }
+
+  private static @Nullable Rule find(String name) {
+    Rule rule = LogicRules.find(name);
+    rule = rule != null ? rule : NumberRules.find(name);
+    rule = rule != null ? rule : TextRules.find(name);
+    rule = rule != null ? rule : TimeRules.find(name);
+    return rule != null ? rule : Rule.ofEngine(name);
+  }
+}

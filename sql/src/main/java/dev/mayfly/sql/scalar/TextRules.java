@@ -1,0 +1,56 @@
+package dev.mayfly.sql.scalar;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The functions of text that are spelled or typed differently in the engine. */
+final class TextRules {
+  private static final Expr EMPTY = Exprs.literal("");
+
+  private TextRules() {}
+
+  static @Nullable Rule find(String name) {
+    return switch (name) {
+      case "||" -> Rule.binary((left, right) -> Rule.call("||", text(left), text(right)));
+      case "concat" -> new Rule(1, Rule.MANY, in -> in.stream().map(each -> Scalars.apply("coalesce", text(each), EMPTY)).reduce((left, right) -> Rule.call("||", left, right)).orElseThrow());
+      case "like" -> new Rule(2, 3, TextRules::like);
+      case "not like" -> new Rule(2, 3, TextRules::like).negated();
+      case "ilike" -> new Rule(2, 3, TextRules::likeInAnyCase);
+      case "not ilike" -> new Rule(2, 3, TextRules::likeInAnyCase).negated();
+      case "trim" -> new Rule(3, 3, TextRules::trim);
+      case "lpad", "rpad" -> new Rule(2, 3, in -> Rule.call(name, in.get(0), in.get(1), in.size() == 3 ? in.get(2) : Exprs.literal(" ")));
+      case "position" -> Rule.binary((part, whole) -> Rule.call("strpos", whole, part));
+      case "instr" -> Rule.ofEngine("strpos");
+      case "substr" -> Rule.ofEngine("substring");
+      case "char_length", "character_length", "len" -> Rule.ofEngine("length");
+      case "regexp_like" -> Rule.ofEngine("regexp_matches");
+      default -> null;
+    };
+  }
+
+  private static Expr text(Expr value) {
+    return Exprs.cast(value, Type.VARCHAR);
+  }
+
+  private static Expr like(List<Expr> in) {
+    return Rule.call(in.size() == 2 ? "like" : "like escape", in);
+  }
+
+  private static Expr likeInAnyCase(List<Expr> in) {
+    return like(in.stream().map(each -> Rule.call("fold case", each)).toList());
+  }
+
+  /** The operands are the side, the characters and the text. */
+  private static Expr trim(List<Expr> in) {
+    String name =
+        switch (Rule.word(in.getFirst())) {
+          case "leading" -> "ltrim";
+          case "trailing" -> "rtrim";
+          default -> "btrim";
+        };
+    return Rule.call(name, in.get(2), in.get(1));
+  }
+}

@@ -1,0 +1,52 @@
+package dev.mayfly.sql.scalar;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.function.TimeUnits;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The functions of dates and timestamps that take a unit, or depend on a type. */
+final class TimeRules {
+  private static final Set<String> FIELDS =
+      Set.of("year", "quarter", "month", "week", "isoyear", "day", "dow", "isodow", "doy", "hour", "minute", "second", "epoch");
+
+  private TimeRules() {}
+
+  static @Nullable Rule find(String name) {
+    return switch (name) {
+      case "+ interval" -> new Rule(3, 3, in -> add(in.get(0), in.get(1), Rule.word(in.get(2))));
+      case "extract", "date_part" -> Rule.binary((field, time) -> extract(Rule.word(field), time));
+      case "date_trunc" -> Rule.binary((unit, time) -> Rule.call(name + " " + TimeUnits.parse(Rule.word(unit)), time));
+      case "date_diff" -> new Rule(3, 3, in -> difference(TimeUnits.parse(Rule.word(in.get(0))), in.get(1), in.get(2)));
+      case "date" -> Rule.unary(value -> Scalars.apply("cast", value, new Expr.Literal(null, Type.DATE)));
+      case "epoch_ms" -> Rule.unary(value -> value.type().isIntegral() ? add(Coercion.constant(Exprs.literal("1970-01-01"), Type.TIMESTAMP), value, "millisecond") : Rule.call(name, value));
+      case "dayofmonth" -> Rule.ofEngine("day");
+      case "dayofweek" -> Rule.ofEngine("dow");
+      case "dayofyear" -> Rule.ofEngine("doy");
+      default -> null;
+    };
+  }
+
+  /** A date stays a date if the unit is a day or more. */
+  static Expr add(Expr time, Expr count, String unitName) {
+    TimeUnits unit = TimeUnits.parse(unitName);
+    Expr sum = Rule.call("date_add " + unit, time, count);
+    return time.type().equals(Type.DATE) && unit.isWholeDays() ? Exprs.cast(sum, Type.DATE) : sum;
+  }
+
+  private static Expr extract(String field, Expr time) {
+    if (!FIELDS.contains(field)) {
+      throw new IllegalArgumentException("The field '" + field + "' is not supported");
+    }
+    return Rule.call(field, time);
+  }
+
+  private static Expr difference(TimeUnits unit, Expr start, Expr end) {
+    if (unit == TimeUnits.WEEK) {
+      throw new IllegalArgumentException("Engines count weeks differently, so count days instead");
+    }
+    return Rule.call("date_diff " + unit, start, end);
+  }
+}

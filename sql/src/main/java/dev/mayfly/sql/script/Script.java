@@ -1,0 +1,158 @@
+package dev.mayfly.sql.script;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.formats.TableOptions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * A SQL file, taken apart.
+ *
+ * @param tables by name, in any letter case
+ * @param query the file's text with all else blanked, so that lines and columns still hold
+ */
+public record Script(Map<String, Plan.Scan> tables, String query) {
+  private static final Set<String> QUERY_STARTS = Set.of("SELECT", "WITH", "VALUES", "(");
+  private static final Set<String> TEXT_TYPES = Set.of("VARCHAR", "CHAR", "CHARACTER");
+
+  /** Reads {@code CREATE EXTERNAL TABLE} statements, and then one query. */
+  public static Script read(String file, PublishedColumns published) throws IOException {
+    String text = file.replaceFirst("^\uFEFF", "").replace("\r\n", "\n").replace('\r', '\n');
+    Tokens tokens = new Tokens(text);
+    Map<String, Plan.Scan> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    skipSemicolons(tokens);
+    while (tokens.skip("CREATE")) {
+      if (!tokens.skip("EXTERNAL")) {
+        throw tokens.error(tokens.peek().offset(), "CREATE " + tokens.peek().text() + " is not supported; declare tables with CREATE EXTERNAL TABLE, and name queries with WITH");
+      }
+      tokens.expect("TABLE");
+      int offset = tokens.peek().offset();
+      String name = tokens.name("the table's name");
+      if (tables.put(name, table(tokens, published)) != null) {
+        throw tokens.error(offset, "The table " + name + " is declared twice");
+      }
+      if (!tokens.atEnd()) {
+        tokens.expect(";");
+      }
+      skipSemicolons(tokens);
+    }
+    return new Script(tables, query(text, tokens));
+  }
+
+  private static void skipSemicolons(Tokens tokens) {
+    while (tokens.peek().is(";")) {
+      tokens.expect(";");
+    }
+  }
+
+  private static String query(String text, Tokens tokens) {
+    if (!QUERY_STARTS.contains(tokens.peek().text().toUpperCase(Locale.ROOT))) {
+      throw tokens.expected("CREATE EXTERNAL TABLE or a query");
+    }
+    // Comments are blanked too, or Calcite would take some for hints.
+    StringBuilder query = new StringBuilder();
+    while (!tokens.atEnd() && !tokens.peek().is(";")) {
+      Tokens.Token token = tokens.take();
+      while (query.length() < token.offset()) {
+        query.append(text.charAt(query.length()) == '\n' ? '\n' : ' ');
+      }
+      query.append(token.text());
+    }
+    skipSemicolons(tokens);
+    if (!tokens.atEnd()) {
+      throw tokens.error(tokens.peek().offset(), "A file ends with its one query, but this follows");
+    }
+    return query.toString();
+  }
+
+  private static Plan.Scan table(Tokens tokens, PublishedColumns published) throws IOException {
+    Optional<Schema> declared = tokens.skip("(") ? Optional.of(columns(tokens)) : Optional.empty();
+    tokens.expect("LOCATION");
+    if (!tokens.peek().isString()) {
+      throw tokens.expected("a location in single quotes");
+    }
+    Tokens.Token location = tokens.take();
+    Map<String, String> options = tokens.skip("OPTIONS") ? options(tokens) : Map.of();
+    Optional<Schema> schema = declared.isPresent() ? declared : published.at(location.value());
+    return new Plan.Scan(
+        location.value(),
+        schema.orElseThrow(() -> tokens.error(location.offset(), location.text() + " is not a published output with known columns, so list the table's columns")),
+        options);
+  }
+
+  private static Schema columns(Tokens tokens) {
+    List<Schema.Column> columns = new ArrayList<>();
+    do {
+      int offset = tokens.peek().offset();
+      String name = tokens.name("a column's name");
+      if (new Schema(columns).find(name) >= 0) {
+        throw tokens.error(offset, "The column " + name + " is declared twice");
+      }
+      columns.add(new Schema.Column(name, type(tokens)));
+      if (tokens.peek().is("NOT") || tokens.peek().is("PRIMARY") || tokens.peek().is("UNIQUE")) {
+        throw tokens.error(tokens.peek().offset(), "Constraints such as NOT NULL are not supported");
+      }
+    } while (tokens.skip(","));
+    tokens.expect(")");
+    return new Schema(columns);
+  }
+
+  private static Type type(Tokens tokens) {
+    int offset = tokens.peek().offset();
+    String name = tokens.name("a type").toUpperCase(Locale.ROOT);
+    if (tokens.peek().is(name.equals("DOUBLE") ? "PRECISION" : "VARYING")) {
+      tokens.take();
+    }
+    List<Integer> sizes = new ArrayList<>();
+    if (tokens.skip("(")) {
+      do {
+        if (!tokens.peek().text().matches("[0-9]{1,9}")) {
+          throw tokens.expected("a number");
+        }
+        sizes.add(Integer.parseInt(tokens.take().text()));
+      } while (tokens.skip(","));
+      tokens.expect(")");
+    }
+    try {
+      // A declared length only describes the files: text is never cut or padded.
+      return TEXT_TYPES.contains(name) ? Type.VARCHAR : TypeNames.resolve(name, sizes);
+    } catch (IllegalArgumentException e) {
+      throw tokens.error(offset, String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** Reads {@code (name value, name = value, ...)}. */
+  private static Map<String, String> options(Tokens tokens) {
+    int offset = tokens.peek().offset();
+    Map<String, String> options = new HashMap<>();
+    tokens.expect("(");
+    do {
+      int at = tokens.peek().offset();
+      String name = tokens.peek().isString() ? tokens.take().value() : tokens.name("an option");
+      tokens.skip("=");
+      if (tokens.atEnd() || tokens.peek().is(",") || tokens.peek().is(")")) {
+        throw tokens.expected("a value for " + name);
+      }
+      if (options.put(name.toLowerCase(Locale.ROOT), tokens.take().value()) != null) {
+        throw tokens.error(at, "The option " + name + " is given twice");
+      }
+    } while (tokens.skip(","));
+    tokens.expect(")");
+    try {
+      TableOptions.parse(options);
+    } catch (BadInputException e) {
+      throw tokens.error(offset, String.valueOf(e.getMessage()));
+    }
+    return options;
+  }
+}

@@ -1,0 +1,194 @@
+package dev.mayfly.sql.subquery;
+
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.sql.scalar.Scalars;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import static dev.mayfly.sql.subquery.Relations.columns;
+import static dev.mayfly.sql.subquery.Relations.concat;
+import static dev.mayfly.sql.subquery.Relations.shift;
+
+/**
+ * Lifts whatever reads the outer row to the top of a subquery, where a join can evaluate it.
+ *
+ * <p>Where something cannot be lifted past an operator, the operator's input is joined with the
+ * <i>domain</i>, the distinct values of the outer columns, and so computes its result for each of
+ * them. That always works (Neumann and Kemper, "Unnesting Arbitrary Queries"), but it runs the
+ * outer query once more.
+ */
+final class Decorrelation {
+  /**
+   * For any outer row, the subquery yields {@code outputs} of each row of {@code plan} that meets
+   * the conditions. The plan itself does not read the outer row.
+   *
+   * @param padded whether at most one row meets them, and a row of nulls stands in if none does.
+   *     This is how an aggregate of no rows still has a count of zero.
+   */
+  record Lifted(Plan plan, List<Expr> conditions, List<Expr> outputs, boolean padded) {
+    int width() {
+      return plan.schema().size();
+    }
+  }
+
+  private final OuterColumns outer;
+  private final List<Integer> read;
+  private final Plan domain;
+
+  Decorrelation(Plan outerPlan, OuterColumns outer, Plan subquery) {
+    this.outer = outer;
+    this.read = outer.readBy(subquery);
+    this.domain = Relations.distinct(Plans.select(outerPlan, read));
+  }
+
+  Lifted lift(Plan plan) {
+    if (outer.readBy(plan).isEmpty()) {
+      return new Lifted(plan, List.of(), columns(plan), false);
+    }
+    return switch (plan) {
+      case Plan.Filter filter -> restrict(rows(filter.input()), filter.condition());
+      case Plan.Project project -> {
+        Lifted input = lift(project.input());
+        yield new Lifted(input.plan(), input.conditions(), inline(project.exprs(), input.outputs()), input.padded());
+      }
+      case Plan.Aggregate aggregate -> aggregate(aggregate);
+      case Plan.Join join -> join.kind() == Plan.JoinKind.INNER ? innerJoin(join) : otherJoin(join);
+      case Plan.UnionAll union -> union(union);
+      default -> throw new IllegalArgumentException("LIMIT or OFFSET in a correlated subquery is not supported");
+    };
+  }
+
+  /** Like {@link #lift}, but never padded. */
+  Lifted rows(Plan plan) {
+    Lifted lifted = lift(plan);
+    return lifted.padded() ? withDomain(lifted) : lifted;
+  }
+
+  private static List<Expr> inline(List<Expr> exprs, List<Expr> definitions) {
+    return exprs.stream().map(each -> Plans.inline(each, definitions)).toList();
+  }
+
+  /** Reads the outer columns from the domain, which is at the start of the row. */
+  private List<Expr> fromDomain(List<Expr> exprs) {
+    return exprs.stream().map(each -> outer.bind(each, read::indexOf)).toList();
+  }
+
+  private List<Expr> matchingDomain() {
+    List<Expr> columns = columns(domain);
+    return Relations.same(columns, columns.stream().map(each -> outer.seenFromInside(Plans.renumber(each, read::get))).toList());
+  }
+
+  private Lifted withDomain(Lifted input) {
+    Plan.JoinKind kind = input.padded() ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER;
+    return new Lifted(
+        Relations.join(domain, input.plan(), kind, fromDomain(shift(input.conditions(), read.size()))),
+        matchingDomain(),
+        fromDomain(shift(input.outputs(), read.size())),
+        false);
+  }
+
+  private Lifted restrict(Lifted input, Expr condition) {
+    List<Expr> all = Exprs.conjuncts(Plans.inline(condition, input.outputs()));
+    return new Lifted(
+        Relations.filter(input.plan(), all.stream().filter(each -> !outer.areIn(each)).toList()),
+        concat(input.conditions(), all.stream().filter(outer::areIn).toList()),
+        input.outputs(),
+        false);
+  }
+
+  private Lifted innerJoin(Plan.Join join) {
+    Lifted left = rows(join.left());
+    Lifted right = rows(join.right());
+    return restrict(
+        new Lifted(
+            Relations.join(left.plan(), right.plan(), Plan.JoinKind.INNER, List.of()),
+            concat(left.conditions(), shift(right.conditions(), left.width())),
+            concat(left.outputs(), shift(right.outputs(), left.width())),
+            false),
+        join.condition());
+  }
+
+  /** Only the left side's conditions can be lifted past a left, semi or anti join. */
+  private Lifted otherJoin(Plan.Join join) {
+    Lifted left = rows(join.left());
+    Lifted right = rows(join.right());
+    if (join.kind().yieldsRight()) {
+      right = computed(outer.areIn(right.outputs()) ? withDomain(right) : right);
+    }
+    if (outer.areIn(conditions(join, left, right))) {
+      left = withDomain(left);
+    }
+    return new Lifted(
+        Relations.join(left.plan(), right.plan(), join.kind(), fromDomain(conditions(join, left, right))),
+        left.conditions(),
+        join.kind().yieldsRight() ? concat(left.outputs(), shift(right.outputs(), left.width())) : left.outputs(),
+        false);
+  }
+
+  private static List<Expr> conditions(Plan.Join join, Lifted left, Lifted right) {
+    List<Expr> row = concat(left.outputs(), shift(right.outputs(), left.width()));
+    return concat(shift(right.conditions(), left.width()), Exprs.conjuncts(Plans.inline(join.condition(), row)));
+  }
+
+  /** Makes the outputs columns, so that a left join can make them null. */
+  private static Lifted computed(Lifted input) {
+    Plan plan = Relations.project(input.plan(), concat(columns(input.plan()), input.outputs()));
+    return new Lifted(plan, input.conditions(), columns(plan).subList(input.width(), plan.schema().size()), false);
+  }
+
+  private Lifted union(Plan.UnionAll union) {
+    Plan plan = new Plan.UnionAll(union.inputs().stream().map(each -> withDomain(lift(each))).map(each -> Relations.project(each.plan(), concat(columns(domain), each.outputs()))).toList());
+    return new Lifted(plan, matchingDomain(), columns(plan).subList(read.size(), plan.schema().size()), false);
+  }
+
+  /** The inner side of each equality with the outer row becomes one more key. */
+  private Lifted aggregate(Plan.Aggregate aggregate) {
+    Lifted input = rows(aggregate.input());
+    List<Expr> read = OuterColumns.inputsOf(aggregate);
+    if (outer.areIn(inline(read, input.outputs())) || !input.conditions().stream().allMatch(each -> readsNoColumn(each) || innerSide(each) != null)) {
+      input = withDomain(input);
+    }
+    List<Expr> values = fromDomain(inline(read, input.outputs()));
+    int keyCount = aggregate.keys().size();
+    List<Expr> keys = new ArrayList<>(values.subList(0, keyCount));
+    List<Expr> conditions = new ArrayList<>();
+    for (Expr condition : input.conditions()) {
+      Expr inner = innerSide(condition);
+      if (inner == null) {
+        conditions.add(condition);
+      } else {
+        Expr key = new Expr.Column(keys.size(), inner.type());
+        keys.add(inner);
+        conditions.add(Exprs.mapChildren(condition, side -> side.equals(inner) ? key : side));
+      }
+    }
+    List<Aggregation> aggregations = new ArrayList<>();
+    List<Expr> outputs = new ArrayList<>(columns(aggregate).subList(0, keyCount));
+    for (Aggregation each : aggregate.aggregations()) {
+      Expr result = new Expr.Column(keys.size() + aggregations.size(), each.type());
+      boolean counts = keyCount == 0 && each.function() == Aggregation.Function.COUNT;
+      outputs.add(counts ? Scalars.apply("coalesce", result, Exprs.literal(0L)) : result);
+      aggregations.add(each.withArgument(values.get(keyCount + aggregations.size())));
+    }
+    return new Lifted(Relations.aggregate(input.plan(), keys, aggregations), conditions, outputs, keyCount == 0);
+  }
+
+  private static boolean readsNoColumn(Expr expr) {
+    return Exprs.columns(List.of(expr)).isEmpty();
+  }
+
+  /** For an equality of an inner value with an outer one, the inner; otherwise null. */
+  private @Nullable Expr innerSide(Expr condition) {
+    if (condition instanceof Expr.Compare(Expr.Comparison comparison, Expr left, Expr right)
+        && (comparison == Expr.Comparison.EQUAL || comparison == Expr.Comparison.NOT_DISTINCT)
+        && readsNoColumn(left) != readsNoColumn(right)) {
+      Expr inner = readsNoColumn(left) ? right : left;
+      return outer.areIn(inner) ? null : inner;
+    }
+    return null;
+  }
+}

@@ -1,0 +1,146 @@
+package dev.mayfly.sql.subquery;
+
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.sql.scalar.Coercion;
+import dev.mayfly.sql.scalar.Scalars;
+import java.util.List;
+import java.util.stream.IntStream;
+import static dev.mayfly.sql.subquery.Relations.columns;
+
+/**
+ * A plan to which subqueries are joined, one after another. It keeps its columns and gains more.
+ * Subqueries, and the operands that they are compared with, read it through {@link #outer}.
+ */
+public final class Subqueries {
+  private static final Aggregation ROWS = Aggregation.of(Aggregation.Function.COUNT, Exprs.TRUE);
+  private static final Expr ZERO = Exprs.literal(0L);
+
+  private final OuterColumns outer;
+  private Plan plan;
+
+  public Subqueries(Plan plan, OuterColumns outer) {
+    this.plan = plan;
+    this.outer = outer;
+  }
+
+  public Plan plan() {
+    return plan;
+  }
+
+  public OuterColumns outer() {
+    return outer;
+  }
+
+  public void keep(Expr condition) {
+    plan = new Plan.Filter(plan, condition);
+  }
+
+  /** Keeps the rows for which the subquery has a row, or those for which it has none. */
+  public void keepIfExists(Plan subquery, boolean wanted) {
+    Plan rows = withoutLimit(subquery);
+    if (outer.readBy(rows).isEmpty()) {
+      keep(wanted ? exists(rows) : new Expr.Not(exists(rows)));
+    } else {
+      join(new Decorrelation(plan, outer, rows).rows(rows), wanted ? Plan.JoinKind.SEMI : Plan.JoinKind.ANTI);
+    }
+  }
+
+  /** Keeps the rows for which {@code operands IN subquery} is true, or those where it is false. */
+  public void keepIfIn(List<Expr> operands, Plan subquery, boolean wanted) {
+    keepIfExists(new Plan.Filter(subquery, equal(operands, subquery)), wanted);
+    if (!wanted) {
+      keep(new Expr.Not(isInDoubt(operands, subquery)));
+    }
+  }
+
+  public Expr exists(Plan subquery) {
+    return isPositive(aggregates(withoutLimit(subquery), List.of(ROWS)).getFirst());
+  }
+
+  /** The subquery's one value, or null. Using it fails the job if there are more. */
+  public Expr scalar(Plan subquery) {
+    if (hasOneRow(subquery)) {
+      return attach(subquery).getFirst();
+    }
+    List<Expr> found = aggregates(subquery, List.of(of(Aggregation.Function.MIN, subquery), ROWS));
+    return new Expr.Call("only value", found, found.getFirst().type());
+  }
+
+  /** The three-valued {@code operands IN subquery}. */
+  public Expr in(List<Expr> operands, Plan subquery) {
+    return threeValued(exists(new Plan.Filter(subquery, equal(operands, subquery))), isInDoubt(operands, subquery));
+  }
+
+  /** The three-valued ANY of an inequality, which only the extremes decide. */
+  public Expr any(Expr.Comparison comparison, Expr operand, Plan subquery) {
+    List<Expr> found = aggregates(subquery, List.of(ROWS, of(Aggregation.Function.COUNT, subquery), of(Aggregation.Function.MIN, subquery), of(Aggregation.Function.MAX, subquery)));
+    Expr value = outer.bind(operand, index -> index);
+    return threeValued(
+        Scalars.apply("or", Coercion.compare(comparison, value, found.get(2)), Coercion.compare(comparison, value, found.get(3))),
+        meetsNull(value, found.get(0), found.get(1)));
+  }
+
+  private static Expr threeValued(Expr matches, Expr inDoubt) {
+    return Scalars.apply("case", matches, inDoubt, Exprs.TRUE, Coercion.NULL, Exprs.literal(false));
+  }
+
+  /** Whether comparing the operands with some row of the subquery gives null. */
+  private Expr isInDoubt(List<Expr> operands, Plan subquery) {
+    if (operands.size() > 1) {
+      return exists(new Plan.Filter(subquery, new Expr.IsNull(equal(operands, subquery))));
+    }
+    List<Expr> counts = aggregates(subquery, List.of(ROWS, of(Aggregation.Function.COUNT, subquery)));
+    return meetsNull(outer.bind(operands.getFirst(), index -> index), counts.get(0), counts.get(1));
+  }
+
+  private static Expr meetsNull(Expr operand, Expr rows, Expr values) {
+    return Scalars.apply("and", isPositive(rows), Scalars.apply("or", new Expr.IsNull(operand), Scalars.apply("<", values, rows)));
+  }
+
+  private static Expr isPositive(Expr count) {
+    return Scalars.apply(">", count, ZERO);
+  }
+
+  private static Expr equal(List<Expr> operands, Plan subquery) {
+    List<Expr> columns = columns(subquery);
+    return Exprs.and(IntStream.range(0, operands.size()).mapToObj(index -> Scalars.apply("=", operands.get(index), columns.get(index))).toList());
+  }
+
+  private static Aggregation of(Aggregation.Function function, Plan subquery) {
+    return Aggregation.of(function, columns(subquery).getFirst());
+  }
+
+  private List<Expr> aggregates(Plan subquery, List<Aggregation> aggregations) {
+    return attach(Relations.aggregate(subquery, List.of(), aggregations));
+  }
+
+  /** Joins a subquery that has exactly one row, and returns that row. */
+  private List<Expr> attach(Plan subquery) {
+    return join(new Decorrelation(plan, outer, subquery).lift(subquery), Plan.JoinKind.LEFT);
+  }
+
+  private List<Expr> join(Decorrelation.Lifted subquery, Plan.JoinKind kind) {
+    int width = plan.schema().size();
+    plan = Relations.join(plan, subquery.plan(), kind, joined(subquery.conditions(), width));
+    return joined(subquery.outputs(), width);
+  }
+
+  private List<Expr> joined(List<Expr> exprs, int width) {
+    return Relations.shift(exprs, width).stream().map(each -> outer.bind(each, index -> index)).toList();
+  }
+
+  private static boolean hasOneRow(Plan plan) {
+    return plan instanceof Plan.Project project ? hasOneRow(project.input()) : plan instanceof Plan.Aggregate aggregate && aggregate.keys().isEmpty();
+  }
+
+  /** Drops what cannot change whether there is a row. */
+  private static Plan withoutLimit(Plan plan) {
+    if (plan instanceof Plan.Sort sort && sort.offset() == 0 && sort.limit() > 0) {
+      return withoutLimit(sort.input());
+    }
+    return plan instanceof Plan.Project project ? withoutLimit(project.input()) : plan;
+  }
+}

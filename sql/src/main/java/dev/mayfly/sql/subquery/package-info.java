@@ -1,0 +1,2 @@
+/** Turns subqueries into joins. */
+package dev.mayfly.sql.subquery;

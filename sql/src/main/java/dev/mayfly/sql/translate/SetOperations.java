@@ -1,0 +1,69 @@
+package dev.mayfly.sql.translate;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.sql.scalar.Coercion;
+import dev.mayfly.sql.subquery.Relations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.rel.core.SetOp;
+import org.apache.calcite.sql.SqlKind;
+
+/** Translates UNION, INTERSECT and EXCEPT, and the rows of VALUES, which Calcite unites. */
+final class SetOperations {
+  private SetOperations() {}
+
+  static Plan translate(SetOp node, List<Plan> untyped) {
+    List<Plan> inputs = unify(untyped);
+    if (node.kind == SqlKind.UNION) {
+      return node.all ? unite(inputs) : Relations.distinct(unite(inputs));
+    }
+    Plan.JoinKind kind = node.kind == SqlKind.INTERSECT ? Plan.JoinKind.SEMI : Plan.JoinKind.ANTI;
+    Plan result = Relations.distinct(inputs.getFirst());
+    List<Expr> columns = Relations.columns(result);
+    for (Plan other : inputs.subList(1, inputs.size())) {
+      result = Relations.join(result, Relations.distinct(other), kind, Relations.same(columns, Relations.shift(columns, columns.size())));
+    }
+    return result;
+  }
+
+  /** Gives each column one type. A constant stands for its column, so that NULL can take any. */
+  private static List<Plan> unify(List<Plan> inputs) {
+    List<List<Expr>> rows = inputs.stream().map(SetOperations::row).toList();
+    List<List<Expr>> columns = IntStream.range(0, rows.getFirst().size()).mapToObj(column -> Coercion.unify(rows.stream().map(row -> row.get(column)).toList())).toList();
+    return IntStream.range(0, inputs.size()).mapToObj(input -> Relations.project(source(inputs.get(input)), columns.stream().map(column -> column.get(input)).toList())).toList();
+  }
+
+  private static List<Expr> row(Plan plan) {
+    return plan instanceof Plan.Project project ? project.exprs() : Relations.columns(plan);
+  }
+
+  private static Plan source(Plan plan) {
+    return plan instanceof Plan.Project project ? project.input() : plan;
+  }
+
+  /** Each input of a union costs a stage, so unions are merged, and so are constant rows. */
+  private static Plan unite(List<Plan> inputs) {
+    Schema schema = inputs.getFirst().schema();
+    List<Plan> parts = new ArrayList<>();
+    List<Row> constants = new ArrayList<>();
+    for (Plan input : inputs) {
+      for (Plan part : input instanceof Plan.UnionAll union ? union.inputs() : List.of(input)) {
+        if (part instanceof Plan.Values values) {
+          constants.addAll(values.rows());
+        } else if (source(part).equals(Translator.ONE_ROW) && row(part).stream().allMatch(Expr.Literal.class::isInstance)) {
+          constants.add(Row.of(row(part).stream().map(each -> ((Expr.Literal) each).value()).toArray()));
+        } else {
+          parts.add(part);
+        }
+      }
+    }
+    if (!constants.isEmpty()) {
+      parts.add(new Plan.Values(schema, constants));
+    }
+    return parts.size() == 1 ? parts.getFirst() : new Plan.UnionAll(parts);
+  }
+}

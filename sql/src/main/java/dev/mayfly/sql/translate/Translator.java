@@ -1,0 +1,123 @@
+package dev.mayfly.sql.translate;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.sql.calcite.Analyzer;
+import dev.mayfly.sql.calcite.Opaque;
+import dev.mayfly.sql.calcite.Refusals;
+import dev.mayfly.sql.subquery.Relations;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.calcite.rel.RelFieldCollation;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.SetOp;
+import org.apache.calcite.rel.core.Sort;
+import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rel.core.Values;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.jspecify.annotations.Nullable;
+
+/** Translates the operators of one query or subquery. */
+public final class Translator {
+  private static final Schema UNREAD = Schema.parse("unread BOOLEAN");
+
+  /** What a SELECT without FROM reads. */
+  static final Plan ONE_ROW = new Plan.Values(UNREAD, List.of(Row.of(true)));
+
+  private final List<Expr> arguments;
+  private final int depth;
+
+  Translator(List<Expr> arguments, int depth) {
+    this.arguments = arguments;
+    this.depth = depth;
+  }
+
+  /** Translates a whole query. A column without a name is called by its position. */
+  public static Plan translate(RelRoot root) {
+    Plan plan = new Translator(List.of(), 0).translate(root.rel);
+    List<Expr> columns = Relations.columns(plan);
+    List<String> names = new ArrayList<>();
+    for (String name : root.validatedRowType.getFieldNames()) {
+      names.add(name.startsWith("EXPR$") ? "column" + (names.size() + 1) : name);
+    }
+    return new Plan.Project(plan, root.fields.stream().map(field -> columns.get(field.getKey())).toList(), names);
+  }
+
+  Plan translate(RelNode node) {
+    List<Plan> inputs = node.getInputs().stream().map(this::translate).toList();
+    return switch (node) {
+      case TableScan scan -> scan.getTable().unwrapOrThrow(Analyzer.Table.class).scan();
+      case Values values when values.getTuples().size() == 1 && values.getRowType().getFieldCount() == 1 -> ONE_ROW;
+      case Filter filter -> over(inputs.getFirst()).filter(filter.getCondition());
+      case Project project -> over(inputs.getFirst()).project(project.getProjects());
+      case Join join -> join(join, inputs.getFirst(), inputs.getLast());
+      case Aggregate aggregate -> Groupings.translate(aggregate, inputs.getFirst());
+      case SetOp set -> SetOperations.translate(set, inputs);
+      case Sort sort -> sort(sort, inputs.getFirst());
+      default -> throw new IllegalArgumentException(node.getRelTypeName() + " is not supported");
+    };
+  }
+
+  private Expressions over(Plan input) {
+    return new Expressions(input, arguments, depth);
+  }
+
+  private Plan join(Join join, Plan left, Plan right) {
+    Expressions pairs = over(Relations.join(left, right, Plan.JoinKind.INNER, List.of()));
+    if (join.getJoinType() == JoinRelType.INNER) {
+      return pairs.filter(join.getCondition());
+    }
+    Opaque subquery = Expressions.findSubquery(join.getCondition());
+    if (subquery != null) {
+      throw Refusals.at(subquery.place(), "A subquery in the ON of a " + join.getJoinType() + " join is not supported");
+    }
+    List<Expr> on = List.of(pairs.translate(join.getCondition()));
+    return switch (join.getJoinType()) {
+      case LEFT -> Relations.join(left, right, Plan.JoinKind.LEFT, on);
+      case SEMI -> Relations.join(left, right, Plan.JoinKind.SEMI, on);
+      case ANTI -> Relations.join(left, right, Plan.JoinKind.ANTI, on);
+      case RIGHT -> fromTheRight(left, right, Plan.JoinKind.LEFT, on.getFirst());
+      case FULL -> new Plan.UnionAll(List.of(Relations.join(left, right, Plan.JoinKind.LEFT, on), fromTheRight(left, right, Plan.JoinKind.ANTI, on.getFirst())));
+      default -> throw new IllegalArgumentException(join.getJoinType() + " join is not supported");
+    };
+  }
+
+  /** Joins the right side to the left, and yields the left columns first, as nulls if need be. */
+  private static Plan fromTheRight(Plan left, Plan right, Plan.JoinKind kind, Expr on) {
+    List<Expr> second = Relations.columns(right);
+    List<Expr> first = Relations.shift(Relations.columns(left), second.size());
+    Plan joined = Relations.join(/* left= */ right, /* right= */ left, kind, List.of(Plans.inline(on, Relations.concat(first, second))));
+    List<Expr> nulls = first.stream().<Expr>map(each -> new Expr.Literal(null, each.type())).toList();
+    return Relations.project(joined, Relations.concat(kind.yieldsRight() ? first : nulls, second));
+  }
+
+  private static Plan sort(Sort sort, Plan input) {
+    Map<Integer, SortKey> keys = new LinkedHashMap<>();
+    for (RelFieldCollation key : sort.getCollation().getFieldCollations()) {
+      keys.putIfAbsent(key.getFieldIndex(), new SortKey(key.getFieldIndex(), key.direction.isDescending(), key.nullDirection == RelFieldCollation.NullDirection.FIRST));
+    }
+    // A query may run in several places that read different columns. All must pick the same rows.
+    for (int column = 0; column < input.schema().size(); column++) {
+      keys.putIfAbsent(column, new SortKey(column, false, false));
+    }
+    return new Plan.Sort(input, List.copyOf(keys.values()), count(sort.offset, 0), count(sort.fetch, Plan.Sort.NO_LIMIT));
+  }
+
+  private static long count(@Nullable RexNode node, long absent) {
+    return node == null ? absent : Objects.requireNonNull(((RexLiteral) node).getValueAs(Long.class));
+  }
+}
