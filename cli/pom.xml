@@ -37,6 +37,11 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-nop</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <!-- Only so that the programs that the integration tests run are built first. -->
     <dependency>
       <groupId>dev.mayfly</groupId>

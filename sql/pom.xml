@@ -23,7 +23,7 @@
       <groupId>org.apache.calcite</groupId>
       <artifactId>calcite-babel</artifactId>
       <version>1.42.0</version>
-      <!-- For JDBC, code generation and spatial types. The full protobuf clashes with the lite. -->
+      <!-- These serve JDBC. The full protobuf clashes with the lite. -->
       <exclusions>
         <exclusion>
           <groupId>com.google.protobuf</groupId>
@@ -38,40 +38,8 @@
           <artifactId>*</artifactId>
         </exclusion>
         <exclusion>
-          <groupId>org.codehaus.janino</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>com.jayway.jsonpath</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>com.yahoo.datasketches</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>com.google.uzaygezen</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>net.hydromatic</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>com.fasterxml.jackson.dataformat</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>org.locationtech.proj4j</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
-          <groupId>org.locationtech.jts.io</groupId>
-          <artifactId>*</artifactId>
-        </exclusion>
-        <exclusion>
           <groupId>org.apache.commons</groupId>
-          <artifactId>*</artifactId>
+          <artifactId>commons-dbcp2</artifactId>
         </exclusion>
       </exclusions>
     </dependency>
@@ -98,4 +66,24 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <executions>
+          <!-- The system tests run the same comparison with DuckDB on a real cluster. -->
+          <execution>
+            <goals>
+              <goal>test-jar</goal>
+            </goals>
+            <configuration>
+              <includes>
+                <include>dev/mayfly/sql/reference/**</include>
+              </includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

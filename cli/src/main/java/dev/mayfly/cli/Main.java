@@ -6,6 +6,7 @@ import dev.mayfly.cli.files.PutCommand;
 import dev.mayfly.cli.jobs.CancelCommand;
 import dev.mayfly.cli.jobs.JobsCommand;
 import dev.mayfly.cli.jobs.LogsCommand;
+import dev.mayfly.cli.jobs.SqlCommand;
 import dev.mayfly.cli.jobs.StatusCommand;
 import dev.mayfly.cli.jobs.SubmitCommand;
 import dev.mayfly.cli.jobs.WaitCommand;
@@ -118,6 +119,7 @@ public final class Main {
     commands.put("stop", StopCommand.class);
     commands.put("put", PutCommand.class);
     commands.put("submit", SubmitCommand.class);
+    commands.put("sql", SqlCommand.class);
     commands.put("jobs", JobsCommand.class);
     commands.put("status", StatusCommand.class);
     commands.put("wait", WaitCommand.class);

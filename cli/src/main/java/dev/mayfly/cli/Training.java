@@ -28,6 +28,8 @@ import tools.jackson.databind.json.JsonMapper;
 final class Training {
   static final String OPTION = "--train";
 
+  private static final String QUERY_FILE = "query.sql";
+
   private static final JobStatus JOB =
       new JobStatus(
           "job",
@@ -52,6 +54,7 @@ final class Training {
   private Training() {}
 
   static void run() throws IOException {
+    QueryTraining.run();
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/", Training::answer);
@@ -59,6 +62,7 @@ final class Training {
     List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
     Path folder = Files.createTempDirectory("mayfly");
     try {
+      Files.writeString(folder.resolve(QUERY_FILE), QueryTraining.QUERY);
       new Profile(urls, "token", Secrets.newStore(urls).toEnvironment()).write(folder);
       Terminal silent =
           new Terminal(OutputStream.nullOutputStream(), OutputStream.nullOutputStream(), 0);
@@ -70,6 +74,7 @@ final class Training {
     } finally {
       server.stop(0);
       Files.deleteIfExists(folder.resolve(Profile.FILE));
+      Files.deleteIfExists(folder.resolve(QUERY_FILE));
       Files.delete(folder);
     }
   }
@@ -87,6 +92,7 @@ final class Training {
         List.of("nodes"),
         List.of("put", folder.toString(), "prefix"),
         List.of("get", "output", folder.toString()),
+        List.of("sql", folder.resolve(QUERY_FILE).toString(), "--output=output"),
         List.of("submit", jar, "dev.mayfly.cli.operate.ProbeTask", "--output=output"));
   }
 

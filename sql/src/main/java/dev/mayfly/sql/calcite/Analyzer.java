@@ -22,6 +22,9 @@ import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOperatorTable;
+import org.apache.calcite.sql.SqlSyntax;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.parser.SqlParser;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -60,28 +63,44 @@ public final class Analyzer {
   private static final class Dialect extends SqlAbstractConformance {
     /** Allows LEFT SEMI JOIN and LEFT ANTI JOIN. */
     @Override
-    public boolean isLiberal() { return true; }
+    public boolean isLiberal() {
+      return true;
+    }
 
     @Override
-    public boolean isGroupByAlias() { return true; }
+    public boolean isGroupByAlias() {
+      return true;
+    }
 
     @Override
-    public boolean isGroupByOrdinal() { return true; }
+    public boolean isGroupByOrdinal() {
+      return true;
+    }
 
     @Override
-    public boolean isHavingAlias() { return true; }
+    public boolean isHavingAlias() {
+      return true;
+    }
 
     @Override
-    public boolean isBangEqualAllowed() { return true; }
+    public boolean isBangEqualAllowed() {
+      return true;
+    }
 
     @Override
-    public boolean isPercentRemainderAllowed() { return true; }
+    public boolean isPercentRemainderAllowed() {
+      return true;
+    }
 
     @Override
-    public boolean isOffsetLimitAllowed() { return true; }
+    public boolean isOffsetLimitAllowed() {
+      return true;
+    }
 
     @Override
-    public boolean allowPluralTimeUnits() { return true; }
+    public boolean allowPluralTimeUnits() {
+      return true;
+    }
   }
 
   private Analyzer() {}
@@ -97,15 +116,42 @@ public final class Analyzer {
     RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
     script.tables().forEach((name, scan) -> schema.add(name, new Table(scan)));
-    CalciteCatalogReader catalog = new CalciteCatalogReader(schema, List.of(), types, CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false"));
-    SqlValidator validator = SqlValidatorUtil.newValidator(SqlOperatorTables.of(), catalog, types,
-            SqlValidator.Config.DEFAULT.withConformance(new Dialect()).withIdentifierExpansion(true).withCallRewrite(false).withTypeCoercionEnabled(false).withDefaultNullCollation(NullCollation.LAST));
-    RelOptCluster cluster = RelOptCluster.create(new HepPlanner(HepProgram.builder().build()), new RexBuilder(types));
+    CalciteCatalogReader catalog =
+        new CalciteCatalogReader(
+            schema,
+            List.of(),
+            types,
+            CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false"));
+    SqlValidator validator =
+        SqlValidatorUtil.newValidator(
+            operators(),
+            catalog,
+            types,
+            SqlValidator.Config.DEFAULT
+                .withConformance(new Dialect())
+                .withIdentifierExpansion(true)
+                .withCallRewrite(false)
+                .withTypeCoercionEnabled(false)
+                .withDefaultNullCollation(NullCollation.LAST));
+    RelOptCluster cluster =
+        RelOptCluster.create(new HepPlanner(HepProgram.builder().build()), new RexBuilder(types));
     try {
-      return new Converter(validator, catalog, cluster).convertQuery(validator.validate(query), false, true);
+      return new Converter(validator, catalog, cluster)
+          .convertQuery(validator.validate(query), false, true);
     } catch (RuntimeException | AssertionError e) {
       throw explain(e, parsed);
     }
+  }
+
+  /** Leaves out functions without parentheses, such as USER, which would hide a column. */
+  private static SqlOperatorTable operators() {
+    return SqlOperatorTables.of(
+        SqlStdOperatorTable.instance().getOperatorList().stream()
+            .filter(
+                each ->
+                    each.getSyntax() != SqlSyntax.FUNCTION_ID
+                        && each.getSyntax() != SqlSyntax.FUNCTION_ID_CONSTANT)
+            .toList());
   }
 
   /** Calcite wraps some errors, and reports others by a failed assertion. */
@@ -115,26 +161,43 @@ public final class Analyzer {
       if (cause instanceof SqlException refusal) {
         return refusal;
       } else if (cause instanceof CalciteContextException located && cause.getCause() != null) {
-        return new SqlException(located.getPosLine(), located.getPosColumn(), String.valueOf(cause.getCause().getMessage()));
+        return new SqlException(
+            located.getPosLine(),
+            located.getPosColumn(),
+            String.valueOf(cause.getCause().getMessage()));
       }
       last = cause;
     }
-    SqlException refusal = Refusals.at(query.getParserPosition(), "Calcite cannot plan this query: " + last);
+    SqlException refusal =
+        Refusals.at(query.getParserPosition(), "Calcite cannot plan this query: " + last);
     refusal.initCause(failure);
     return refusal;
   }
 
   /** The Babel grammar reserves few words, so columns may be called day, value or user. */
   private static SqlNode parse(String query) {
-    SqlParser.Config config = SqlParser.config().withParserFactory(SqlBabelParserImpl.FACTORY).withConformance(new Dialect()).withUnquotedCasing(Casing.UNCHANGED).withIdentifierMaxLength(MAX_NAME_LENGTH);
+    SqlParser.Config config =
+        SqlParser.config()
+            .withParserFactory(SqlBabelParserImpl.FACTORY)
+            .withConformance(new Dialect())
+            .withUnquotedCasing(Casing.UNCHANGED)
+            .withIdentifierMaxLength(MAX_NAME_LENGTH);
     try {
       return SqlParser.create(query, config).parseQuery();
     } catch (SqlParseException e) {
       if (e.getCause() instanceof StackOverflowError overflow) {
         throw overflow;
       }
-      String message = String.valueOf(e.getMessage()).lines().findFirst().orElse("").replaceFirst(" at line [0-9]+, column [0-9]+\\.?", "").replace("\"<EOF>\"", "the end of the query");
-      throw Refusals.at(Objects.requireNonNullElse(e.getPos(), new SqlParserPos(1, 1)), "Syntax error. " + message);
+      String message =
+          String.valueOf(e.getMessage())
+              .lines()
+              .findFirst()
+              .orElse("")
+              .replaceFirst(" at line [0-9]+, column [0-9]+\\.?", "")
+              .replace("\"<EOF>\"", "the end of the query");
+      throw Refusals.at(
+          Objects.requireNonNullElse(e.getPos(), new SqlParserPos(1, 1)),
+          "Syntax error. " + message);
     }
   }
 }

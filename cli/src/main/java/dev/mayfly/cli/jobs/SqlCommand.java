@@ -1,0 +1,104 @@
+package dev.mayfly.cli.jobs;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.manifest.Manifests;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.sql.Sql;
+import dev.mayfly.sql.script.SqlException;
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code mayfly sql}. */
+@Command(description = "Run a SQL file: its tables' declarations, and then one query.")
+public final class SqlCommand extends SubmittingCommand {
+  private static final long MAX_FILE_BYTES = 4 << 20;
+
+  @Parameters(index = "0", paramLabel = "FILE", description = "The SQL, in UTF-8.")
+  private Path file;
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "csv (the default), jsonl or parquet.")
+  private String format = "csv";
+
+  @Option(names = "--no-header", description = "Write CSV without a header.")
+  private boolean headerless;
+
+  @Option(names = "--explain", description = "Show the stages, and submit nothing.")
+  private boolean explain;
+
+  @Override
+  protected boolean run() throws IOException {
+    String text = read();
+    Output job =
+        new Output(
+            compile(text),
+            format,
+            headerless ? Map.of("header", "false") : Map.of(),
+            Tuning.AUTOMATIC);
+    if (explain) {
+      try (MayflyClient client = connect()) {
+        Explanation explanation = Explanation.of(Planner.plan(job, client.catalog()));
+        report(explanation, explanation.lines());
+      }
+      return true;
+    }
+    return submit(
+        Submission.compiled(
+            String.valueOf(file.getFileName()),
+            List.of(text, format, String.valueOf(headerless)),
+            catalog -> Planner.plan(job, catalog),
+            output()));
+  }
+
+  private String read() throws IOException {
+    if (Files.isDirectory(file) || Files.size(file) > MAX_FILE_BYTES) {
+      throw new IOException(file + " is not a SQL file of at most 4 MiB");
+    }
+    try {
+      return Files.readString(file);
+    } catch (CharacterCodingException e) {
+      throw new IOException(file + " is not UTF-8; save it as that", e);
+    }
+  }
+
+  private Plan compile(String text) throws IOException {
+    try {
+      return Sql.compile(text, this::publishedColumns);
+    } catch (SqlException e) {
+      throw new IllegalArgumentException(file + ", " + e.getMessage(), e);
+    }
+  }
+
+  private Optional<Schema> publishedColumns(String location) throws IOException {
+    try (MayflyClient client = connect()) {
+      return new Manifests(client.store())
+          .newest(location.replaceAll("^/+|/+$", ""))
+          .map(Manifest::columns)
+          .filter(columns -> !columns.isEmpty())
+          .map(
+              columns ->
+                  new Schema(
+                      columns.stream()
+                          .map(
+                              column -> new Schema.Column(column.name(), Type.parse(column.type())))
+                          .toList()));
+    }
+  }
+}
