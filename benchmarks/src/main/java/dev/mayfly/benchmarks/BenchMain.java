@@ -5,6 +5,7 @@ import dev.mayfly.benchmarks.nightly.Demo;
 import dev.mayfly.benchmarks.nightly.NightlyBench;
 import dev.mayfly.benchmarks.recovery.RecoveryBench;
 import dev.mayfly.benchmarks.scheduler.SchedulerBench;
+import dev.mayfly.benchmarks.small.SmallBench;
 import dev.mayfly.benchmarks.storm.StormBench;
 import dev.mayfly.http.Durations;
 import java.time.Duration;
@@ -26,6 +27,7 @@ public final class BenchMain {
         JoinBench.class,
         NightlyBench.class,
         RecoveryBench.class,
+        SmallBench.class,
         StormBench.class,
         SchedulerBench.class
       })
