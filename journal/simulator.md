@@ -44,3 +44,35 @@ but are worth knowing:
   no checkpoint between, fail the job with the last cause only: "the worker died".
 - A reservation that looked at storage before another job published there is accepted. Its job runs
   to the end and fails at the seal. Nothing is overwritten, but the work is wasted.
+
+## 100,000 seeds
+
+At commit `997ccae`, `--count 100000 --threads 12`: **no seed failed**. That is 770 million events
+and 4,761 simulated hours, in 146 s (17 CPU-minutes) on a busy 32-core machine.
+
+| Reached | Times |
+|---|---|
+| Jobs that succeeded | 290,694 |
+| Jobs that faults failed, for a cause that the oracle accepted | 289 |
+| Changes of leader | 426,244 |
+| Splits | 185,873 |
+| Roll-backs of unfinished jobs | 171,749 |
+| Zombies' commits fenced | 43,608 |
+
+The same seeds also passed at `04937f3`, before queued tasks could be split.
+
+## It can fail
+
+`scripts/mutations` at `04937f3`. A run stops at about 20 failing seeds.
+
+| Taken out | Reported as | Lowest such seed | Seeds that failed |
+|---|---|---|---|
+| The lease check | `FENCING` | 6 | 21 of 125 |
+| The predecessor check | `SAFE_RESUME` | 21 | 20 of 405 |
+| The vote floor | `DURABLE_JOBS` | 4 | 21 of 124 |
+| Refusing a cancel after the seal | `ALL_OR_NOTHING` | 17 | 20 of 374 |
+| Split tasks' segments in a stage's list | `EXACT_OUTPUT` | 7 | 20 of 42 |
+| Rolling back downstream | `DURABLE_JOBS` | 1 | 20 of 71 |
+| The last token in a restored snapshot | `MEMBERS_AGREE` | 1 | 20 of 36 |
+| Sparing live attempts in a sweep | `NOTHING_NEEDED_IS_DELETED` | 304 | 5 of 3,000 |
+| Waiting for zombies before the last sweep | `ONLY_OUTPUT_REMAINS` | 46 | 20 of 322 |
