@@ -1,6 +1,8 @@
 package dev.mayfly.benchmarks;
 
 import dev.mayfly.benchmarks.join.JoinBench;
+import dev.mayfly.benchmarks.longtask.LongBench;
+import dev.mayfly.benchmarks.night.NightBench;
 import dev.mayfly.benchmarks.nightly.Demo;
 import dev.mayfly.benchmarks.nightly.NightlyBench;
 import dev.mayfly.benchmarks.recovery.RecoveryBench;
@@ -25,7 +27,7 @@ public final class BenchMain {
       description = "Runs a benchmark, sized to this machine. A wrong answer fails it.",
       subcommands = {
         JoinBench.class,
-        NightlyBench.class,
+        NightlyBench.class, LongBench.class, NightBench.class,
         RecoveryBench.class,
         SmallBench.class,
         StormBench.class,

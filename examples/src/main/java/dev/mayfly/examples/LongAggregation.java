@@ -68,7 +68,7 @@ public final class LongAggregation implements TaskJob {
           new TaskGraph.Task(
               0, events, 0, ByteBuffer.allocate(Long.BYTES).putLong(seed + task).array()));
     }
-    Duration duration = Duration.ofSeconds(Long.parseLong(options.getOrDefault("seconds", "0")));
+    Duration duration = Duration.parse("PT" + options.getOrDefault("seconds", "0") + "S");
     Totalling code = new Totalling(keys, duration, "whole".equals(options.get("save")));
     return new TaskGraph(
         List.of(new TaskGraph.Stage("total", code, List.of(), tasks, 0)),
@@ -82,7 +82,8 @@ public final class LongAggregation implements TaskJob {
     Map<String, String> options = new HashMap<>();
     for (String argument : arguments) {
       if (!argument.matches(
-          "(tasks|state-mb|seconds)=\\d{1,9}|(events|seed)=\\d{1,12}|save=(changes|whole)")) {
+          "(tasks|state-mb)=\\d{1,9}|seconds=\\d{1,9}(\\.\\d{1,3})?"
+ + "|(events|seed)=\\d{1,12}|save=(changes|whole)")) {
         throw new BadInputException(
             "LongAggregation takes tasks=N, state-mb=N, events=N, seconds=N, seed=N and"
                 + " save=changes|whole, not "

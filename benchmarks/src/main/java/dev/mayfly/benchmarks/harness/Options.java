@@ -39,6 +39,13 @@ public final class Options {
     return seed;
   }
 
+  /** For a benchmark that shapes its clusters itself. */
+  public void requireTemporaryCluster() {
+    if (cluster != null) {
+      throw new IllegalArgumentException("this benchmark starts its own cluster; drop --cluster");
+    }
+  }
+
   public Report newReport(String benchmark) {
     Report report = new Report(json);
     report.figure("benchmark", benchmark);

@@ -7,6 +7,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /**
@@ -40,7 +41,7 @@ public record Run(JobStatus status, double seconds, double billedSeconds, double
         Installation.find().jar("examples"),
         "dev.mayfly.examples." + className,
         arguments,
-        "bench-out/" + System.nanoTime());
+        "bench-out/" + UUID.randomUUID());
   }
 
   /** Compute by the platform's meter, and the storage requests that workers reported. */

@@ -1,0 +1,2 @@
+/** One task with large state that outlives its workers. */
+package dev.mayfly.benchmarks.longtask;

@@ -1,0 +1,60 @@
+package dev.mayfly.benchmarks.night;
+
+import dev.mayfly.benchmarks.harness.Run;
+import dev.mayfly.benchmarks.night.NightPlan.Arrival;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A user, a token and a client for each analyst. Thread-safe. */
+final class Analysts implements AutoCloseable {
+  /** A job that succeeded, timed from the call that submits it, refusals included. */
+  record Finished(Arrival arrival, JobStatus status, double seconds) {}
+
+  private final List<MayflyClient> clients = new ArrayList<>();
+  private final AtomicInteger refusals = new AtomicInteger();
+
+  Analysts(LocalCluster cluster, int count) throws IOException {
+    for (int i = 0; i < count; i++) {
+      clients.add(
+          MayflyClient.connect(
+              cluster.profile().withToken(cluster.addUser(name(i), false)),
+              WaitLimits.DEFAULT,
+              notice -> refusals.addAndGet(notice.contains("trying again in") ? 1 : 0)));
+    }
+  }
+
+  static String name(int analyst) {
+    return "analyst-" + analyst;
+  }
+
+  Finished run(Arrival arrival) throws IOException {
+    MayflyClient client = clients.get(arrival.analyst());
+    Submission submission = Run.example("LongAggregation", arrival.job().arguments("changes"));
+    long start = System.nanoTime();
+    JobStatus status = client.await(client.submit(submission).id());
+    double seconds = (double) (System.nanoTime() - start) / 1e9;
+    if (status.state() != JobState.SUCCEEDED) {
+      throw new IOException(
+          "job " + status.id() + " ended as " + status.state() + ": " + status.failure());
+    }
+    return new Finished(arrival, status, seconds);
+  }
+
+  /** How often a client was refused with a time to retry, and waited. */
+  int refusals() {
+    return refusals.get();
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(MayflyClient::close);
+  }
+}

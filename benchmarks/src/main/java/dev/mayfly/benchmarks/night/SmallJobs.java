@@ -1,0 +1,48 @@
+package dev.mayfly.benchmarks.night;
+
+import dev.mayfly.benchmarks.harness.Report;
+import dev.mayfly.benchmarks.night.Analysts.Finished;
+import dev.mayfly.benchmarks.night.NightPlan.Arrival;
+import dev.mayfly.benchmarks.night.NightPlan.Size;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Compares the night's small jobs with the same jobs on an idle cluster. */
+final class SmallJobs {
+  private static final double GOAL = 2;
+
+  private final Map<Arrival, Double> idleSeconds;
+  private final List<Finished> all;
+
+  SmallJobs(List<Finished> idle, List<Finished> night) {
+    idleSeconds = idle.stream().collect(Collectors.toMap(Finished::arrival, Finished::seconds));
+    all = night.stream().filter(job -> job.arrival().size() == Size.SMALL).toList();
+  }
+
+  void addTo(Report report) {
+    add(report, "small jobs", all);
+    add(
+        report,
+        "small jobs in the burst",
+        all.stream().filter(job -> job.arrival().inBurst()).toList());
+  }
+
+  private void add(Report report, String name, List<Finished> jobs) {
+    double night = Report.percentile(jobs.stream().map(Finished::seconds).toList(), 0.95);
+    double idle = Report.percentile(jobs.stream().map(this::idle).toList(), 0.95);
+    List<Double> slowdowns = jobs.stream().map(job -> job.seconds() / idle(job)).toList();
+    report.atMost(name + ": p95 time against idle", GOAL, night / idle);
+    report.atMost(name + ": p95 of each job's slowdown", GOAL, Report.percentile(slowdowns, 0.95));
+    report.figure(name, jobs.size());
+    report.figure(name + ": p95 seconds when idle", idle);
+    report.figure(name + ": p95 seconds", night);
+    report.figure(name + ": median slowdown", Report.percentile(slowdowns, 0.5));
+    report.figure(name + ": worst slowdown", Report.percentile(slowdowns, 1));
+  }
+
+  private double idle(Finished job) {
+    return Objects.requireNonNull(idleSeconds.get(job.arrival()));
+  }
+}
