@@ -24,6 +24,7 @@ record Conditions(Settings settings, int skewMs, int quota, boolean reportsEnds)
             Duration.ofSeconds(1),
             Duration.ofSeconds(20),
             Duration.ofSeconds(world.between(6, 15)),
+            Settings.DEFAULTS.headStart(),
             Duration.ofSeconds(30),
             world.chance(0.5) ? Duration.ofSeconds(20) : Duration.ofDays(7),
             world.pick(List.of(1, 100)),

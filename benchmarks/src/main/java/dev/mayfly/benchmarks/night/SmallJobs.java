@@ -38,6 +38,16 @@ final class SmallJobs {
     report.figure(name, jobs.size());
     report.figure(name + ": p95 seconds when idle", idle);
     report.figure(name + ": p95 seconds", night);
+    // A noisy machine slows the idle run too, and flatters the ratios. It cannot flatter this one.
+    report.figure(
+        name + ": p95 time against one task's paced length",
+        Report.percentile(
+            jobs.stream()
+                .map(
+                    job ->
+                        job.seconds() * 1000 / (double) job.arrival().job().taskTime().toMillis())
+                .toList(),
+            0.95));
     report.figure(name + ": median slowdown", Report.percentile(slowdowns, 0.5));
     report.figure(name + ": worst slowdown", Report.percentile(slowdowns, 1));
   }

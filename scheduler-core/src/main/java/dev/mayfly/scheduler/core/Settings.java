@@ -11,6 +11,7 @@ import java.time.Duration;
  * @param dialTimeout how long an invocation has to dial in before it is replaced; tickets last this
  *     long
  * @param stuckAfter how long an attempt may first go without progress; it doubles for each retry
+ * @param headStart the slot time for which a new job with few tasks goes before all others
  * @param reservation how long a client has to upload and submit
  * @param history how long ended jobs and their submit keys are kept
  * @param maxHistory the most ended jobs that are kept
@@ -25,6 +26,7 @@ public record Settings(
     Duration idleTimeout,
     Duration dialTimeout,
     Duration stuckAfter,
+    Duration headStart,
     Duration reservation,
     Duration history,
     int maxHistory,
@@ -42,6 +44,7 @@ public record Settings(
           Duration.ofSeconds(1),
           Duration.ofSeconds(60),
           Duration.ofSeconds(30),
+          Duration.ofSeconds(20),
           Duration.ofMinutes(30),
           Duration.ofDays(7),
           5000,

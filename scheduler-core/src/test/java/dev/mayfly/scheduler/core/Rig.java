@@ -64,6 +64,7 @@ final class Rig {
             base.idleTimeout(),
             base.dialTimeout(),
             base.stuckAfter(),
+            base.headStart(),
             base.reservation(),
             base.history(),
             3,

@@ -31,6 +31,9 @@ final class SettingsOptions {
   @Option(names = "--stuck-after", description = "How long a task may first make no progress.")
   Duration stuckAfter = DEFAULTS.stuckAfter();
 
+  @Option(names = "--head-start", description = "The slot time for which a small job goes first.")
+  Duration headStart = DEFAULTS.headStart();
+
   @Option(names = "--reservation", description = "How long a client has to upload and submit.")
   Duration reservation = DEFAULTS.reservation();
 
@@ -58,6 +61,7 @@ final class SettingsOptions {
         idleTimeout,
         dialTimeout,
         stuckAfter,
+        headStart,
         reservation,
         history,
         maxHistory,

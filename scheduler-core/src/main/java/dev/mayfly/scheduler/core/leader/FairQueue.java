@@ -14,8 +14,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the next task: from the waiting analyst who holds the fewest workers, and among that
- * analyst's jobs from the one that holds the fewest. Ties go to whoever has waited longest.
+ * Chooses the next task. Jobs with a head start go first, oldest first. Otherwise it comes from the
+ * waiting analyst who holds the fewest workers, and among that analyst's jobs from the one that
+ * holds the fewest. Ties go to whoever has waited longest.
  */
 final class FairQueue {
   /** One analyst's running jobs. */
@@ -26,6 +27,7 @@ final class FairQueue {
   }
 
   private final Term term;
+  private final HeadStarts headStarts;
   private final Map<String, Analyst> analysts = new LinkedHashMap<>();
   private final Map<Job, JobQueue> jobs = new LinkedHashMap<>();
   private final Set<Analyst> waitingAnalysts = new LinkedHashSet<>();
@@ -34,6 +36,16 @@ final class FairQueue {
 
   FairQueue(Term term) {
     this.term = term;
+    headStarts = new HeadStarts(term);
+  }
+
+  void tick() {
+    headStarts.tick(analysts.size());
+  }
+
+  Shares.Claim claim(JobQueue queue) {
+    int demand = queue.held + queue.waiting();
+    return new Shares.Claim(headStarts.has(queue) ? demand : 0, queue.held, demand);
   }
 
   /** The number of runnable tasks that have no worker. */
@@ -58,12 +70,14 @@ final class FairQueue {
     JobQueue queue = new JobQueue(job, analysts.computeIfAbsent(job.analyst(), _ -> new Analyst()));
     queue.analyst.jobs.add(queue);
     jobs.put(job, queue);
+    headStarts.offer(queue);
   }
 
   void close(Job job) {
     clear(job);
     JobQueue queue = jobs.remove(job);
     if (queue != null) {
+      headStarts.end(queue);
       queue.analyst.jobs.remove(queue);
       if (queue.analyst.jobs.isEmpty()) {
         analysts.remove(job.analyst());
@@ -88,15 +102,23 @@ final class FairQueue {
 
   /** Removes the next task. There must be one. */
   JobQueue.Waiting take() {
-    Analyst analyst = Collections.min(waitingAnalysts, Comparator.comparingInt(each -> each.held));
     JobQueue queue =
-        analyst.jobs.stream()
+        headStarts.jobs().stream()
             .filter(each -> each.waiting() > 0)
-            .min(Comparator.comparingInt(each -> each.held))
-            .orElseThrow();
-    waitingAnalysts.remove(analyst);
-    countWaiting(analyst, -1);
+            .findFirst()
+            .orElseGet(this::neediest);
+    waitingAnalysts.remove(queue.analyst);
+    countWaiting(queue.analyst, -1);
     return queue.take();
+  }
+
+  private JobQueue neediest() {
+    return Collections.min(waitingAnalysts, Comparator.comparingInt(each -> each.held))
+        .jobs
+        .stream()
+        .filter(each -> each.waiting() > 0)
+        .min(Comparator.comparingInt(each -> each.held))
+        .orElseThrow();
   }
 
   /** Counts the worker against a job, or against none. */

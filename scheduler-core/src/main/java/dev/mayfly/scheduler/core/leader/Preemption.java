@@ -5,11 +5,8 @@ import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.ToIntFunction;
-import java.util.stream.IntStream;
 
 /** Takes slots back, at a checkpoint, from jobs that hold more than their share. */
 final class Preemption {
@@ -28,49 +25,24 @@ final class Preemption {
 
   /** Asks for yields until {@code capacity} slots would be shared fairly. */
   void rebalance(int capacity) {
-    List<FairQueue.Analyst> analysts = List.copyOf(queue.analysts());
     if (queue.waiting() == 0 || queue.held() + queue.waiting() <= capacity) {
       return;
     }
-    int[] shares =
-        shares(Math.max(capacity, queue.held()), analysts, each -> each.held, each -> each.waiting);
+    List<List<JobQueue>> analysts = queue.analysts().stream().map(each -> each.jobs).toList();
+    List<Shares.Claim> totals =
+        analysts.stream()
+            .map(jobs -> jobs.stream().map(queue::claim).reduce(Shares.Claim::plus).orElseThrow())
+            .toList();
+    int[] shares = Shares.of(Math.max(capacity, queue.held()), totals);
     for (int i = 0; i < shares.length; i++) {
-      List<JobQueue> jobs = analysts.get(i).jobs;
-      int[] jobShares = shares(shares[i], jobs, each -> each.held, JobQueue::waiting);
+      List<JobQueue> jobs = analysts.get(i);
+      int[] jobShares = Shares.of(shares[i], jobs.stream().map(queue::claim).toList());
       for (int j = 0; j < jobShares.length; j++) {
         if (jobs.get(j).held > jobShares[j]) {
           shrink(jobs.get(j), jobs.get(j).held - jobShares[j]);
         }
       }
     }
-  }
-
-  /**
-   * Max-min fair shares in whole slots. What does not divide evenly stays with those who hold the
-   * most, so that no slot moves between equals.
-   */
-  static <T> int[] shares(
-      int slots, List<T> claims, ToIntFunction<T> held, ToIntFunction<T> waiting) {
-    int[] demand =
-        claims.stream()
-            .mapToInt(each -> held.applyAsInt(each) + waiting.applyAsInt(each))
-            .toArray();
-    int level = 0;
-    for (int step = Integer.highestOneBit(slots); step > 0; step /= 2) {
-      int higher = level + step;
-      if (Arrays.stream(demand).mapToLong(each -> Math.min(each, higher)).sum() <= slots) {
-        level = higher;
-      }
-    }
-    int even = level;
-    int[] shares = Arrays.stream(demand).map(each -> Math.min(each, even)).toArray();
-    IntStream.range(0, demand.length)
-        .filter(i -> demand[i] > even)
-        .boxed()
-        .sorted(Comparator.comparingInt(i -> -held.applyAsInt(claims.get(i))))
-        .limit(slots - Arrays.stream(shares).sum())
-        .forEach(i -> shares[i]++);
-    return shares;
   }
 
   private void shrink(JobQueue job, int excess) {

@@ -83,6 +83,7 @@ final class Workforce {
       proxy.drain("there is no work");
       update(proxy);
     }
+    queue.tick();
     preemption.rebalance(fleet.capacity(alive()));
     if (term.since(reviewedAtMs) >= REVIEW_MS) {
       budgets.worked(queue.held() * term.since(reviewedAtMs));

@@ -1,0 +1,75 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.BO;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.ToWorker;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** With ten slots, a head start lasts for ten seconds of slot time. */
+class HeadStartTest {
+  private final Rig rig = new Rig(10);
+  private final String big = rig.submit(ANA, stage(1000));
+  private final List<ScriptedWorker> workers = Stream.generate(rig::dial).limit(10).toList();
+
+  @BeforeEach
+  void bigJobHoldsEverySlot() {
+    rig.passSeconds(2);
+    assertThat(running(big)).isEqualTo(10);
+  }
+
+  private int running(String job) {
+    return rig.status(job).stages().getFirst().running();
+  }
+
+  /** Lets time pass while workers yield when asked. */
+  private void passTenths(int tenths) {
+    for (int i = 0; i < tenths; i++) {
+      rig.pass(Duration.ofMillis(100));
+      for (ScriptedWorker worker : workers) {
+        if (worker.inbox.removeIf(ToWorker::hasYield)) {
+          worker.commit(Commit.Kind.YIELDED, worker.position);
+        }
+      }
+    }
+  }
+
+  @Test
+  void smallJobGetsMoreThanItsShareUntilItProvesLong() {
+    String small = rig.submit(BO, stage(7));
+    passTenths(1);
+    assertThat(running(small)).isEqualTo(7);
+    passTenths(20);
+    assertThat(running(small)).isEqualTo(5);
+    assertThat(running(big)).isEqualTo(5);
+  }
+
+  @Test
+  void jobOfManyTasksGetsOnlyItsShare() {
+    String wide = rig.submit(BO, stage(12));
+    passTenths(1);
+    assertThat(running(wide)).isEqualTo(5);
+  }
+
+  @Test
+  void streamOfSmallJobsEarnsNoMoreThanAnEvenShare() {
+    int heldByBig = 0;
+    for (int i = 0; i < 200; i++) {
+      String small = rig.submit(BO, stage(8));
+      for (int tenth = 0; tenth < 8; tenth++) {
+        passTenths(1);
+        heldByBig += running(big);
+      }
+      rig.request(number -> new Event.Cancel(number, BO, small));
+      workers.forEach(ScriptedWorker::beat);
+    }
+    assertThat(heldByBig / 1600.0).isGreaterThan(4.5);
+  }
+}
