@@ -66,6 +66,7 @@ final class Hub {
             usual.idleTimeout(),
             usual.dialTimeout(),
             usual.stuckAfter(),
+            usual.headStart(),
             usual.reservation(),
             usual.history(),
             usual.maxHistory(),
