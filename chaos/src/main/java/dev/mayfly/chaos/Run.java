@@ -77,7 +77,7 @@ final class Run {
 
   private Rig rig(LocalCluster cluster, Load load, Recorder history, long ownSeed) {
     return new Rig(
-        cluster, folder.resolve("cluster"), load.jobs(), history, new Random(ownSeed), this::say);
+        cluster, folder.resolve("cluster"), load, history, new Random(ownSeed), this::say);
   }
 
   /** Goes on for the scenario's duration, and until every fault has had a turn. */

@@ -143,12 +143,13 @@ final class Scenario {
   }
 
   private void storage() throws IOException {
-    spec.lifetime(Duration.ofSeconds(20));
-    longestTask = Duration.ofSeconds(10);
+    spec.lifetime(Duration.ofSeconds(12));
+    longestTask = Duration.ofSeconds(16);
     breakStorage();
-    StorageFaults objects = new StorageFaults();
-    series.add(Stream.of(StorageFaults.Damage.values()).map(objects::damage).toList());
-    expect("roll-backs for .routed", "roll-backs for .csv", "checkpoints corrupted");
+    for (StorageFaults.Damage damage : StorageFaults.Damage.values()) {
+      series.add(List.of(StorageFaults.damage(damage)));
+    }
+    expect("roll-backs for .routed", "roll-backs for .csv", "roll-backs for .state");
   }
 
   private void breakStorage() throws IOException {
@@ -172,12 +173,12 @@ final class Scenario {
     duration = Duration.ofSeconds(50);
     makeZombies();
     breakStorage();
-    StorageFaults objects = new StorageFaults();
     series.add(
         List.of(
-            objects.damage(StorageFaults.Damage.INTERMEDIATE_LOST),
-            objects.damage(StorageFaults.Damage.INTERMEDIATE_CORRUPT)));
-    series.add(List.of(WorkerFaults::killPlatform, WorkerFaults::killHost));
+            StorageFaults.damage(StorageFaults.Damage.INTERMEDIATE_LOST),
+            StorageFaults.damage(StorageFaults.Damage.INTERMEDIATE_CORRUPT)));
+    series.add(
+        List.of(WorkerFaults::killPlatform, WorkerFaults::killHost, WorkerFaults::cutOffAll));
     series.add(
         List.of(
             SchedulerFaults::killLeader,

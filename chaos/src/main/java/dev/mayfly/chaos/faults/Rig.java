@@ -3,7 +3,7 @@ package dev.mayfly.chaos.faults;
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.Recorder;
 import dev.mayfly.chaos.load.Crew;
-import dev.mayfly.chaos.load.Jobs;
+import dev.mayfly.chaos.load.Load;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.cluster.NodeStatus;
 import dev.mayfly.cluster.Role;
@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 public record Rig(
     LocalCluster cluster,
     Path folder,
-    Jobs jobs,
+    Load load,
     Recorder history,
     Random random,
     Consumer<String> progress) {

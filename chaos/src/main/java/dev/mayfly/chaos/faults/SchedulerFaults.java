@@ -1,7 +1,7 @@
 package dev.mayfly.chaos.faults;
 
 import dev.mayfly.chaos.check.Checker;
-import dev.mayfly.chaos.history.Event;
+import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.cluster.LocalCluster;
@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Future;
 
 /** Faults of the schedulers' processes and disks. Each ends with all three members caught up. */
 public final class SchedulerFaults {
@@ -68,8 +69,7 @@ public final class SchedulerFaults {
     String c = followers.getLast();
     String a = MEMBERS.stream().filter(m -> !followers.contains(m)).findFirst().orElseThrow();
     cluster.kill(c);
-    int before = rig.jobs().all().size();
-    rig.await("a job to be acknowledged without " + c, () -> rig.jobs().all().size() > before + 1);
+    rig.await("a job to be acknowledged without " + c, submit(rig)::isDone);
     rig.strike(
         "forgetful majority",
         "%s stopped, %s rolled back, %s behind".formatted(a, b, c),
@@ -103,10 +103,18 @@ public final class SchedulerFaults {
   public static void diskUnderReserve(Rig rig, ClusterSpec withHugeReserve)
       throws IOException, InterruptedException {
     rig.strike("disks under their reserve", "all members", () -> restartWith(rig, withHugeReserve));
+    Future<?> job = submit(rig);
     rig.rest(4000, 5000);
+    if (job.isDone()) {
+      throw new IOException("a job was accepted on a disk that is under its reserve");
+    }
     restartWith(rig, rig.cluster().spec());
-    rig.history().add(new Event.Counted("whole cluster killed", 2));
+    rig.await("the job that was put off", job::isDone);
     awaitCaughtUp(rig);
+  }
+
+  private static Future<?> submit(Rig rig) {
+    return rig.load().order(Work.Kind.SHUFFLE, rig.random().nextLong());
   }
 
   private static void restartWith(Rig rig, ClusterSpec spec) throws IOException {

@@ -9,7 +9,6 @@ import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.protocol.Layout;
-import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.NoSuchObjectException;
@@ -27,8 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Faults of storage nodes, and of single objects. */
@@ -44,11 +42,13 @@ public final class StorageFaults {
   private static final String NODE = "storage-1";
 
   /** The work that a job must have ahead of it, so that damage comes well before its seal. */
-  private static final double SAFE_MARGIN_MILLIS = 2500;
+  private static final double SAFE_MARGIN_MILLIS = 8000;
 
-  private static final int RECENT_JOBS = 30;
+  private static final Duration POLL = Duration.ofMillis(200);
 
-  private final Set<String> damagedJobs = ConcurrentHashMap.newKeySet();
+  private static final int TRIES = 3;
+
+  private StorageFaults() {}
 
   /** What can happen to the objects of a running job. */
   public enum Damage {
@@ -86,39 +86,44 @@ public final class StorageFaults {
     cluster.start(NODE);
   }
 
-  /** Damages the objects of the next job that has any. Each job is damaged at most once. */
-  public Rig.Fault damage(Damage damage) {
-    return rig -> rig.await("a job for " + damage.label, () -> damageAnyJob(rig, damage));
+  /** Damages the objects of a job of its own, and tries another if none of them was needed. */
+  public static Rig.Fault damage(Damage damage) {
+    return rig -> {
+      for (int tries = 0; tries < TRIES; tries++) {
+        Future<Jobs.Known> job = rig.load().order(damage.kind, rig.random().nextLong());
+        rig.await("a job to damage", job::isDone);
+        if (rollsBack(rig, job.resultNow(), damage)) {
+          return;
+        }
+      }
+    };
   }
 
-  private boolean damageAnyJob(Rig rig, Damage damage) throws IOException, InterruptedException {
+  private static boolean rollsBack(Rig rig, Jobs.Known job, Damage damage)
+      throws IOException, InterruptedException {
     MayflyClient client = rig.cluster().client();
-    for (Jobs.Known job : rig.jobs().all().reversed().stream().limit(RECENT_JOBS).toList()) {
-      if (job.work().kind() != damage.kind
-          || job.work().rows().getFirst() < SAFE_MARGIN_MILLIS
-          || damagedJobs.contains(job.id())) {
-        continue;
-      }
+    boolean damaged = false;
+    while (true) {
       List<String> keys =
           client.store().list(Layout.jobFolder(job.id())).stream()
               .map(ObjectInfo::key)
               .filter(key -> key.endsWith(damage.extension))
               .toList();
-      if (!keys.isEmpty() && isFarFromSeal(client.api().status(job.id()), job.work(), damage)) {
-        damagedJobs.add(job.id());
+      JobStatus status = client.api().status(job.id(), POLL);
+      if (status.state().ended() || status.counts().rollbacks() > 0) {
+        return status.counts().rollbacks() > 0;
+      }
+      if (!damaged && !keys.isEmpty() && isFarFromSeal(status, job.work(), damage)) {
+        damaged = true;
         rig.strike(damage.label, "job " + job.id(), () -> spoil(rig, keys, damage));
-        return true;
       }
     }
-    Thread.sleep(200);
-    return false;
   }
 
   /** Output that is lost after the last check before the seal is beyond the promises. */
   private static boolean isFarFromSeal(JobStatus job, Work work, Damage damage) {
-    double left = job.stages().isEmpty() ? 0 : 1 - job.stages().getFirst().done();
-    return job.state() == JobState.RUNNING
-        && left * work.totalRows() > (damage == Damage.OUTPUT_LOST ? SAFE_MARGIN_MILLIS * 2 : 500);
+    double left = 1 - job.stages().getFirst().done();
+    return damage != Damage.OUTPUT_LOST || left * work.totalRows() > SAFE_MARGIN_MILLIS;
   }
 
   private static void spoil(Rig rig, List<String> keys, Damage damage) throws IOException {

@@ -10,6 +10,7 @@ import dev.mayfly.protocol.Tickets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -23,6 +24,12 @@ public final class WorkerFaults {
   /** Hits one worker that is in the middle of a task. */
   public static Rig.Fault hit(FaultKind kind) {
     return rig -> rig.await("a worker to " + kind.label(), () -> inject(rig, Injection.any(kind)));
+  }
+
+  /** Cuts every worker off for so long that leases end even if the leader changes meanwhile. */
+  public static void cutOffAll(Rig rig) throws IOException, InterruptedException {
+    Injection cut = Injection.all(FaultKind.CUT_RESET).lasting(Duration.ofSeconds(9));
+    rig.await("workers to cut off", () -> inject(rig, cut));
   }
 
   static boolean inject(Rig rig, Injection injection) {

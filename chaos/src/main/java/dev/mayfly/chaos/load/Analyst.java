@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /**
  * Submits one job at a time and follows it to its end. Some keys are sent several times at once or
@@ -50,8 +51,21 @@ final class Analyst implements Crew.Round {
 
   @Override
   public void run() throws IOException, InterruptedException {
+    Work.Kind[] kinds = Work.Kind.values();
+    // A quarter of the analysts have only short tasks, so that commits never stop for long.
+    boolean longTask = number % 4 != 3 && (round == 0 || random.nextBoolean());
+    run(draw(kinds[(number + round) % kinds.length], longTask), _ -> {});
+  }
+
+  /** Runs a first job, whose first task is as long as any. */
+  void runLong(Work.Kind kind, Consumer<Jobs.Known> accepted)
+      throws IOException, InterruptedException {
+    run(draw(kind, true), accepted);
+  }
+
+  private void run(Work work, Consumer<Jobs.Known> accepted)
+      throws IOException, InterruptedException {
     String key = shared.run() + "-" + number + "-" + round;
-    Work work = draw();
     Submission submission = prepare(key, work);
     // The first job of each analyst is left alone, so that every kind of long job runs through.
     boolean cancel = round > 0 && random.nextInt(6) == 0;
@@ -62,7 +76,9 @@ final class Analyst implements Crew.Round {
       return;
     }
     String id = job.get().id();
-    shared.jobs().add(new Jobs.Known(key, id, submission.output(), work));
+    Jobs.Known known = new Jobs.Known(key, id, submission.output(), work);
+    shared.jobs().add(known);
+    accepted.accept(known);
     if (cancel) {
       // Around the job's length, so that some cancels race the seal.
       Thread.sleep(random.nextInt(work.rows().getFirst() + SHORT_TASK_MILLIS));
@@ -75,18 +91,16 @@ final class Analyst implements Crew.Round {
     }
   }
 
-  /** A quarter of the analysts have only short tasks, so that commits never stop for long. */
-  private Work draw() {
+  private Work draw(Work.Kind kind, boolean longTask) {
     List<Integer> rows = new ArrayList<>();
     for (int tasks = random.nextInt(2, 6); tasks > 0; tasks--) {
       rows.add(random.nextInt(SHORT_TASK_MILLIS / 6, SHORT_TASK_MILLIS));
     }
-    if (number % 4 != 3 && (round == 0 || random.nextBoolean())) {
+    if (longTask) {
       int longest = (int) shared.longestTask().toMillis();
       rows.set(0, round == 0 ? longest : random.nextInt(longest / 3, longest));
     }
-    Work.Kind[] kinds = Work.Kind.values();
-    return new Work(kinds[(number + round) % kinds.length], random.nextLong(), rows);
+    return new Work(kind, random.nextLong(), rows);
   }
 
   private Submission prepare(String key, Work work) throws IOException {

@@ -4,15 +4,15 @@ import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.Recorder;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 
-/** Threads that each repeat a round until told to stop. Started and stopped by one thread. */
+/** Threads that each repeat a round until told to stop. Thread-safe. */
 public final class Crew {
   private static final Duration UNWINDING = Duration.ofSeconds(5);
 
   private final Recorder history;
-  private final List<Thread> threads = new ArrayList<>();
+  private final List<Thread> threads = new CopyOnWriteArrayList<>();
   private volatile boolean stopping;
   private volatile boolean abandoned;
 
@@ -27,14 +27,22 @@ public final class Crew {
 
   /** Runs a round at least once. A failure ends the thread, and fails the run. */
   public void repeat(String name, Round round) {
+    once(
+        name,
+        () -> {
+          do {
+            round.run();
+          } while (!stopping);
+        });
+  }
+
+  void once(String name, Round round) {
     threads.add(Thread.ofPlatform().daemon().name(name).start(() -> work(name, round)));
   }
 
   private void work(String name, Round round) {
     try {
-      do {
-        round.run();
-      } while (!stopping);
+      round.run();
     } catch (IOException | InterruptedException | RuntimeException e) {
       if (!abandoned) {
         history.add(new Event.Broke(history.now(), name + ": " + e));

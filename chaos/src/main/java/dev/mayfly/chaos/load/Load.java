@@ -3,6 +3,7 @@ package dev.mayfly.chaos.load;
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.Event.Verb;
 import dev.mayfly.chaos.history.Recorder;
+import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.Profile;
@@ -17,7 +18,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Analysts and readers at work on one cluster, which they know only by their profiles. */
 public final class Load implements AutoCloseable {
@@ -31,6 +35,7 @@ public final class Load implements AutoCloseable {
 
   private final List<MayflyClient> clients = new ArrayList<>();
   private final Semaphore questions = new Semaphore(OPEN_QUESTIONS);
+  private final AtomicInteger orders = new AtomicInteger();
   private final Shared shared;
   private final Crew analysts;
   private final Crew watchers;
@@ -74,6 +79,18 @@ public final class Load implements AutoCloseable {
   /** The jobs so far. */
   public Jobs jobs() {
     return shared.jobs();
+  }
+
+  /**
+   * Has one more analyst submit a long job of a kind, for a fault to aim at. The job is followed
+   * and checked like any other.
+   */
+  public Future<Jobs.Known> order(Work.Kind kind, long seed) {
+    CompletableFuture<Jobs.Known> accepted = new CompletableFuture<>();
+    int number = clients.size() + orders.getAndIncrement();
+    Analyst analyst = new Analyst(number, clients.getFirst(), shared, new SplittableRandom(seed));
+    analysts.once("analyst " + number, () -> analyst.runLong(kind, accepted::complete));
+    return accepted;
   }
 
   private void poll(SplittableRandom random) throws IOException, InterruptedException {
