@@ -64,7 +64,7 @@ final class StormJob {
     String hash = HexFormat.of().formatHex(Hashes.sha256().digest(bytes));
     String name = Layout.uploadName(hash);
     client.store().put(Layout.jobFolder(id()) + name, bytes);
-    return new SubmitRequest.Stored(name, 0, bytes.length, hash);
+    return new SubmitRequest.Stored(name, 0, bytes.length, hash, Hashes.crc32c(bytes));
   }
 
   String id() {

@@ -132,7 +132,7 @@ final class Parts {
     long offset = 0;
     for (byte[] array : arrays) {
       String hash = Objects.requireNonNull(hashes.get(array));
-      stored.put(hash, new Stored(name, offset, array.length, hash));
+      stored.put(hash, new Stored(name, offset, array.length, hash, Hashes.crc32c(array)));
       offset += array.length;
     }
   }

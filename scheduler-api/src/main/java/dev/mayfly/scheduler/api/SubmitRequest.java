@@ -20,8 +20,13 @@ public record SubmitRequest(
   /** Bytes, either {@code inline} or {@code stored}. */
   public record Part(byte @Nullable [] inline, @Nullable Stored stored) {}
 
-  /** A range of an object in the job's folder, with the range's SHA-256 in hexadecimal. */
-  public record Stored(String name, long offset, long length, String sha256) {}
+  /**
+   * A range of an object in the job's folder, with the range's SHA-256 in hexadecimal.
+   *
+   * @param crc32c unsigned; if given, workers check it instead of the hash, which is cheaper
+   */
+  public record Stored(
+      String name, long offset, long length, String sha256, @Nullable Long crc32c) {}
 
   /** A column of the output. */
   public record Column(String name, String type) {}

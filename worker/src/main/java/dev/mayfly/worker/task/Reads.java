@@ -13,10 +13,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.SequencedSet;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +38,11 @@ final class Reads {
   private final Activity activity;
   private final Set<Stream> open = ConcurrentHashMap.newKeySet();
 
-  /** The latest reads that have a checksum, but have not reached it. Guarded by itself. */
-  private final SequencedSet<Range> suspects = new LinkedHashSet<>();
+  /**
+   * The latest reads that have a checksum, but have not reached it. Guarded by itself. A range is
+   * no key, since a record's first hashCode costs a cold JVM 10 ms.
+   */
+  private final SequencedMap<Checksum, Range> suspects = new LinkedHashMap<>();
 
   Reads(ObjectStore store, String jobFolder, Activity activity) {
     this.store = store;
@@ -63,7 +66,8 @@ final class Reads {
   }
 
   private Range range(Slice slice) {
-    Checksum checksum = Checksum.sha256(slice.getSha256());
+    Checksum checksum =
+        slice.hasCrc32C() ? Checksum.crc32c(slice.getCrc32C()) : Checksum.sha256(slice.getSha256());
     return new Range(
         jobFolder + slice.getName(), slice.getOffset(), slice.getLength(), null, checksum);
   }
@@ -84,9 +88,9 @@ final class Reads {
     open.add(stream);
     if (!range.checksum().equals(Checksum.NONE)) {
       synchronized (suspects) {
-        suspects.addLast(range);
+        suspects.putLast(range.checksum(), range);
         if (suspects.size() > MOST_SUSPECTS) {
-          suspects.removeFirst();
+          suspects.pollFirstEntry();
         }
       }
     }
@@ -100,7 +104,7 @@ final class Reads {
   void verifyUnfinished() throws IOException {
     List<Range> ranges;
     synchronized (suspects) {
-      ranges = new ArrayList<>(suspects);
+      ranges = new ArrayList<>(suspects.values());
     }
     for (Range range : ranges) {
       verify(range);
@@ -178,7 +182,7 @@ final class Reads {
         }
         verified = true;
         synchronized (suspects) {
-          suspects.remove(range);
+          suspects.remove(range.checksum());
         }
       }
       return count;

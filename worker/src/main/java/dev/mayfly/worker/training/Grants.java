@@ -49,6 +49,7 @@ public final class Grants {
         Slice.newBuilder()
             .setName(name)
             .setLength(bytes.length)
+            .setCrc32C((int) Hashes.crc32c(bytes))
             .setSha256(ByteString.copyFrom(hash));
     return Blob.newBuilder().setStored(slice).build();
   }

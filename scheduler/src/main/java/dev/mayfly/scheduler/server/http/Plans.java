@@ -129,14 +129,18 @@ final class Plans {
     check(
         stored.offset() >= 0 && stored.length() >= 0 && stored.offset() + stored.length() >= 0,
         field + ".stored has a negative or overflowing range");
-    return Blob.newBuilder()
-        .setStored(
-            Slice.newBuilder()
-                .setName(stored.name())
-                .setOffset(stored.offset())
-                .setLength(stored.length())
-                .setSha256(ByteString.copyFrom(HexFormat.of().parseHex(stored.sha256()))))
-        .build();
+    Slice.Builder slice =
+        Slice.newBuilder()
+            .setName(stored.name())
+            .setOffset(stored.offset())
+            .setLength(stored.length())
+            .setSha256(ByteString.copyFrom(HexFormat.of().parseHex(stored.sha256())));
+    Long crc32c = stored.crc32c();
+    if (crc32c != null) {
+      check(crc32c >>> 32 == 0, field + ".stored.crc32c must be from 0 to 4294967295");
+      slice.setCrc32C(crc32c.intValue());
+    }
+    return Blob.newBuilder().setStored(slice).build();
   }
 
   private static boolean matches(Pattern pattern, @Nullable String text) {
