@@ -9,7 +9,7 @@ import dev.mayfly.api.task.TaskContext;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.zip.CRC32C;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** Holds its worker for one pause a position, then writes what it saw of its payload and range. */
@@ -29,8 +29,9 @@ final class StormTask implements ResumableTask {
     return task + "," + payloadChecksum + "," + steps;
   }
 
+  /** Not the CRC-32C that the engine itself checks. */
   static long checksum(byte[] payload) {
-    CRC32C checksum = new CRC32C();
+    CRC32 checksum = new CRC32();
     checksum.update(payload);
     return checksum.getValue();
   }

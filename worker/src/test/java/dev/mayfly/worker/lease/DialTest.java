@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.HeartbeatAck;
 import dev.mayfly.proto.Redirect;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.worker.lease.Action.Dial;
@@ -63,6 +64,21 @@ class DialTest {
     rig.welcome();
     assertThat(rig.sent(FromWorker::hasHello).getLast().getHello().getLease().getToken()).isOne();
     assertThat(rig.all(Action.Stop.class)).isEmpty();
+  }
+
+  @Test
+  void reportsEachWaitForAnAcknowledgementOnceEvenIfItWasInVain() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.answersHeartbeats = false;
+    rig.await(Action.Send.class);
+    rig.pass(ofMillis(30));
+    rig.receive(ToWorker.newBuilder().setHeartbeatAck(HeartbeatAck.getDefaultInstance()));
+    rig.await(Dial.class);
+    rig.welcome().await(Action.Send.class);
+
+    assertThat(rig.sent(FromWorker::hasHeartbeat))
+        .extracting(message -> message.getHeartbeat().getRoundTripMicros())
+        .containsExactly(0L, 30_000L, 0L, 2_000_000L);
   }
 
   @Test

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.Failure.Cause;
 import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.Slice;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.storage.MemoryStore;
@@ -76,6 +78,18 @@ class AttemptTest {
     store.put(key, new byte[50_000]);
     assertLost(failure(grant), key);
     assertLost(failure(grants.again(grant)), key);
+  }
+
+  @Test
+  void aPayloadWithNoCrcIsCheckedByItsHash() throws Exception {
+    Slice slice = grants.stored(noise(50_000)).getStored().toBuilder().clearCrc32C().build();
+    Grant.Builder grant = grants.of(Scripted.once(_ -> {}), 0, 1);
+    grant.setPayload(Blob.newBuilder().setStored(slice));
+    store.put(FOLDER + slice.getName(), new byte[50_000]);
+    assertLost(failure(grant), FOLDER + slice.getName());
+
+    store.put(FOLDER + slice.getName(), noise(50_000));
+    assertThat(finish(grants.again(grant)).getPosition()).isOne();
   }
 
   @Test
