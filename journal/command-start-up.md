@@ -22,7 +22,10 @@ they compare only roughly.
 | The same with C1 only | 0.76-0.86, for a third less CPU |
 | Cache, failing before any request because the cluster is down | 0.26-0.35 |
 
-C1 alone was not kept: it gained no wall time, and `put` and `submit` hash gigabytes.
+C1 alone gained no wall time. But the cache also replays its recorded compilations at start-up, and
+turning that off as well took `jobs` from 1.3 to 0.65 CPU-seconds (three runs each, with two further
+flags that were not kept). That matters on two cores, so the script does both, except for `put`,
+`get`, `submit` and `sql`, which hash gigabytes or plan queries.
 
 The aim is missed. A class-load log shows that picocli is not in the cache at all, and takes about
 0.2 s of a 0.64 s run. The likely reason is its old class-file version. Much of the rest is method
