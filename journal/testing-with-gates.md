@@ -38,6 +38,15 @@ the system does not promise:
   "wait until the job is cleaned up" was true before the first sweep, which then took the late object.
   The JAR is now padded. That also showed that no test had fetched a JAR from storage.
 
+On two shared cores, a sixth failed in the fixture: it asked a scheduler that had just started for its
+status once, with a short timeout. It now asks until it gets an answer.
+
+## Can they fail?
+
+In a scratch copy I took out the lease check on commits, and let finished consumers keep their results
+after a roll-back. All seven tests aimed at those rules failed: three zombies, the dial with the wrong
+secret, and the three randomly routed jobs, whose output had the wrong ids.
+
 ## A limit that the tests record
 
 The check before the seal compares sizes. Unsealed output that is deleted or cut short is computed

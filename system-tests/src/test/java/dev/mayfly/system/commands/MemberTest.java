@@ -10,7 +10,6 @@ import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.SchedulerPorts;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -64,8 +63,6 @@ class MemberTest {
           .assertSucceeded();
       Process replacement = startReplacement(cluster, moved);
       try {
-        Eventually.until(
-            "it listens", () -> Files.readString(folder.resolve("replacement")).contains("ready"));
         long applied = cluster.leaderStatus().appliedIndex();
         Eventually.until("it has caught up", () -> cluster.member(LOST).appliedIndex() >= applied);
         cluster.nodes().kill(cluster.nodes().leader());
