@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A socket that carries HTTP/1.1 requests one after another, for one thread at a time. */
 final class HttpConnection {
@@ -38,7 +39,8 @@ final class HttpConnection {
     this.out = layered.getOutputStream();
   }
 
-  void send(String head, byte[] body, int length, int stallMillis) throws IOException {
+  /** Sends a request, and counts a large body as it leaves. */
+  void send(String head, byte[] body, int length, int stallMillis, AtomicLong sentBytes) throws IOException {
     byte[] headBytes = head.getBytes(ISO_8859_1);
     if (length <= SMALL_BYTES) {
       byte[] whole = Arrays.copyOf(headBytes, headBytes.length + length);
@@ -53,6 +55,7 @@ final class HttpConnection {
       for (int sent = 0, slice; sent < length; sent += slice) {
         slice = Math.min(SLICE_BYTES, length - sent);
         out.write(body, sent, slice);
+        sentBytes.addAndGet(slice);
         writeDeadlineNanos = System.nanoTime() + stallMillis * 1_000_000L;
       }
     } catch (IOException e) {

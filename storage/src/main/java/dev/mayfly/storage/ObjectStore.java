@@ -46,6 +46,11 @@ public interface ObjectStore {
   /** Discards the parts of unfinished uploads whose keys start with the prefix. */
   void abortUploads(String prefix) throws IOException;
 
+  /** Grows while large writes are on their way, which tells a slow write from a hung one. */
+  default long sentBytes() {
+    return 0;
+  }
+
   /** An object being written. It appears on {@link #commit}; closing it first discards it. */
   abstract class Upload extends OutputStream {
     /** Makes the object durable and visible. */

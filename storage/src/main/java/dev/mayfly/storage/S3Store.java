@@ -58,6 +58,11 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public long sentBytes() {
+    return transport.sentBytes();
+  }
+
+  @Override
   public void put(String key, byte[] bytes) throws IOException {
     transport.call(new S3Request("PUT", Keys.check(key)).data(bytes, bytes.length));
   }

@@ -29,6 +29,7 @@ final class S3Transport {
 
   private final AtomicLong reads = new AtomicLong();
   private final AtomicLong writes = new AtomicLong();
+  private final AtomicLong sentBytes = new AtomicLong();
   private @Nullable SSLContext tls;
 
   /** A finished exchange. For a streamed one, the body is still to be read from the reply. */
@@ -50,6 +51,10 @@ final class S3Transport {
 
   RequestCounts requests() {
     return new RequestCounts(reads.get(), writes.get());
+  }
+
+  long sentBytes() {
+    return sentBytes.get();
   }
 
   /** Sends a request and reads its whole answer. */
@@ -153,7 +158,7 @@ final class S3Transport {
     count(request);
     try {
       connection.setReadTimeout(stallMillis + request.workMillis);
-      connection.send(head(endpoint, request), request.body, request.bodyLength, stallMillis);
+      connection.send(head(endpoint, request), request.body, request.bodyLength, stallMillis, sentBytes);
       return new Reply(endpoint, connection, request.method.equals("HEAD"));
     } catch (IOException | RuntimeException e) {
       connection.close();

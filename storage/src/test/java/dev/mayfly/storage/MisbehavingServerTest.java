@@ -11,7 +11,9 @@ import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
+import java.util.concurrent.FutureTask;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -100,6 +102,29 @@ class MisbehavingServerTest {
         spread.put("k", new byte[32 << 20]);
       }
       assertThat(spread.requests().writes()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void aWriteShowsProgressBeforeItIsAnswered() throws Exception {
+    byte[] bytes = new byte[32 << 20];
+    try (var slow = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        var writer = client(Duration.ofSeconds(30), slow.getLocalPort())) {
+      var put =
+          new FutureTask<>(
+              () -> {
+                writer.put("k", bytes);
+                return true;
+              });
+      Thread.startVirtualThread(put);
+      try (Socket socket = slow.accept()) {
+        socket.getInputStream().skipNBytes(1 << 20);
+        assertThat(writer.sentBytes()).isBetween(1L, bytes.length - 1L);
+        socket.getInputStream().skipNBytes(bytes.length - (1 << 20));
+        socket.getOutputStream().write("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8));
+        assertThat(put.get()).isTrue();
+      }
+      assertThat(writer.sentBytes()).isEqualTo(bytes.length);
     }
   }
 

@@ -94,7 +94,9 @@ public final class NightBench implements Callable<Integer> {
       check(bed, idle);
       check(bed, night);
       Thread.sleep(IDLE_WATCH);
-      new SmallJobs(idle, night).addTo(report);
+      SmallJobs small = new SmallJobs(idle, night);
+      small.explainSlowest(bed.client().api());
+      small.addTo(report);
       addSharing(report, watch, night);
       report.atLeast("submits refused, then retried", 1, analysts.refusals());
       report.atMost(

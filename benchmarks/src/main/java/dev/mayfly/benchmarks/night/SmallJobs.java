@@ -4,6 +4,11 @@ import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.night.Analysts.Finished;
 import dev.mayfly.benchmarks.night.NightPlan.Arrival;
 import dev.mayfly.benchmarks.night.NightPlan.Size;
+import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.scheduler.api.JobStatus;
+import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,6 +17,7 @@ import java.util.stream.Collectors;
 /** Compares the night's small jobs with the same jobs on an idle cluster. */
 final class SmallJobs {
   private static final double GOAL = 2;
+  private static final int EXPLAINED = 20;
 
   private final Map<Arrival, Double> idleSeconds;
   private final List<Finished> all;
@@ -27,6 +33,28 @@ final class SmallJobs {
         report,
         "small jobs in the burst",
         all.stream().filter(job -> job.arrival().inBurst()).toList());
+  }
+
+  /** Says where the time of the most delayed ones went. */
+  void explainSlowest(SchedulerApi api) throws IOException {
+    Comparator<Finished> bySlowdown = Comparator.comparingDouble(job -> job.seconds() / idle(job));
+    for (Finished job : all.stream().sorted(bySlowdown.reversed()).limit(EXPLAINED).toList()) {
+      JobStatus status = job.status();
+      List<Attempt> attempts = api.attempts(status.id());
+      long lastGrant = attempts.stream().mapToLong(Attempt::startedAt).max().orElse(0);
+      long lastEnd = attempts.stream().mapToLong(Attempt::endedAt).max().orElse(0);
+      Report.progress(
+          "small job at %.1f s: %.2f s (idle %.2f) | ms: upload %d, to its last grant %d, run %d,"
+              + " publish %d | %s",
+          (double) job.arrival().at().toMillis() / 1000,
+          job.seconds(),
+          idle(job),
+          status.submittedAt() - status.reservedAt(),
+          lastGrant - status.submittedAt(),
+          lastEnd - lastGrant,
+          status.endedAt() - lastEnd,
+          attempts.stream().map(Attempt::ending).toList());
+    }
   }
 
   private void add(Report report, String name, List<Finished> jobs) {

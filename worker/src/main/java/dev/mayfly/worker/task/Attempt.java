@@ -214,9 +214,9 @@ public final class Attempt implements AutoCloseable {
     return position;
   }
 
-  /** Grows with every step, and every byte read or stored. */
+  /** Grows with every step, and every byte read or sent. */
   public long progress() {
-    return activity.progress();
+    return activity.progress() + sandbox.store().sentBytes();
   }
 
   /** Makes every later step, read and write fail. */
