@@ -52,6 +52,15 @@ class HeadStartTest {
   }
 
   @Test
+  void smallJobDoesNotWaitForASlotThatIsStillStarting() {
+    workers.getFirst().die();
+    assertThat(rig.invocations).hasSize(1);
+    String small = rig.submit(BO, stage(1));
+    passTenths(1);
+    assertThat(running(small)).isEqualTo(1);
+  }
+
+  @Test
   void jobOfManyTasksGetsOnlyItsShare() {
     String wide = rig.submit(BO, stage(12));
     passTenths(1);

@@ -40,7 +40,12 @@ final class FairQueue {
   }
 
   void tick() {
-    headStarts.tick(analysts.size());
+    headStarts.tick(analysts);
+  }
+
+  /** Whether a task with a head start has no worker. */
+  boolean urgent() {
+    return headStarts.firstWaiting().isPresent();
   }
 
   Shares.Claim claim(JobQueue queue) {
@@ -102,11 +107,7 @@ final class FairQueue {
 
   /** Removes the next task. There must be one. */
   JobQueue.Waiting take() {
-    JobQueue queue =
-        headStarts.jobs().stream()
-            .filter(each -> each.waiting() > 0)
-            .findFirst()
-            .orElseGet(this::neediest);
+    JobQueue queue = headStarts.firstWaiting().orElseGet(this::neediest);
     waitingAnalysts.remove(queue.analyst);
     countWaiting(queue.analyst, -1);
     return queue.take();

@@ -1,17 +1,17 @@
 package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.scheduler.core.state.Job;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Lets a job that may be small go before all others, until it has shown that it is not.
  *
- * <p>An analyst can have a few head starts at once, and earns them back at half an even share of
- * the slots. So over time they take at most half of the cluster, and cutting a big job into small
- * ones gains nothing.
+ * <p>The slot time is lent. An analyst may owe a few head starts' worth, and pays it back by
+ * holding less than half an even share. So over time head starts take at most half of the cluster,
+ * and cutting a big job into small ones gains nothing.
  */
 final class HeadStarts {
   /** Every unfinished task is taken to need this much more. */
@@ -28,7 +28,7 @@ final class HeadStarts {
   /** In order of arrival, with the slot time that each has used. */
   private final Map<JobQueue, Long> usedMs = new LinkedHashMap<>();
 
-  /** The slot time that each analyst has yet to earn back. It outlasts the analyst's jobs. */
+  /** The slot time that each analyst has yet to pay back. It outlasts the analyst's jobs. */
   private final Map<String, Double> owedMs = new HashMap<>();
 
   private long tickedAtMs;
@@ -38,9 +38,9 @@ final class HeadStarts {
     allowanceMs = Math.min(term.settings.headStart().toMillis(), 1000L * term.settings.slots());
   }
 
-  /** The jobs that have a head start, oldest first. */
-  Collection<JobQueue> jobs() {
-    return usedMs.keySet();
+  /** The oldest job that has a head start and a task waiting. */
+  Optional<JobQueue> firstWaiting() {
+    return usedMs.keySet().stream().filter(queue -> queue.waiting() > 0).findFirst();
   }
 
   boolean has(JobQueue queue) {
@@ -55,19 +55,31 @@ final class HeadStarts {
     }
   }
 
+  /** Gives back what the job has not used. */
   void end(JobQueue queue) {
-    usedMs.remove(queue);
+    Long used = usedMs.remove(queue);
+    if (used != null) {
+      owedMs.merge(queue.job.analyst(), (double) (used - allowanceMs), Double::sum);
+    }
   }
 
-  /** Counts the time since the last tick, in which this many analysts had jobs. */
-  void tick(int analysts) {
+  /** Counts the time since the last tick, given the analysts who have jobs. */
+  void tick(Map<String, FairQueue.Analyst> analysts) {
     long elapsedMs = term.since(tickedAtMs);
     tickedAtMs = term.nowMs();
     usedMs.replaceAll((queue, used) -> used + queue.held * elapsedMs);
-    usedMs.entrySet().removeIf(entry -> !fits(entry.getKey().job, entry.getValue()));
-    double earnedMs =
-        PART_OF_EVEN_SHARE * term.settings.slots() * elapsedMs / Math.max(analysts, owedMs.size());
-    owedMs.replaceAll((_, owed) -> owed - earnedMs);
+    usedMs.entrySet().stream()
+        .filter(entry -> !fits(entry.getKey().job, entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::end);
+    double modest =
+        PART_OF_EVEN_SHARE * term.settings.slots() / Math.max(analysts.size(), owedMs.size());
+    owedMs.replaceAll(
+        (name, owed) -> {
+          FairQueue.Analyst analyst = analysts.get(name);
+          return owed - Math.max(0, modest - (analyst == null ? 0 : analyst.held)) * elapsedMs;
+        });
     owedMs.values().removeIf(owed -> owed <= 0);
   }
 
