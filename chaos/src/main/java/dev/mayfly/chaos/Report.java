@@ -69,7 +69,7 @@ record Report(
 
   private static Target target(Checker.Failover failover) {
     return new Target(
-        "seconds from " + failover.fault() + " to the next commit",
+        "seconds from " + failover.fault() + " to " + failover.until(),
         FAILOVER_GOAL_SECONDS,
         failover.seconds(),
         failover.seconds() < FAILOVER_GOAL_SECONDS);

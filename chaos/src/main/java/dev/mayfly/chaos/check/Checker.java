@@ -21,8 +21,8 @@ public final class Checker {
   /** When each commit that counted was proposed. */
   private final long[] commits;
 
-  /** How long after a fault began the next task's commit reached a leader. */
-  public record Failover(String fault, String member, double seconds) {}
+  /** How long it took from a loss of the leader until something was so again. */
+  public record Failover(String fault, String until, double seconds) {}
 
   public Checker(History history, Trails trails) {
     this.history = history;
@@ -62,7 +62,7 @@ public final class Checker {
     return problems;
   }
 
-  /** One for each loss of the leader. The schedulers must share the history's clock. */
+  /** Times each loss of the leader. The schedulers must share the history's clock. */
   public List<Failover> failovers() {
     List<Failover> failovers = new ArrayList<>();
     for (Event.Fault fault : history.all(Event.Fault.class)) {
@@ -74,8 +74,12 @@ public final class Checker {
             .ifPresent(
                 at ->
                     failovers.add(
-                        new Failover(fault.kind(), fault.target(), (at - span.sent()) / 1e3)));
+                        new Failover(fault.kind(), "the next commit", (at - span.sent()) / 1e3)));
       }
+    }
+    for (Event.Rejoined back : history.all(Event.Rejoined.class)) {
+      double seconds = (back.span().answered() - back.span().sent()) / 1e3;
+      failovers.add(new Failover(back.fault(), "every worker's return", seconds));
     }
     return failovers;
   }

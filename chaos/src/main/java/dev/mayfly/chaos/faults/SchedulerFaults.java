@@ -1,14 +1,20 @@
 package dev.mayfly.chaos.faults;
 
 import dev.mayfly.chaos.check.Checker;
+import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.Profile;
+import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.cluster.NodeStatus;
 import dev.mayfly.cluster.Role;
 import dev.mayfly.scheduler.api.MemberStatus;
+import dev.mayfly.scheduler.api.WorkerStatus;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,13 +29,44 @@ public final class SchedulerFaults {
   private SchedulerFaults() {}
 
   public static void killLeader(Rig rig) throws IOException, InterruptedException {
-    rig.crash(Checker.LEADER_KILLED, rig.cluster().leader());
+    String leader = rig.cluster().leader();
+    depose(rig, Checker.LEADER_KILLED, leader, rig.cluster()::kill);
+    rig.cluster().start(leader);
     awaitCaughtUp(rig);
   }
 
   public static void pauseLeader(Rig rig) throws IOException, InterruptedException {
-    rig.freeze(Checker.LEADER_PAUSED, rig.cluster().leader());
+    String leader = rig.cluster().leader();
+    try {
+      depose(rig, Checker.LEADER_PAUSED, leader, rig.cluster()::pause);
+    } finally {
+      rig.cluster().resume(leader);
+    }
     awaitCaughtUp(rig);
+  }
+
+  /** Times the workers' return, and lets the next leader get ahead of the old one. */
+  private static void depose(Rig rig, String kind, String leader, NodeAction blow)
+      throws IOException, InterruptedException {
+    Profile admin = rig.cluster().profile();
+    long sent = rig.history().now();
+    rig.strike(kind, leader, () -> blow.apply(leader));
+    List<String> others = MEMBERS.stream().filter(member -> !member.equals(leader)).toList();
+    rig.await(
+        "the workers to reach a new leader",
+        () -> {
+          for (String member : others) {
+            if (describe(rig, member).filter(MemberStatus::leader).isPresent()) {
+              List<URI> url = List.of(rig.cluster().url(member));
+              Profile direct = new Profile(url, admin.token(), admin.environment());
+              return new SchedulerApi(direct, WaitLimits.DEFAULT, _ -> {})
+                  .workers().stream().allMatch(WorkerStatus::connected);
+            }
+          }
+          return false;
+        });
+    rig.history().add(new Event.Rejoined(rig.history().since(sent), kind));
+    rig.rest(1000, 2500);
   }
 
   public static void restartAll(Rig rig) throws IOException, InterruptedException {

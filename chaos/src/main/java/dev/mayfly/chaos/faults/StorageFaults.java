@@ -5,6 +5,7 @@ import dev.mayfly.chaos.jobs.ShuffleJob;
 import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.chaos.load.Jobs;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.profile.FaultKind;
@@ -131,11 +132,8 @@ public final class StorageFaults {
     keys.forEach(key -> rig.history().add(new Event.Damaged(rig.history().now(), key)));
     switch (damage) {
       case INTERMEDIATE_LOST, OUTPUT_LOST -> store.delete(keys);
-      case INTERMEDIATE_CORRUPT, STATE_CORRUPT -> {
-        for (String key : keys) {
-          flipBit(store, key);
-        }
-      }
+      case INTERMEDIATE_CORRUPT, STATE_CORRUPT ->
+          Parallel.map(keys, Parallel.TRANSFERS, key -> flipBit(store, key));
     }
     if (damage == Damage.STATE_CORRUPT) {
       // Only a task's next attempt reads its state.
@@ -144,15 +142,16 @@ public final class StorageFaults {
   }
 
   /** The bit is in the last digit of a line or of the state, so the object still parses. */
-  private static void flipBit(ObjectStore store, String key) throws IOException {
+  private static boolean flipBit(ObjectStore store, String key) throws IOException {
     byte[] bytes;
     try {
       bytes = store.get(key);
     } catch (NoSuchObjectException sweptMeanwhile) {
-      return;
+      return false;
     }
     bytes[bytes.length - 2] ^= 1;
     store.put(key, bytes);
+    return true;
   }
 
   /** Records the faults that the bundled store has drawn. It forgets them when it stops. */

@@ -81,6 +81,9 @@ public sealed interface Event {
   /** A fault that was carried out. The span is that of the signal or call that began it. */
   record Fault(Span span, String kind, String target) implements Event {}
 
+  /** From a loss of the leader until every holder of a lease was connected to the next one. */
+  record Rejoined(Span span, String fault) implements Event {}
+
   /** An object that is about to be deleted or corrupted on purpose. */
   record Damaged(long at, String key) implements Event {}
 

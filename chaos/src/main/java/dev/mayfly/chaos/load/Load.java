@@ -88,7 +88,9 @@ public final class Load implements AutoCloseable {
   public Future<Jobs.Known> order(Work.Kind kind, long seed) {
     CompletableFuture<Jobs.Known> accepted = new CompletableFuture<>();
     int number = clients.size() + orders.getAndIncrement();
-    Analyst analyst = new Analyst(number, clients.getFirst(), shared, new SplittableRandom(seed));
+    Analyst analyst =
+        new Analyst(
+            number, clients.get(number % clients.size()), shared, new SplittableRandom(seed));
     analysts.once("analyst " + number, () -> analyst.runLong(kind, accepted::complete));
     return accepted;
   }

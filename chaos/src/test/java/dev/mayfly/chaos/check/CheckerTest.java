@@ -189,7 +189,7 @@ class CheckerTest {
   void aFailoverRunsFromTheSignalToTheFirstCommitThatCounts() {
     story.events.add(new Event.Fault(new Event.Span(3900, 4100), Checker.LEADER_KILLED, "one"));
     assertThat(story.check().failovers())
-        .containsExactly(new Checker.Failover(Checker.LEADER_KILLED, "one", 4.1));
+        .containsExactly(new Checker.Failover(Checker.LEADER_KILLED, "the next commit", 4.1));
   }
 
   @Test
