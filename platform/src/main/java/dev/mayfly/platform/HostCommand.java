@@ -25,6 +25,11 @@ final class HostCommand implements Callable<Integer> {
   @Option(names = "--slots", description = "Invocations at once. Default: ${DEFAULT-VALUE}.")
   int slots = 2000;
 
+  @Option(
+      names = "--starts-at-once",
+      description = "Processes that may be starting up at once. Default: 0, for no limit.")
+  int startsAtOnce;
+
   @Parameters(
       arity = "1..*",
       paramLabel = "WORKER",
@@ -36,7 +41,11 @@ final class HostCommand implements Callable<Integer> {
     if (slots < 1) {
       throw new IllegalArgumentException("--slots must be at least 1");
     }
-    HostSettings settings = new HostSettings(name, folder, slots, worker, System.getenv());
+    if (startsAtOnce < 0) {
+      throw new IllegalArgumentException("--starts-at-once can't be negative");
+    }
+    HostSettings settings =
+        new HostSettings(name, folder, slots, startsAtOnce, worker, System.getenv());
     new Uplink(platform, settings, () -> System.out.println("ready " + name)).run();
     return 0;
   }

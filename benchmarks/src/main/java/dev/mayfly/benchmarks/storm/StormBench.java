@@ -39,6 +39,13 @@ public final class StormBench implements Callable<Integer> {
       description = "Default: 1,000 or what the machine holds; with --cluster, its slots.")
   private int workers;
 
+  @Option(
+      names = "--starts-at-once",
+      description =
+          "Processes that the local host starts up at once, for the floor too; 0 is no limit."
+              + " Default: one a core.")
+  private int startsAtOnce = Runtime.getRuntime().availableProcessors();
+
   @Option(names = "--payload-bytes", description = "Default: ${DEFAULT-VALUE}.")
   private int payloadBytes = 4 << 20;
 
@@ -58,11 +65,15 @@ public final class StormBench implements Callable<Integer> {
         ClusterSpec.builder()
             .workers(
                 workers > 0 ? workers : Machine.holds(1000, WORKERS_PER_CORE, BYTES_PER_WORKER))
+            .hostOption("starts-at-once", Integer.toString(startsAtOnce))
             .javaOptions(Role.SCHEDULER, "-Xmx1g")
             .build();
     try (Testbed bed = Testbed.open(options, spec)) {
       int tasks = workers > 0 ? workers : bed.client().api().cluster().slots();
       report.figure("real workers", tasks);
+      if (!options.namesCluster()) {
+        report.figure("processes starting up at once", startsAtOnce);
+      }
       report.figure("payload bytes", payloadBytes);
       report.figure(
           "scheduler heap, MiB",

@@ -27,6 +27,7 @@ final class HostAgent implements Sandbox.Owner {
 
   private final Loop loop;
   private final Launcher launcher;
+  private final StartGate gate;
   private final WorkerLog log;
   private final Map<String, Sandbox> sandboxes = new HashMap<>();
   private final Map<String, Invocation> invocations = new HashMap<>();
@@ -37,6 +38,7 @@ final class HostAgent implements Sandbox.Owner {
     this.loop = loop;
     Files.createDirectories(settings.folder());
     launcher = new Launcher(settings);
+    gate = new StartGate(loop, settings.startsAtOnce());
     log = new WorkerLog(settings.folder().resolve("workers.log"), LOG_FILE_BYTES);
     loop.after(MEMORY_CHECK_PERIOD, this::checkMemory);
   }
@@ -103,7 +105,7 @@ final class HostAgent implements Sandbox.Owner {
       }
       warm.retire();
     }
-    Sandbox fresh = new Sandbox(order, loop, launcher, log, this);
+    Sandbox fresh = new Sandbox(order, loop, launcher, gate, log, this);
     sandboxes.put(fresh.id, fresh);
     return fresh;
   }

@@ -8,8 +8,14 @@ import java.util.Map;
  * How a host agent is set up.
  *
  * @param slots how many invocations it takes at once
+ * @param startsAtOnce how many processes may be starting up, or 0 for no limit
  * @param command the worker's command line, in which {@code {tmp}} stands for its own folder
  * @param environment the agent's variables, of which workers get a chosen few
  */
 public record HostSettings(
-    String name, Path folder, int slots, List<String> command, Map<String, String> environment) {}
+    String name,
+    Path folder,
+    int slots,
+    int startsAtOnce,
+    List<String> command,
+    Map<String, String> environment) {}

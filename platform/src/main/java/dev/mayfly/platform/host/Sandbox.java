@@ -43,6 +43,7 @@ final class Sandbox {
   private final String folderName = UUID.randomUUID().toString();
   private final Loop loop;
   private final Launcher launcher;
+  private final StartGate gate;
   private final WorkerLog log;
   private final Owner owner;
   private final List<Runnable> closers = new ArrayList<>();
@@ -58,15 +59,23 @@ final class Sandbox {
 
   private Loop.Timer deadline = Loop.Timer.NONE;
   private boolean used;
+  private Runnable leaveGate = () -> {};
 
   /** Written by the thread that reads the worker's output. */
   private volatile String lastLine = "";
 
-  Sandbox(ToHost.Invoke first, Loop loop, Launcher launcher, WorkerLog log, Owner owner) {
+  Sandbox(
+      ToHost.Invoke first,
+      Loop loop,
+      Launcher launcher,
+      StartGate gate,
+      WorkerLog log,
+      Owner owner) {
     this.id = first.sandbox();
     this.spec = first.spec();
     this.loop = loop;
     this.launcher = launcher;
+    this.gate = gate;
     this.log = log;
     this.owner = owner;
   }
@@ -90,14 +99,15 @@ final class Sandbox {
   void run(Invocation next) {
     invocation = next;
     if (process == null) {
-      loop.after(next.order.coldStart(), () -> listen(next));
+      loop.after(next.order.coldStart(), () -> gate.enter(leave -> listen(next, leave)));
     } else {
       next.report(new ToPlatform.Started(process.pid(), false));
       deliverIfAsked();
     }
   }
 
-  private void listen(Invocation first) {
+  private void listen(Invocation first, Runnable leave) {
+    leaveGate = leave;
     ChannelFuture bound = RuntimeApi.listen(loop, this);
     closers.add(
         () -> {
@@ -186,6 +196,7 @@ final class Sandbox {
 
   /** A worker that asks again without having answered gets the same invocation. */
   void askedForNext(Channel connection) {
+    leaveGate.run();
     if (waiting == null && process != null) {
       process.hold();
     }
@@ -258,6 +269,7 @@ final class Sandbox {
   }
 
   private void exited(String how) {
+    leaveGate.run();
     deadline.cancel();
     closers.forEach(Runnable::run);
     launcher.deleteFolder(folderName);
