@@ -31,6 +31,10 @@ final class FileList {
         out.writeUTF(file.key().substring(shared));
         out.writeLong(file.size());
         out.writeUTF(file.etag());
+        out.writeInt(file.checksums().size());
+        for (int checksum : file.checksums()) {
+          out.writeInt(checksum);
+        }
         previous = key;
       }
     } catch (IOException e) {
@@ -49,8 +53,16 @@ final class FileList {
     String key = "";
     for (int left = in.readInt(); left > 0; left--) {
       key = key.substring(0, in.readUnsignedShort()).concat(in.readUTF());
-      files.add(new InputFile(key, in.readLong(), in.readUTF()));
+      files.add(new InputFile(key, in.readLong(), in.readUTF(), checksums(in)));
     }
     return files;
+  }
+
+  private static List<Integer> checksums(DataInputStream in) throws IOException {
+    List<Integer> checksums = new ArrayList<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      checksums.add(in.readInt());
+    }
+    return checksums;
   }
 }

@@ -57,9 +57,20 @@ public record Manifest(
    *
    * @param key from the root of the bucket
    * @param crc32c of the whole file, unsigned, as {@link java.util.zip.CRC32C#getValue} gives it
+   * @param blocks the same for each MiB of the file and for what is left, so that a range can be
+   *     checked. Empty if the file is no longer than one.
    */
-  @JsonPropertyOrder({"key", "size", "rows", "crc32c"})
-  public record DataFile(String key, long size, long rows, long crc32c) {}
+  @JsonPropertyOrder({"key", "size", "rows", "crc32c", "blocks"})
+  public record DataFile(String key, long size, long rows, long crc32c, List<Long> blocks) {
+    public DataFile {
+      blocks = List.copyOf(blocks);
+    }
+
+    /** A file of one block. */
+    public DataFile(String key, long size, long rows, long crc32c) {
+      this(key, size, rows, crc32c, List.of());
+    }
+  }
 
   public Manifest {
     if (formatVersion != FORMAT_VERSION) {

@@ -53,7 +53,7 @@ class ManifestsTest {
             """
             {"formatVersion":1,"path":"a/b","version":12,"job":"c0ffee","owner":"zoë \\"z\\"",\
             "sealedAt":1799000000000,"format":"csv","columns":[{"name":"n","type":"BIGINT"}],\
-            "files":[{"key":"f.csv","size":4,"rows":1,"crc32c":4294967295}]}\
+            "files":[{"key":"f.csv","size":4,"rows":1,"crc32c":4294967295,"blocks":[]}]}\
             """);
     assertThat(Manifest.parse("it", manifest.toBytes())).isEqualTo(manifest);
   }

@@ -37,9 +37,10 @@ public interface TaskContext {
   List<Segment> input(int index);
 
   /**
-   * Streams a range of a user's file, and retries stalls. Closing early is cheap.
+   * Streams a range of an input file, and retries stalls. Closing early is cheap. Bytes of a file
+   * that has checksums are checked before they are delivered.
    *
-   * @throws BadInputException if the file is gone or has changed
+   * @throws BadInputException if the file is gone, has changed or is corrupt
    */
   InputStream read(InputFile file, long offset, long length) throws IOException;
 

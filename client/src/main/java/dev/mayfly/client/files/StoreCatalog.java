@@ -2,6 +2,7 @@ package dev.mayfly.client.files;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.CheckedInput;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.manifest.Manifest;
@@ -28,6 +29,7 @@ import java.util.Set;
 public final class StoreCatalog implements Catalog {
   private final ObjectStore store;
   private final int slots;
+  private final CheckedInput inputs = new CheckedInput(this::readUnchecked);
 
   public StoreCatalog(ObjectStore store, int slots) {
     this.store = store;
@@ -66,6 +68,10 @@ public final class StoreCatalog implements Catalog {
 
   @Override
   public InputStream read(InputFile file, long offset, long length) throws IOException {
+    return inputs.read(file, offset, length);
+  }
+
+  private InputStream readUnchecked(InputFile file, long offset, long length) throws IOException {
     try {
       return store.read(file.key(), offset, length, file.etag());
     } catch (NoSuchObjectException | ObjectChangedException e) {
@@ -110,7 +116,9 @@ public final class StoreCatalog implements Catalog {
             store
                 .head(file.key())
                 .filter(object -> object.size() == file.size())
-                .map(StoreCatalog::pin)
+                .map(
+                    object ->
+                        new InputFile(object.key(), object.size(), object.etag(), checksums(file)))
                 .orElseThrow(
                     () ->
                         new BadInputException(
@@ -118,7 +126,19 @@ public final class StoreCatalog implements Catalog {
                                 .formatted(manifest.key(), file.key()))));
   }
 
+  private static List<Integer> checksums(Manifest.DataFile file) {
+    List<Long> blocks = file.blocks().isEmpty() ? List.of(file.crc32c()) : file.blocks();
+    if (blocks.size() != Math.max(1, Math.ceilDiv(file.size(), InputFile.BLOCK_BYTES))) {
+      throw new BadInputException("the manifest lacks a checksum for each MiB of " + file.key());
+    }
+    return blocks.stream().map(Long::intValue).toList();
+  }
+
   private static InputFile pin(ObjectInfo object) {
+    if (object.key().startsWith(Layout.ROOT)) {
+      throw new BadInputException(
+          object.key() + " can be checked only through its manifest; name its job's output path");
+    }
     return new InputFile(object.key(), object.size(), object.etag());
   }
 }

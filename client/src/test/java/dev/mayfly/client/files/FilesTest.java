@@ -108,6 +108,17 @@ class FilesTest {
     assertThat(read).isEqualTo(inOrder);
   }
 
+  @Test
+  void aPublishedFileIsCheckedAtPlanningAndCannotBeNamedWithoutItsManifest() throws IOException {
+    String key = keys(publish(1, "good")).getFirst();
+    store.put(key, "goof".getBytes(UTF_8));
+    StoreCatalog catalog = new StoreCatalog(store, 1);
+    InputFile file = catalog.resolve("results/daily").getFirst();
+    assertThatThrownBy(() -> catalog.read(file, 0, 1).read())
+        .hasMessageContaining(key + " is corrupt");
+    assertThatThrownBy(() -> resolve(key)).hasMessageContaining("only through its manifest");
+  }
+
   private List<String> resolve(String location) throws IOException {
     return new StoreCatalog(store, 1).resolve(location).stream().map(InputFile::key).toList();
   }

@@ -3,7 +3,6 @@ package dev.mayfly.worker.task;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.ResumableTask;
-import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.Failure;
@@ -56,7 +55,7 @@ public final class Attempt implements AutoCloseable {
     jobFolder = Layout.jobFolder(grant.getLease().getJob());
     reads = new Reads(sandbox.store(), jobFolder, activity);
     String folder = jobFolder + Layout.attemptFolder(grant.getLease().getToken(), workerId);
-    writes = new Writes(sandbox, folder, activity);
+    writes = new Writes(sandbox, folder, !grant.getIntermediate(), activity);
     position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
   }
 
@@ -170,9 +169,7 @@ public final class Attempt implements AutoCloseable {
       phase = Phase.RUNNING;
     }
     Writes.Batch batch = writes.takeBatch();
-    for (StoredObject segment : batch.segments()) {
-      builder.addSegments(ObjectRefs.toRef(segment));
-    }
+    builder.addAllSegments(batch.segments());
     Checkpoint checkpoint = builder.setPosition(position).build();
     if (checkpoint.getSerializedSize() > CHECKPOINT_BYTES) {
       throw new BadInputException(

@@ -1,6 +1,7 @@
 package dev.mayfly.worker.task;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.CheckedInput;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.StoredObject;
@@ -36,6 +37,7 @@ final class Reads {
   private final ObjectStore store;
   private final String jobFolder;
   private final Activity activity;
+  private final CheckedInput inputs = new CheckedInput(this::openUnchecked);
   private final Set<Stream> open = ConcurrentHashMap.newKeySet();
 
   /**
@@ -51,7 +53,10 @@ final class Reads {
   }
 
   InputStream open(InputFile file, long offset, long length) throws IOException {
-    Objects.checkFromIndexSize(offset, length, file.size());
+    return inputs.read(file, offset, length);
+  }
+
+  private InputStream openUnchecked(InputFile file, long offset, long length) throws IOException {
     return open(new Range(file.key(), offset, length, file.etag(), Checksum.NONE));
   }
 

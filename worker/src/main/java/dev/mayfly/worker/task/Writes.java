@@ -1,8 +1,10 @@
 package dev.mayfly.worker.task;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Writes {
   /** An object up to this size is one request. A larger one streams in chunks of this size. */
-  private static final int CHUNK = 8 << 20;
+  private static final int CHUNK = 8 * InputFile.BLOCK_BYTES;
 
   private static final int FIRST_BUFFER = 8 << 10;
 
@@ -39,7 +41,7 @@ final class Writes {
    *
    * @param durable completes when they all are
    */
-  record Batch(List<StoredObject> segments, CompletableFuture<Void> durable) {}
+  record Batch(List<ObjectRef> segments, CompletableFuture<Void> durable) {}
 
   @FunctionalInterface
   private interface Transfer {
@@ -48,16 +50,18 @@ final class Writes {
 
   private final Sandbox sandbox;
   private final String folder;
+  private final boolean publishes;
   private final Activity activity;
   private final Semaphore window;
   private final Set<Writer> open = new HashSet<>();
   private final Map<String, CompletableFuture<Void>> uploads = new HashMap<>();
-  private final List<StoredObject> segments = new ArrayList<>();
+  private final List<ObjectRef> segments = new ArrayList<>();
   private int created;
   private int finished;
   private long handedOver;
 
-  Writes(Sandbox sandbox, String folder, Activity activity) {
+  Writes(Sandbox sandbox, String folder, boolean publishes, Activity activity) {
+    this.publishes = publishes;
     this.sandbox = sandbox;
     this.folder = folder;
     this.activity = activity;
@@ -151,6 +155,7 @@ final class Writes {
     private final String key;
     private final boolean segment;
     private final CRC32C crc = new CRC32C();
+    private final List<Integer> blockCrcs = new ArrayList<>();
     private byte[] buffer = new byte[0];
     private int count;
     private long size;
@@ -214,7 +219,7 @@ final class Writes {
         uploads.put(key, tail);
         finished++;
         if (segment) {
-          segments.add(object);
+          segments.add(ObjectRefs.toRef(object).toBuilder().addAllBlockCrc32C(blockCrcs).build());
         }
       }
       return object;
@@ -240,6 +245,9 @@ final class Writes {
         throw interrupted();
       }
       crc.update(buffer, 0, length);
+      if (segment && publishes && size + length > InputFile.BLOCK_BYTES) {
+        checksumBlocks(length);
+      }
       size += length;
       count = 0;
       synchronized (Writes.this) {
@@ -248,6 +256,15 @@ final class Writes {
       tail =
           tail.thenRunAsync(() -> run(transfer, length), sandbox.transfers())
               .whenComplete((_, _) -> window.release(charge));
+    }
+
+    /** The buffer starts at a block, since a chunk is a whole number of them. */
+    private void checksumBlocks(int length) {
+      for (int start = 0; start < length; start += InputFile.BLOCK_BYTES) {
+        CRC32C block = new CRC32C();
+        block.update(buffer, start, Math.min(InputFile.BLOCK_BYTES, length - start));
+        blockCrcs.add((int) block.getValue());
+      }
     }
 
     private void run(Transfer transfer, int length) {

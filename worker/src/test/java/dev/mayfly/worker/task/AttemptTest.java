@@ -22,8 +22,10 @@ import dev.mayfly.worker.training.Grants;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +34,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AttemptTest {
+  private static final int BLOCK = InputFile.BLOCK_BYTES;
   private static final String FOLDER = Layout.jobFolder("job");
 
   private final MemoryStore store = new MemoryStore();
@@ -133,6 +136,31 @@ class AttemptTest {
     Failure failure = failure(grants.of(reads, 0, 1));
     assertThat(failure.getCause()).isEqualTo(Cause.BAD_INPUT);
     assertThat(failure.getMessage()).contains("logs/a.csv has changed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {BLOCK, BLOCK + 1, 8 * BLOCK, 8 * BLOCK + 1, 17 * BLOCK - 1})
+  void onlyOutputOfSeveralBlocksListsTheirChecksums(int size) throws Exception {
+    Grant.Builder grant = grants.of(writesNoise(size), 0, 1);
+    List<Integer> expected = new ArrayList<>();
+    byte[] bytes = noise(size);
+    for (int start = 0; size > BLOCK && start < size; start += BLOCK) {
+      CRC32C crc = new CRC32C();
+      crc.update(bytes, start, Math.min(BLOCK, size - start));
+      expected.add((int) crc.getValue());
+    }
+    assertThat(finish(grant).getSegments(0).getBlockCrc32CList()).isEqualTo(expected);
+    Checkpoint intermediate = finish(grants.again(grant).setIntermediate(true));
+    assertThat(intermediate.getSegments(0).getBlockCrc32CList()).isEmpty();
+  }
+
+  private static Scripted writesNoise(int size) {
+    return Scripted.once(
+        task -> {
+          ObjectWriter out = task.createSegment("bin");
+          out.write(noise(size));
+          out.finish(0);
+        });
   }
 
   @Test

@@ -48,6 +48,7 @@ final class Attempts {
             .setOrigin(task.origin())
             .setStart(task.start())
             .setEnd(task.end())
+            .setIntermediate(!task.stage().equals(task.job().stages().getLast()))
             .setMeanTimeToLossMs(workforce.budgets.meanTimeToLossMs());
     if (task.head() != null) {
       grant.setHead(task.head());

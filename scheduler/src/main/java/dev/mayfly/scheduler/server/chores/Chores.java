@@ -105,7 +105,8 @@ public final class Chores implements AutoCloseable {
                         file.getKey(),
                         file.getSize(),
                         file.getRows(),
-                        Integer.toUnsignedLong(file.getCrc32C())))
+                        Integer.toUnsignedLong(file.getCrc32C()),
+                        file.getBlockCrc32CList().stream().map(Integer::toUnsignedLong).toList()))
             .toList());
   }
 
