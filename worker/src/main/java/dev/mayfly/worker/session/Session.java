@@ -119,50 +119,43 @@ final class Session implements Connection.Listener, Reports {
     notifyAll();
   }
 
+  /** Not a switch, for which a cold JVM would generate a class before it could dial. */
   private void perform(Action action) {
-    switch (action) {
-      case Action.Dial(int id, String address) -> {
-        Connection connection = new Connection(id, address, equipment.route(), this);
-        connections.put(id, connection);
-        connection.open();
+    if (action instanceof Action.Dial(int id, String address)) {
+      Connection connection = new Connection(id, address, equipment.route(), this);
+      connections.put(id, connection);
+      connection.open();
+    } else if (action instanceof Action.Send(int id, var message)) {
+      Connection connection = connections.get(id);
+      if (connection != null) {
+        connection.send(message);
       }
-      case Action.Send(int id, var message) -> {
-        Connection connection = connections.get(id);
-        if (connection != null) {
-          connection.send(message);
-        }
+    } else if (action instanceof Action.Close(int id)) {
+      Connection connection = connections.remove(id);
+      if (connection != null) {
+        connection.close();
       }
-      case Action.Close(int id) -> {
-        Connection connection = connections.remove(id);
-        if (connection != null) {
-          connection.close();
-        }
+    } else if (action instanceof Action.Start(var grant)) {
+      LeaseRef lease = grant.getLease();
+      String task = lease.getJob() + " " + lease.getStage() + " " + lease.getTask();
+      equipment.console().announce("attempt-start " + task + " " + lease.getToken());
+      tasks++;
+      run = new Run(equipment.sandbox(), grant, workerId, equipment.console(), this);
+      equipment.taskThread().start(run);
+    } else if (action instanceof Action.Save(long _, boolean last)) {
+      if (run != null) {
+        run.requestSave(last);
       }
-      case Action.Start(var grant) -> {
-        LeaseRef lease = grant.getLease();
-        String task = lease.getJob() + " " + lease.getStage() + " " + lease.getTask();
-        equipment.console().announce("attempt-start " + task + " " + lease.getToken());
-        tasks++;
-        run = new Run(equipment.sandbox(), grant, workerId, equipment.console(), this);
-        equipment.taskThread().start(run);
+    } else if (action instanceof Action.Stop(long token, Action.How how)) {
+      if (run != null) {
+        equipment.taskThread().stop(run);
+        run = null;
       }
-      case Action.Save(long _, boolean last) -> {
-        if (run != null) {
-          run.requestSave(last);
-        }
-      }
-      case Action.Stop(long token, Action.How how) -> {
-        if (run != null) {
-          equipment.taskThread().stop(run);
-          run = null;
-        }
-        String word = how.name().toLowerCase(Locale.ROOT);
-        equipment.console().announce("attempt-end " + token + " " + word);
-      }
-      case Action.End ending -> {
-        end = ending;
-        notifyAll();
-      }
+      String word = how.name().toLowerCase(Locale.ROOT);
+      equipment.console().announce("attempt-end " + token + " " + word);
+    } else if (action instanceof Action.End ending) {
+      end = ending;
+      notifyAll();
     }
   }
 
