@@ -22,11 +22,12 @@ public final class Sql {
    */
   public static Plan compile(String text, PublishedColumns published) throws IOException {
     Script script = Script.read(text, published);
-    int line = (int) script.query().chars().takeWhile(Character::isWhitespace).filter(each -> each == '\n').count() + 1;
     try {
-      return Refusals.locating(new SqlParserPos(line, 1), "", () -> Translator.translate(Analyzer.analyze(script)));
+      return Refusals.locating(SqlParserPos.ZERO, "", () -> Translator.translate(Analyzer.analyze(script)));
+    } catch (SqlException e) {
+      throw script.query().inFile(e);
     } catch (StackOverflowError e) {
-      throw new SqlException(line, 1, "The query is nested too deeply; for a long OR, use IN");
+      throw script.query().inFile(new SqlException(0, 0, "The query is nested too deeply; for a long OR, use IN"));
     }
   }
 

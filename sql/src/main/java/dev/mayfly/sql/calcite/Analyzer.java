@@ -111,7 +111,7 @@ public final class Analyzer {
    * @throws SqlException if it is wrong or unsupported
    */
   public static RelRoot analyze(Script script) {
-    SqlNode parsed = parse(script.query());
+    SqlNode parsed = parse(script.query().text());
     SqlNode query = new QueryMask().query(parsed);
     RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);

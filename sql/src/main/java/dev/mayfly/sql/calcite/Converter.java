@@ -1,5 +1,10 @@
 package dev.mayfly.sql.calcite;
 
+import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.util.ImmutableBitSet;
+import com.google.common.collect.ImmutableList;
+import java.util.HashSet;
+import java.util.Set;
 import dev.mayfly.api.plan.Expr;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,12 +35,13 @@ final class Converter extends SqlToRelConverter {
   private record Frame(Blackboard outside, List<RexNode> arguments) {}
 
   private final Deque<Frame> frames = new ArrayDeque<>();
-  private int subqueries;
+  private final Set<Blackboard> grouped = new HashSet<>();
+ private int subqueries;
 
   Converter(SqlValidator validator, Prepare.CatalogReader catalog, RelOptCluster cluster) {
     super((_, _, _, _) -> { throw new IllegalStateException("There are no views"); },
         validator, catalog, cluster, _ -> Converter::convertCall,
-        config().withExpand(false).withTrimUnusedFields(false).withRelBuilderConfigTransform(builder -> builder.withSimplify(false).withSimplifyValues(false).withBloat(-1).withPushJoinCondition(false)));
+        config().withExpand(false).withRemoveSortInSubQuery(false).withTrimUnusedFields(false).withRelBuilderConfigTransform(builder -> builder.withSimplify(false).withSimplifyValues(false).withBloat(-1).withPushJoinCondition(false)));
   }
 
   private static RexNode convertCall(SqlRexContext context, SqlCall call) {
@@ -53,7 +59,7 @@ final class Converter extends SqlToRelConverter {
   @Override
   protected @Nullable RexNode convertExtendedExpression(SqlNode node, Blackboard board) {
     return switch (node.getKind()) {
-      case IDENTIFIER -> frames.isEmpty() ? null : outerValue((SqlIdentifier) node, board);
+      case IDENTIFIER -> column((SqlIdentifier) node, board);
       case SCALAR_QUERY -> subquery(Meaning.Form.SCALAR, SqlKind.EQUALS, (SqlCall) node, board);
       case EXISTS -> subquery(Meaning.Form.EXISTS, SqlKind.EQUALS, (SqlCall) node, board);
       case IN -> subquery(Meaning.Form.ANY, SqlKind.EQUALS, (SqlCall) node, board);
@@ -62,6 +68,12 @@ final class Converter extends SqlToRelConverter {
       case ALL -> not(subquery(Meaning.Form.ANY, comparisonOf(node).negateNullSafe(), (SqlCall) node, board), node);
       default -> null;
     };
+  }
+
+  @Override
+  protected RelNode createAggregate(Blackboard board, ImmutableBitSet keys, ImmutableList<ImmutableBitSet> keySets, List<AggregateCall> calls) {
+    grouped.add(board);
+    return super.createAggregate(board, keys, keySets, calls);
   }
 
   private static SqlKind comparisonOf(SqlNode node) {
@@ -99,9 +111,13 @@ final class Converter extends SqlToRelConverter {
   }
 
   /** A column of an enclosing query as a parameter, or null for a column of this one. */
-  private @Nullable RexNode outerValue(SqlIdentifier name, Blackboard board) {
+  private @Nullable RexNode column(SqlIdentifier name, Blackboard board) {
     SqlValidatorScope owner = owner(name, board);
-    if (Objects.equals(owner, board.scope)) {
+    if (frames.isEmpty() || Objects.equals(owner, board.scope)) {
+      // Keys never get here. The validator misses a column that only a subquery reads.
+      if (grouped.contains(board)) {
+        throw Refusals.at(name.getParserPosition(), "Expression '" + name + "' is not being grouped");
+      }
       return null;
     }
     Frame frame = frames.pop();

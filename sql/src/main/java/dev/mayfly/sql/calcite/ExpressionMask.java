@@ -1,5 +1,6 @@
 package dev.mayfly.sql.calcite;
 
+import dev.mayfly.sql.script.Script;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.sql.scalar.Aggregates;
@@ -43,14 +44,14 @@ final class ExpressionMask {
     this.queries = queries;
   }
 
-  SqlNode condition(SqlNode node) {
-    return new Opaque("condition", new Meaning.Condition(), node.getParserPosition()).of(List.of(mask(node)));
+  static SqlNode asCondition(SqlNode masked) {
+    return new Opaque("condition", new Meaning.Condition(), masked.getParserPosition()).of(List.of(masked));
   }
 
   SqlNode mask(SqlNode node) {
     return Refusals.locating(node.getParserPosition(), "", () -> switch (node) {
           case SqlIdentifier name -> {
-            refuseIf(name.isSimple() && !name.isComponentQuoted(0) && CLOCKS.contains(lower(name.toString())), name, name.toString());
+            refuseIf(name.isSimple() && !name.isComponentQuoted(0) && CLOCKS.contains(lower(name.toString())), name, name.toString().toUpperCase(Locale.ROOT));
             yield name;
           }
           case SqlLiteral literal -> constant(Literals.value(literal), node);
@@ -80,7 +81,7 @@ final class ExpressionMask {
     return new Opaque("constant " + number, new Meaning.Constant(value), at.getParserPosition()).of(List.of());
   }
 
-  private static SqlNode apply(String name, SqlNode at, List<SqlNode> masked) {
+  static SqlNode apply(String name, SqlNode at, List<SqlNode> masked) {
     return new Opaque(name, new Meaning.Call(name), at.getParserPosition()).of(masked);
   }
 
@@ -90,7 +91,9 @@ final class ExpressionMask {
       case OVER -> throw unsupported(call, "A window function (OVER)");
       case ROW -> throw unsupported(call, "A row value in this place");
       case INTERVAL -> throw unsupported(call, "An INTERVAL that is not added to or subtracted from a date or a timestamp");
-      case FILTER -> aggregate(call.operand(0), call.operand(1));
+      // The script writes x::T as x[CAST(NULL AS T)].
+ case ITEM -> apply("cast", call, mask(operands));
+ case FILTER -> aggregate(call.operand(0), call.operand(1));
       case EXISTS -> call.getOperator().createCall(call.getParserPosition(), queries.apply(call.operand(0)));
       case IN, NOT_IN, SOME, ALL -> membership(call);
       case CASE -> {
@@ -111,7 +114,7 @@ final class ExpressionMask {
   }
 
   private SqlNode function(SqlCall call) {
-    String name = lower(call.getOperator().getName());
+ String name = lower(call.getOperator().getName());
     if (Aggregates.exists(name)) {
       return aggregate(call, null);
     }

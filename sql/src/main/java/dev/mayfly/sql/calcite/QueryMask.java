@@ -1,5 +1,7 @@
 package dev.mayfly.sql.calcite;
 
+import java.util.IdentityHashMap;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.JoinConditionType;
@@ -25,12 +27,18 @@ import static dev.mayfly.sql.calcite.Refusals.unsupported;
 final class QueryMask {
   private final ExpressionMask expressions = new ExpressionMask(this::query);
 
-  SqlNode query(SqlNode node) {
+  private final IdentityHashMap<SqlNode, FromMask> sources = new IdentityHashMap<>();
+
+ SqlNode query(SqlNode node) {
     switch (node) {
       case SqlSelect select -> select(select);
       case SqlOrderBy order -> {
         requireCounts(order.offset, order.fetch);
-        return new SqlOrderBy(order.getParserPosition(), query(order.query), map(order.orderList, this::orderItem), order.offset, order.fetch);
+        // Calcite fails on one ORDER BY directly inside another.
+ SqlNode input = query(order.query instanceof SqlOrderBy ? selectAll(order.query, null) : order.query);
+ FromMask from = sources.get(input instanceof SqlWith with ? with.body : input);
+ SqlNodeList keys = map(order.orderList, this::orderItem);
+ return new SqlOrderBy(order.getParserPosition(), input, from == null ? keys : map(keys, from::qualify), order.offset, order.fetch);
       }
       case SqlWith with -> {
         for (SqlNode each : with.withList) {
@@ -52,12 +60,17 @@ final class QueryMask {
     return node;
   }
 
+  static SqlNode selectAll(SqlNode from, @Nullable SqlNode where) {
+    SqlParserPos place = from.getParserPosition();
+    return new SqlSelect(place, null, SqlNodeList.of(SqlIdentifier.star(place)), from, where, null, null, null, null, null, null, null, null);
+  }
+
   private static String name(SqlNode node) {
     return node.getKind().name().replace('_', ' ');
   }
 
-  private static SqlNode rebuild(SqlCall call, UnaryOperator<SqlNode> change) {
-    return call.getOperator().createCall(call.getParserPosition(), call.getOperandList().stream().map(change).toList());
+  static SqlNode rebuild(SqlCall call, UnaryOperator<SqlNode> change) {
+    return call.getOperator().createCall(call.getFunctionQuantifier(), call.getParserPosition(), call.getOperandList().stream().map(change).toArray(SqlNode[]::new));
   }
 
   private static SqlNodeList map(SqlNodeList nodes, UnaryOperator<SqlNode> change) {
@@ -65,7 +78,7 @@ final class QueryMask {
   }
 
   /** Changes the first operand, as of {@code AS} or {@code DESC}. */
-  private static SqlNode inside(SqlNode node, UnaryOperator<SqlNode> change) {
+  static SqlNode inside(SqlNode node, UnaryOperator<SqlNode> change) {
     SqlCall call = (SqlCall) node;
     call.setOperand(0, change.apply(call.operand(0)));
     return call;
@@ -78,19 +91,17 @@ final class QueryMask {
     // Calcite parses a plain ORDER BY into a node of its own, and SELECT ... BY into this one.
     refuseIf(select.hasOrderBy(), select, "SELECT ... BY");
     requireCounts(select.getOffset(), select.getFetch());
-    select.setSelectList(map(select.getSelectList(), item -> item.getKind() == SqlKind.AS ? inside(item, expressions::mask) : expressions.mask(item)));
-    if (select.getFrom() != null) {
-      select.setFrom(from(select.getFrom()));
-    }
-    if (select.getWhere() != null) {
-      select.setWhere(expressions.condition(select.getWhere()));
-    }
+    FromMask from = new FromMask(expressions, this::query);
+    from.apply(select);
+    select.setSelectList(map(select.getSelectList(), item -> from.qualify(item.getKind() == SqlKind.AS ? inside(item, expressions::mask) : expressions.mask(item))));
     if (select.getGroup() != null) {
-      select.setGroupBy(map(select.getGroup(), this::positionOrExpression));
+      select.setGroupBy(map(select.getGroup(), key -> from.qualify(positionOrExpression(key))));
     }
+    from.yieldTo(select.getSelectList());
     if (select.getHaving() != null) {
-      select.setHaving(expressions.condition(select.getHaving()));
+      select.setHaving(from.condition(select.getHaving()));
     }
+    sources.put(select, from);
   }
 
   private static void requireCounts(@Nullable SqlNode... counts) {
@@ -116,37 +127,4 @@ final class QueryMask {
     };
   }
 
-  private SqlNode from(SqlNode node) {
-    return switch (node.getKind()) {
-      case IDENTIFIER -> node;
-      case AS -> {
-        // "a SEMI JOIN b" would parse as an inner join of a table with the alias SEMI.
-        SqlIdentifier alias = ((SqlCall) node).operand(1);
-        if (alias.getSimple().matches("(?i)semi|anti|positional") && !alias.isComponentQuoted(0)) {
-          throw Refusals.at(alias.getParserPosition(), alias + " cannot be an alias; write LEFT SEMI JOIN or LEFT ANTI JOIN");
-        }
-        yield inside(node, this::from);
-      }
-      case JOIN -> join((SqlJoin) node);
-      default -> query(node);
-    };
-  }
-
-  private SqlNode join(SqlJoin join) {
-    JoinType type = join.getJoinType();
-    refuseIf(type == JoinType.ASOF || type == JoinType.LEFT_ASOF, join, "ASOF JOIN");
-    if (type == JoinType.RIGHT || type == JoinType.FULL) {
-      refuseIf(join.isNatural() || join.getConditionType() == JoinConditionType.USING, join, type + " JOIN without ON");
-      // Calcite binds a comma as tightly as JOIN, which matters only here.
-      for (SqlNode left = join.getLeft(); left instanceof SqlJoin earlier; left = earlier.getLeft()) {
-        refuseIf(earlier.getJoinType() == JoinType.COMMA, join, type + " JOIN after a comma");
-      }
-    }
-    join.setLeft(from(join.getLeft()));
-    join.setRight(from(join.getRight()));
-    if (join.getConditionType() == JoinConditionType.ON) {
-      join.setOperand(5, expressions.condition(Objects.requireNonNull(join.getCondition())));
-    }
-    return join;
-  }
 }

@@ -49,7 +49,7 @@ final class LogicRules {
       case "ifnull", "nvl" -> new Rule(2, 2, LogicRules::coalesce);
       case "nullif" -> Rule.binary((value, other) -> new Expr.Case(Coercion.compare(EQUAL, value, other), new Expr.Literal(null, value.type()), value));
       case "greatest", "least" -> new Rule(1, Rule.MANY, in -> extreme(name, Coercion.unify(in)));
-      case "cast", "::" -> Rule.binary((value, like) -> checked(Exprs.cast(value, like.type())));
+      case "cast" -> Rule.binary((value, like) -> checked(Exprs.cast(value, like.type())));
       case "try_cast" -> Rule.binary((value, like) -> checked(new Expr.Call(name, List.of(value), like.type())));
       default -> null;
     };

@@ -46,7 +46,9 @@ final class NumberRules {
   }
 
   private static Expr arithmetic(Expr.Operator operator, Expr left, Expr right) {
-    return Exprs.arithmetic(operator, numeric(left), numeric(right));
+    Expr result = Exprs.arithmetic(operator, numeric(left), numeric(right));
+ // Constants take the result's type, as they would in a Java job.
+ return result.type().equals(Type.BIGINT) ? Exprs.mapChildren(result, each -> each instanceof Expr.Literal ? Exprs.cast(each, Type.BIGINT) : each) : result;
   }
 
   private static boolean isDate(Expr expr) {

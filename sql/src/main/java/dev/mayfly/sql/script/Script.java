@@ -19,9 +19,8 @@ import java.util.TreeMap;
  * A SQL file, taken apart.
  *
  * @param tables by name, in any letter case
- * @param query the file's text with all else blanked, so that lines and columns still hold
  */
-public record Script(Map<String, Plan.Scan> tables, String query) {
+public record Script(Map<String, Plan.Scan> tables, QueryText query) {
   private static final Set<String> QUERY_STARTS = Set.of("SELECT", "WITH", "VALUES", "(");
   private static final Set<String> TEXT_TYPES = Set.of("VARCHAR", "CHAR", "CHARACTER");
 
@@ -55,24 +54,15 @@ public record Script(Map<String, Plan.Scan> tables, String query) {
     }
   }
 
-  private static String query(String text, Tokens tokens) {
+  private static QueryText query(String text, Tokens tokens) {
     if (!QUERY_STARTS.contains(tokens.peek().text().toUpperCase(Locale.ROOT))) {
       throw tokens.expected("CREATE EXTERNAL TABLE or a query");
     }
-    // Comments are blanked too, or Calcite would take some for hints.
-    StringBuilder query = new StringBuilder();
-    while (!tokens.atEnd() && !tokens.peek().is(";")) {
-      Tokens.Token token = tokens.take();
-      while (query.length() < token.offset()) {
-        query.append(text.charAt(query.length()) == '\n' ? '\n' : ' ');
-      }
-      query.append(token.text());
+    QueryText query = new QueryText(text, tokens);
+ skipSemicolons(tokens);
+ if (!tokens.atEnd()) { throw tokens.error(tokens.peek().offset(), "A file ends with its one query, but this follows");
     }
-    skipSemicolons(tokens);
-    if (!tokens.atEnd()) {
-      throw tokens.error(tokens.peek().offset(), "A file ends with its one query, but this follows");
-    }
-    return query.toString();
+    return query;
   }
 
   private static Plan.Scan table(Tokens tokens, PublishedColumns published) throws IOException {

@@ -5,7 +5,26 @@ package dev.mayfly.sql.script;
 public final class SqlException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
 
-  public SqlException(int line, int column, String message) {
-    super("line " + line + ", column " + column + ": " + message);
+  private final int line;
+  private final int column;
+  private final String problem;
+
+  public SqlException(int line, int column, String problem) {
+    super("line " + line + ", column " + column + ": " + problem);
+    this.line = line;
+    this.column = column;
+    this.problem = problem;
+  }
+
+  int line() {
+    return line;
+  }
+
+  int column() {
+    return column;
+  }
+
+  String problem() {
+    return problem;
   }
 }

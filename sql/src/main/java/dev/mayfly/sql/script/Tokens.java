@@ -10,7 +10,7 @@ final class Tokens {
   private static final Pattern TOKEN =
       Pattern.compile(
           "(?<space>\\s++|--[^\\n]*+)|[0-9]++(?:\\.[0-9]*+)?+(?:[eE][+-]?[0-9]++)?+(?<glued>[\\p{L}_])?"
-              + "|[\\p{L}_][\\p{L}\\p{M}\\p{N}_$]*+|//|.",
+              + "|[\\p{L}_][\\p{L}\\p{M}\\p{N}_$]*+|//|::|.",
           Pattern.DOTALL);
 
   /** A token as it is written, quotes included. The one at the end of the file is empty. */

@@ -58,6 +58,7 @@ final class Decorrelation {
       case Plan.Aggregate aggregate -> aggregate(aggregate);
       case Plan.Join join -> join.kind() == Plan.JoinKind.INNER ? innerJoin(join) : otherJoin(join);
       case Plan.UnionAll union -> union(union);
+ case Plan.Sort sort when Relations.keepsAll(sort) -> lift(sort.input());
       default -> throw new IllegalArgumentException("LIMIT or OFFSET in a correlated subquery is not supported");
     };
   }

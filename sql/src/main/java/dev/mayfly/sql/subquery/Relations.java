@@ -17,6 +17,16 @@ public final class Relations {
     return Plans.identity(plan.schema().types());
   }
 
+  /** What is below a plan's last projection, if it ends with one. */
+  public static Plan source(Plan plan) {
+    return plan instanceof Plan.Project project ? project.input() : plan;
+  }
+
+  /** A plan's columns, as expressions over its {@link #source}. */
+  public static List<Expr> row(Plan plan) {
+    return plan instanceof Plan.Project project ? project.exprs() : columns(plan);
+  }
+
   /** The same expressions over the right side of a join whose left side has this many columns. */
   public static List<Expr> shift(List<Expr> exprs, int width) {
     return exprs.stream().map(each -> Plans.renumber(each, index -> index + width)).toList();
@@ -46,7 +56,10 @@ public final class Relations {
     return aggregate(input, columns(input), List.of());
   }
 
-  /** Conditions that pair the expressions up, with null equal to null. */
+  /** Whether a sort has no limit and no offset. */
+ public static boolean keepsAll(Plan.Sort sort) { return sort.offset() == 0 && sort.limit() == Plan.Sort.NO_LIMIT; }
+
+ /** Conditions that pair the expressions up, with null equal to null. */
   public static List<Expr> same(List<Expr> first, List<Expr> second) {
     return IntStream.range(0, first.size()).<Expr>mapToObj(index -> new Expr.Compare(Expr.Comparison.NOT_DISTINCT, first.get(index), second.get(index))).toList();
   }

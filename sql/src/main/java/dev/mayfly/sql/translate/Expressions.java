@@ -116,7 +116,7 @@ final class Expressions {
     List<Expr> operands = call.getOperands().stream().map(each -> outer.seenFromInside(translate(each))).toList();
     return Refusals.locating(place(call), "", () -> {
           Translator inner = new Translator(operands.subList(subquery.compared(), operands.size()), outer.depth() + 1);
-          Plan plan = inner.translate(subquery.query());
+          Plan plan = Orderings.unordered(inner.translate(subquery.query()));
           int wanted = Math.max(1, subquery.compared());
           if (subquery.form() != Meaning.Form.EXISTS && plan.schema().size() != wanted) {
             throw new IllegalArgumentException("The subquery has " + plan.schema().size() + " columns instead of " + wanted);

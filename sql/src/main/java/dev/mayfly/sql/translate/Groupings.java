@@ -28,16 +28,15 @@ import org.apache.calcite.rel.core.AggregateCall;
 final class Groupings {
   private Groupings() {}
 
-  static Plan translate(Aggregate node, Plan input) {
-    // The argument's expression tells whether it is an untyped NULL or an outer value.
-    List<Expr> definitions = input instanceof Plan.Project project ? project.exprs() : Relations.columns(input);
-    List<Expr> columns = Relations.columns(input);
+    static Plan translate(Aggregate node, Plan projected) {
+    Plan input = Relations.source(projected);
+    List<Expr> columns = Relations.row(projected);
     List<Expr> keys = node.getGroupSet().asList().stream().map(columns::get).toList();
     Map<Optional<Expr>, List<Aggregation>> parts = new LinkedHashMap<>();
     List<Map.Entry<Optional<Expr>, Integer>> places = new ArrayList<>();
     for (AggregateCall call : node.getAggCallList()) {
-      int argument = call.getArgList().getFirst();
-      Aggregation aggregation = aggregation(call, columns.get(argument), definitions.get(argument));
+      
+      Aggregation aggregation = aggregation(call, columns.get(call.getArgList().getFirst()));
       Optional<Expr> distinct = call.isDistinct() ? Optional.of(aggregation.argument()) : Optional.empty();
       List<Aggregation> part = parts.computeIfAbsent(distinct, _ -> new ArrayList<>());
       places.add(Map.entry(distinct, part.size()));
@@ -56,12 +55,12 @@ final class Groupings {
     return Plans.select(joined, Relations.concat(IntStream.range(0, keys.size()).boxed().toList(), places.stream().map(each -> Objects.requireNonNull(starts.get(each.getKey())) + each.getValue()).toList()));
   }
 
-  private static Aggregation aggregation(AggregateCall call, Expr column, Expr definition) {
+  private static Aggregation aggregation(AggregateCall call, Expr argument) {
     String name = call.getAggregation().getName();
-    if (OuterColumns.anyIn(definition) && Exprs.columns(List.of(definition)).isEmpty()) {
+    if (OuterColumns.anyIn(argument) && Exprs.columns(List.of(argument)).isEmpty()) {
       throw Refusals.at(call.getParserPosition(), "An aggregate of only the outer query's columns is not supported");
     }
-    return Refusals.locating(call.getParserPosition(), "In " + name.toUpperCase(Locale.ROOT) + ": ", () -> Aggregates.apply(name, definition instanceof Expr.Literal ? definition : column));
+    return Refusals.locating(call.getParserPosition(), "In " + name.toUpperCase(Locale.ROOT) + ": ", () -> Aggregates.apply(name, argument));
   }
 
   private static Plan ofDistinct(Plan input, List<Expr> keys, List<Aggregation> aggregations) {

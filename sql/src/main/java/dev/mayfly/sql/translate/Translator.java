@@ -58,7 +58,8 @@ public final class Translator {
   }
 
   Plan translate(RelNode node) {
-    List<Plan> inputs = node.getInputs().stream().map(this::translate).toList();
+    boolean keepsOrder = node instanceof Filter || node instanceof Project || node instanceof Sort;
+ List<Plan> inputs = node.getInputs().stream().map(this::translate).map(input -> keepsOrder ? input : Orderings.unordered(input)).toList();
     return switch (node) {
       case TableScan scan -> scan.getTable().unwrapOrThrow(Analyzer.Table.class).scan();
       case Values values when values.getTuples().size() == 1 && values.getRowType().getFieldCount() == 1 -> ONE_ROW;
@@ -67,7 +68,7 @@ public final class Translator {
       case Join join -> join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate -> Groupings.translate(aggregate, inputs.getFirst());
       case SetOp set -> SetOperations.translate(set, inputs);
-      case Sort sort -> sort(sort, inputs.getFirst());
+      case Sort sort -> Orderings.translate(sort, inputs.getFirst());
       default -> throw new IllegalArgumentException(node.getRelTypeName() + " is not supported");
     };
   }
@@ -105,19 +106,4 @@ public final class Translator {
     return Relations.project(joined, Relations.concat(kind.yieldsRight() ? first : nulls, second));
   }
 
-  private static Plan sort(Sort sort, Plan input) {
-    Map<Integer, SortKey> keys = new LinkedHashMap<>();
-    for (RelFieldCollation key : sort.getCollation().getFieldCollations()) {
-      keys.putIfAbsent(key.getFieldIndex(), new SortKey(key.getFieldIndex(), key.direction.isDescending(), key.nullDirection == RelFieldCollation.NullDirection.FIRST));
-    }
-    // A query may run in several places that read different columns. All must pick the same rows.
-    for (int column = 0; column < input.schema().size(); column++) {
-      keys.putIfAbsent(column, new SortKey(column, false, false));
-    }
-    return new Plan.Sort(input, List.copyOf(keys.values()), count(sort.offset, 0), count(sort.fetch, Plan.Sort.NO_LIMIT));
-  }
-
-  private static long count(@Nullable RexNode node, long absent) {
-    return node == null ? absent : Objects.requireNonNull(((RexLiteral) node).getValueAs(Long.class));
-  }
 }

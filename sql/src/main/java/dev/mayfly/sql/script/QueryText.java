@@ -1,0 +1,98 @@
+package dev.mayfly.sql.script;
+
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * A query as Calcite is given it. Comments are blanked, or it would take some for hints, and the
+ * few things that its grammar gets wrong or reserves are respelled. Lines stay as in the file.
+ */
+public final class QueryText {
+  /** Calcite has another dialect's grammar for these, unless they are quoted. */
+  private static final Set<String> PLAIN_FUNCTIONS = Set.of("date_diff", "date_part", "date_trunc");
+
+  /** Reserved, but too common as names. */
+  private static final Set<String> TYPES_OR_NAMES = Set.of("date", "time", "timestamp");
+
+  private final StringBuilder text = new StringBuilder();
+
+  /** For the start of each token in {@link #text}, its place in the file. */
+  private final TreeMap<Integer, Integer> origins = new TreeMap<>();
+
+  private final Tokens tokens;
+  private final String file;
+  private final int start;
+  private int copied;
+
+  /** Takes the tokens up to a semicolon or the end. */
+  QueryText(String file, Tokens tokens) {
+    this.file = file;
+    this.tokens = tokens;
+    this.start = tokens.peek().offset();
+    while (!tokens.atEnd() && !tokens.peek().is(";")) {
+      Tokens.Token token = tokens.take();
+      if (token.is("::")) {
+        cast(token);
+      } else if (token.is("[")) {
+        throw tokens.error(token.offset(), "Arrays are not supported");
+      } else {
+        write(token, needsQuotes(token) ? '"' + token.text() + '"' : token.text());
+      }
+    }
+  }
+
+  private boolean needsQuotes(Tokens.Token token) {
+    String word = token.text().toLowerCase(Locale.ROOT);
+    Tokens.Token next = tokens.peek();
+    return next.is("(") ? PLAIN_FUNCTIONS.contains(word) : TYPES_OR_NAMES.contains(word) && !next.isString() && !next.text().matches("(?i)with|without|zone");
+  }
+
+  /** Calcite reads {@code 1 + x::T} as {@code (1 + x)::T}. A subscript binds as a cast should. */
+  private void cast(Tokens.Token colons) {
+    write(colons, "[CAST(NULL AS ");
+    if (!tokens.peek().isName()) {
+      throw tokens.expected("a type");
+    }
+    copy();
+    if (tokens.peek().is("PRECISION")) {
+      copy();
+    }
+    for (boolean open = tokens.peek().is("("); open && !tokens.atEnd(); ) {
+      open = !copy().is(")");
+    }
+    text.append(")]");
+  }
+
+  private Tokens.Token copy() {
+    Tokens.Token token = tokens.take();
+    write(token, token.text());
+    return token;
+  }
+
+  private void write(Tokens.Token token, String spelling) {
+    for (; copied < token.offset(); copied++) {
+      text.append(file.charAt(copied) == '\n' ? '\n' : ' ');
+    }
+    origins.put(text.length(), token.offset());
+    text.append(spelling);
+    copied += token.text().length();
+  }
+
+  public String text() {
+    return text.toString();
+  }
+
+  /** Moves an error from its place in this text to that in the file, or to the query's start. */
+  public SqlException inFile(SqlException error) {
+    int lineStart = 0;
+    for (int line = 1; line < error.line(); line++) {
+      lineStart = text.indexOf("\n", lineStart) + 1;
+    }
+    Map.Entry<Integer, Integer> token = origins.floorEntry(lineStart + error.column() - 1);
+    SqlException moved = tokens.error(token == null ? start : token.getValue(), error.problem());
+    moved.initCause(error.getCause());
+    return moved;
+  }
+}

@@ -1,0 +1,49 @@
+package dev.mayfly.sql;
+
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.sql.reference.RandomTables;
+import dev.mayfly.testkit.JobOutput;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Seeded random queries against DuckDB. {@code -Dmayfly.queries=N} runs more of them. */
+final class RandomQueryTest {
+  private static final int FIRST = Integer.getInteger("mayfly.firstQuery", 0);
+  private static final int QUERIES = Integer.getInteger("mayfly.queries", 300);
+  private static final int QUERIES_PER_DATA_SET = 100;
+
+  @Test
+  void agreesWithDuckDb() throws Exception {
+    List<String> failures = new ArrayList<>();
+    int withRows = 0;
+    int resumes = 0;
+    int unanswered = 0;
+    for (int start = FIRST; start < FIRST + QUERIES; start += QUERIES_PER_DATA_SET) {
+      try (Engines engines = new Engines(RandomTables.of(start))) {
+        for (int seed = start; seed < start + QUERIES_PER_DATA_SET; seed++) {
+          String query = new RandomQueries(seed).query();
+          try {
+            JobOutput output = engines.assertAgree(query, false, seed % 2 == 0 ? new Tuning(1000, 3) : Tuning.AUTOMATIC, seed);
+            withRows += output.rows() > 0 ? 1 : 0;
+            resumes += output.faults().resumes();
+          } catch (SQLException e) {
+            unanswered++;
+            System.out.println("DuckDB cannot run seed " + seed + ": " + e.getMessage().lines().findFirst().orElseThrow());
+          } catch (AssertionError e) {
+            failures.add("Seed " + seed + ": " + e.getMessage());
+          } catch (RuntimeException | IOException e) {
+            failures.add("Seed " + seed + ": " + query + "\n" + e);
+          }
+        }
+      }
+    }
+    assertThat(failures).withFailMessage(() -> String.join("\n", failures)).isEmpty();
+    assertThat(unanswered).isLessThan(QUERIES / 20);
+    assertThat(withRows).isGreaterThan(QUERIES / 2);
+    assertThat(resumes).isPositive();
+  }
+}
