@@ -3,6 +3,8 @@ package dev.mayfly.sql;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.sql.reference.RandomTables;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -26,76 +28,76 @@ final class QueryShapesTest {
 
   static Stream<String> unordered() {
     return """
-        SELECT * FROM t JOIN u USING (k)
-        SELECT * FROM t JOIN u USING (k) ORDER BY k
-        SELECT k AS k, count(*) FROM t JOIN u USING (k) GROUP BY k HAVING k > 0
-        SELECT * FROM t LEFT JOIN u USING (k, n)
-        SELECT k, count(k), m FROM t x JOIN u USING (k) LEFT JOIN (SELECT n AS m FROM v) y ON m = k + 1 WHERE k IN (SELECT k FROM v) GROUP BY k, m HAVING k > 0 ORDER BY k + 1
-        SELECT u.n FROM t JOIN u USING (k) ORDER BY k
-        SELECT k, count(*) FROM t LEFT JOIN u USING (k) GROUP BY k
-        SELECT k, t.k, u.k FROM t LEFT JOIN u USING (k) WHERE k > 0
-        SELECT k FROM t JOIN u USING (k) JOIN v USING (k)
-        SELECT k, v.k FROM t LEFT JOIN u USING (k) LEFT JOIN v USING (k)
-        SELECT * FROM (SELECT k, n FROM t) a NATURAL JOIN (SELECT k, s FROM u) b
-        SELECT k FROM t JOIN u USING (k) WHERE EXISTS (SELECT 1 FROM v WHERE v.n = t.k)
-        SELECT k, (SELECT count(*) FROM v WHERE v.n = t.k) FROM t JOIN u USING (k)
-        SELECT T.K, "u"."S" FROM T, U WHERE t.K = u.k
-        SELECT t.k, u.n, v.s FROM t, u, v WHERE t.k = v.k AND v.n = u.n
-        SELECT t.k, u.n, v.s FROM t, u, v WHERE t.k + u.k = v.n
-        SELECT t.k, u.n, v.s FROM t, u LEFT JOIN v ON u.k = v.k WHERE t.n = u.n
-        SELECT t.k, u.n FROM t, u WHERE (t.k = u.k AND t.b) OR (t.k = u.k AND u.n > 3)
-        SELECT t.k, u.n FROM t JOIN u ON t.k = u.k AND u.n > (SELECT min(n) FROM v WHERE v.k <> t.k)
-        SELECT t.k, u.n, v.d FROM t JOIN (u LEFT JOIN v ON u.k = v.k) ON t.n = u.n
-        SELECT t.k, x.one FROM t LEFT JOIN (SELECT k, 1 AS one FROM v) x ON t.k = x.k
-        SELECT k FROM t WHERE k NOT IN (SELECT k FROM u)
-        SELECT k FROM t WHERE k NOT IN (SELECT k FROM v WHERE k IS NOT NULL)
-        SELECT k FROM t WHERE k NOT IN (SELECT k FROM e)
-        SELECT k, k IN (SELECT k FROM v), NULL IN (SELECT k FROM e), 1 IN (SELECT k FROM u) FROM t
-        SELECT k, n FROM t WHERE (k, n) IN (SELECT k, n FROM u)
-        SELECT k FROM t WHERE 0 = (SELECT count(*) FROM u WHERE u.k = t.k)
-        SELECT k, (SELECT coalesce(sum(n + t.n), -1) FROM u WHERE u.k = t.k) FROM t
-        SELECT k FROM t WHERE EXISTS (SELECT count(*) FROM u WHERE u.k = t.k)
-        SELECT k FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.k = t.k AND u.n = t.k)
-        SELECT k FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.k = t.k LIMIT 1)
-        SELECT k, (SELECT DISTINCT k + 1 FROM u WHERE u.k = t.k), (SELECT t.n), (SELECT n FROM e) FROM t
-        SELECT k FROM t WHERE EXISTS (SELECT 1 FROM u t WHERE t.n = 1000)
-        SELECT k FROM t WHERE EXISTS (WITH w AS (SELECT n FROM u WHERE u.k = t.k) SELECT 1 FROM w WHERE n > 2)
-        SELECT n FROM t GROUP BY n HAVING n IN (SELECT k FROM u) AND EXISTS (SELECT 1 FROM v WHERE v.n < t.n)
-        SELECT n / 4 AS n, count(*) FROM t GROUP BY n
-        SELECT n / 4 AS bucket, count(*) AS many FROM t GROUP BY bucket HAVING many > 2
-        SELECT k, sum(n) AS n FROM t GROUP BY 1 HAVING sum(n) > 5
-        SELECT k, sum(n) AS n FROM t GROUP BY 1 HAVING n < 30
-        SELECT 5, k, k, k + 1 + 2, count(*) FROM t GROUP BY 1, 2, 3, k + 1
-        SELECT s || 'a', s || 'A' FROM t GROUP BY s || 'a', s || 'A'
-        SELECT sum(n + 1), sum(n + 1.0), sum(n + 1e0), sum(DISTINCT n), sum(n), count(n), count(DISTINCT n) FROM t
-        SELECT count(DISTINCT k), count(DISTINCT s), avg(n), avg(DISTINCT d), avg(f), bool_or(b), bool_and(b) FROM t
-        SELECT count(*), count(DISTINCT k), sum(n), sum(NULL + 1), count(NULL) FROM e
-        SELECT count(*) FROM e GROUP BY k
-        SELECT count(*) FROM t GROUP BY 'x'
-        SELECT 1 FROM t HAVING count(*) > 0
-        SELECT DISTINCT count(*) FROM t GROUP BY k
-        SELECT NULL, 'a' UNION ALL SELECT 1, 'long' UNION ALL SELECT 2.5, NULL
-        SELECT NULL AS x FROM v UNION ALL SELECT k FROM v
-        VALUES (NULL), (NULL), (1)
-        SELECT k, day FROM t UNION SELECT d, at_time FROM u
-        SELECT k FROM t EXCEPT SELECT k FROM u INTERSECT SELECT k FROM v
-        SELECT * FROM (VALUES (1, 'a'), (2, 'bcd'), (NULL, NULL)) AS x (id, name) JOIN v ON id = k
-        VALUES (1), (2.50)
-        WITH a (x) AS (SELECT k FROM t), b AS (SELECT x + 1 AS x FROM a) SELECT * FROM a JOIN b USING (x)
-        WITH t AS (SELECT k + 1 AS k FROM t) SELECT * FROM t
-        SELECT CASE WHEN b THEN 'a' ELSE 'long' END || '|', s IN ('a', 'abc'), s = 'a ' FROM t
-        SELECT CASE WHEN n <> 0 THEN 10 / n END, CASE WHEN n > 99 THEN 1 / 0 END FROM t
-        SELECT n FROM t WHERE n <> 0 AND 10 / n > 1
-        SELECT day > '2024-01-10', at_time < '2024-01-10 12:00:00', n = '3', d / 3, f / 4 FROM t
-        SELECT k::VARCHAR || s, -n::DOUBLE, 1 + n::INTEGER * 2, TRY_CAST(s AS INTEGER), d::TEXT, 1 + f::DECIMAL(5,1), '5'::INT + 1, abs(k)::DOUBLE PRECISION / 2, at_time::date, CAST(day AS timestamp) FROM t
-        SELECT NOT b IS NULL, NOT k = 1, - k * 2 - 1, k - -1, k BETWEEN 1 AND 3 AND b, 7 - k - 1, n * 3 % 2 FROM t
-        SELECT value, x.user, year, count + 1, date, result, timestamp, time FROM (SELECT k AS value, n AS user, s AS year, d AS count, f AS date, b AS result, day AS timestamp, 1 AS time FROM t) x WHERE date > 0
-        SELECT at_time + INTERVAL 2 HOUR, at_time - INTERVAL (k) DAY, INTERVAL '-1' YEAR + at_time FROM t
-        SELECT extract(year FROM day), extract(doy FROM day), extract(isodow FROM day), extract(quarter FROM day), extract(isoyear FROM day), extract(second FROM at_time), extract(epoch FROM at_time), hour(at_time), dayofweek(day) FROM t
-        SELECT epoch_ms(n * 1000000007), epoch_us(at_time), make_date(2024, 2, 1 + abs(k)), date_diff('year', day, DATE '2025-01-01'), date_trunc('year', day), date_trunc('second', at_time) FROM t
-        SELECT sqrt(abs(f)), ln(abs(n) + 1), log10(100), power(f, 2), exp(f), trunc(d), round(n * 10 + 5, -1), round(f, 1), mod(n, 4), pi() FROM t
-        SELECT regexp_matches(s, '^a.$'), regexp_extract(s, 'a(.)', 1), if(b, 1, 2), ifnull(s, '?'), ltrim(s), substring(s FROM 1 FOR 2) FROM t
-        """
+    SELECT * FROM t JOIN u USING (k)
+    SELECT * FROM t JOIN u USING (k) ORDER BY k
+    SELECT k AS k, count(*) FROM t JOIN u USING (k) GROUP BY k HAVING k > 0
+    SELECT * FROM t LEFT JOIN u USING (k, n)
+    SELECT k, count(k), m FROM t x JOIN u USING (k) LEFT JOIN (SELECT n AS m FROM v) y ON m = k + 1 WHERE k IN (SELECT k FROM v) GROUP BY k, m HAVING k > 0 ORDER BY k + 1
+    SELECT u.n FROM t JOIN u USING (k) ORDER BY k
+    SELECT k, count(*) FROM t LEFT JOIN u USING (k) GROUP BY k
+    SELECT k, t.k, u.k FROM t LEFT JOIN u USING (k) WHERE k > 0
+    SELECT k FROM t JOIN u USING (k) JOIN v USING (k)
+    SELECT k, v.k FROM t LEFT JOIN u USING (k) LEFT JOIN v USING (k)
+    SELECT * FROM (SELECT k, n FROM t) a NATURAL JOIN (SELECT k, s FROM u) b
+    SELECT k FROM t JOIN u USING (k) WHERE EXISTS (SELECT 1 FROM v WHERE v.n = t.k)
+    SELECT k, (SELECT count(*) FROM v WHERE v.n = t.k) FROM t JOIN u USING (k)
+    SELECT T.K, "u"."S" FROM T, U WHERE t.K = u.k
+    SELECT t.k, u.n, v.s FROM t, u, v WHERE t.k = v.k AND v.n = u.n
+    SELECT t.k, u.n, v.s FROM t, u, v WHERE t.k + u.k = v.n
+    SELECT t.k, u.n, v.s FROM t, u LEFT JOIN v ON u.k = v.k WHERE t.n = u.n
+    SELECT t.k, u.n FROM t, u WHERE (t.k = u.k AND t.b) OR (t.k = u.k AND u.n > 3)
+    SELECT t.k, u.n FROM t JOIN u ON t.k = u.k AND u.n > (SELECT min(n) FROM v WHERE v.k <> t.k)
+    SELECT t.k, u.n, v.d FROM t JOIN (u LEFT JOIN v ON u.k = v.k) ON t.n = u.n
+    SELECT t.k, x.one FROM t LEFT JOIN (SELECT k, 1 AS one FROM v) x ON t.k = x.k
+    SELECT k FROM t WHERE k NOT IN (SELECT k FROM u)
+    SELECT k FROM t WHERE k NOT IN (SELECT k FROM v WHERE k IS NOT NULL)
+    SELECT k FROM t WHERE k NOT IN (SELECT k FROM e)
+    SELECT k, k IN (SELECT k FROM v), NULL IN (SELECT k FROM e), 1 IN (SELECT k FROM u) FROM t
+    SELECT k, n FROM t WHERE (k, n) IN (SELECT k, n FROM u)
+    SELECT k FROM t WHERE 0 = (SELECT count(*) FROM u WHERE u.k = t.k)
+    SELECT k, (SELECT coalesce(sum(n + t.n), -1) FROM u WHERE u.k = t.k) FROM t
+    SELECT k FROM t WHERE EXISTS (SELECT count(*) FROM u WHERE u.k = t.k)
+    SELECT k FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.k = t.k AND u.n = t.k)
+    SELECT k FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.k = t.k LIMIT 1)
+    SELECT k, (SELECT DISTINCT k + 1 FROM u WHERE u.k = t.k), (SELECT t.n), (SELECT n FROM e) FROM t
+    SELECT k FROM t WHERE EXISTS (SELECT 1 FROM u t WHERE t.n = 1000)
+    SELECT k FROM t WHERE EXISTS (WITH w AS (SELECT n FROM u WHERE u.k = t.k) SELECT 1 FROM w WHERE n > 2)
+    SELECT n FROM t GROUP BY n HAVING n IN (SELECT k FROM u) AND EXISTS (SELECT 1 FROM v WHERE v.n < t.n)
+    SELECT n / 4 AS n, count(*) FROM t GROUP BY n
+    SELECT n / 4 AS bucket, count(*) AS many FROM t GROUP BY bucket HAVING many > 2
+    SELECT k, sum(n) AS n FROM t GROUP BY 1 HAVING sum(n) > 5
+    SELECT k, sum(n) AS n FROM t GROUP BY 1 HAVING n < 30
+    SELECT 5, k, k, k + 1 + 2, count(*) FROM t GROUP BY 1, 2, 3, k + 1
+    SELECT s || 'a', s || 'A' FROM t GROUP BY s || 'a', s || 'A'
+    SELECT sum(n + 1), sum(n + 1.0), sum(n + 1e0), sum(DISTINCT n), sum(n), count(n), count(DISTINCT n) FROM t
+    SELECT count(DISTINCT k), count(DISTINCT s), avg(n), avg(DISTINCT d), avg(f), bool_or(b), bool_and(b) FROM t
+    SELECT count(*), count(DISTINCT k), sum(n), sum(NULL + 1), count(NULL) FROM e
+    SELECT count(*) FROM e GROUP BY k
+    SELECT count(*) FROM t GROUP BY 'x'
+    SELECT 1 FROM t HAVING count(*) > 0
+    SELECT DISTINCT count(*) FROM t GROUP BY k
+    SELECT NULL, 'a' UNION ALL SELECT 1, 'long' UNION ALL SELECT 2.5, NULL
+    SELECT NULL AS x FROM v UNION ALL SELECT k FROM v
+    VALUES (NULL), (NULL), (1)
+    SELECT k, day FROM t UNION SELECT d, at_time FROM u
+    SELECT k FROM t EXCEPT SELECT k FROM u INTERSECT SELECT k FROM v
+    SELECT * FROM (VALUES (1, 'a'), (2, 'bcd'), (NULL, NULL)) AS x (id, name) JOIN v ON id = k
+    VALUES (1), (2.50)
+    WITH a (x) AS (SELECT k FROM t), b AS (SELECT x + 1 AS x FROM a) SELECT * FROM a JOIN b USING (x)
+    WITH t AS (SELECT k + 1 AS k FROM t) SELECT * FROM t
+    SELECT CASE WHEN b THEN 'a' ELSE 'long' END || '|', s IN ('a', 'abc'), s = 'a ' FROM t
+    SELECT CASE WHEN n <> 0 THEN 10 / n END, CASE WHEN n > 99 THEN 1 / 0 END FROM t
+    SELECT n FROM t WHERE n <> 0 AND 10 / n > 1
+    SELECT day > '2024-01-10', at_time < '2024-01-10 12:00:00', n = '3', d / 3, f / 4 FROM t
+    SELECT k::VARCHAR || s, -n::DOUBLE, 1 + n::INTEGER * 2, TRY_CAST(s AS INTEGER), d::TEXT, 1 + f::DECIMAL(5,1), '5'::INT + 1, abs(k)::DOUBLE PRECISION / 2, at_time::date, CAST(day AS timestamp) FROM t
+    SELECT NOT b IS NULL, NOT k = 1, - k * 2 - 1, k - -1, k BETWEEN 1 AND 3 AND b, 7 - k - 1, n * 3 % 2 FROM t
+    SELECT value, x.user, year, count + 1, date, result, timestamp, time FROM (SELECT k AS value, n AS user, s AS year, d AS count, f AS date, b AS result, day AS timestamp, 1 AS time FROM t) x WHERE date > 0
+    SELECT at_time + INTERVAL 2 HOUR, at_time - INTERVAL (k) DAY, INTERVAL '-1' YEAR + at_time FROM t
+    SELECT extract(year FROM day), extract(doy FROM day), extract(isodow FROM day), extract(quarter FROM day), extract(isoyear FROM day), extract(second FROM at_time), extract(epoch FROM at_time), hour(at_time), dayofweek(day) FROM t
+    SELECT epoch_ms(n * 1000000007), epoch_us(at_time), make_date(2024, 2, 1 + abs(k)), date_diff('year', day, DATE '2025-01-01'), date_trunc('year', day), date_trunc('second', at_time) FROM t
+    SELECT sqrt(abs(f)), ln(abs(n) + 1), log10(100), power(f, 2), exp(f), trunc(d), round(n * 10 + 5, -1), round(f, 1), mod(n, 4), pi() FROM t
+    SELECT regexp_matches(s, '^a.$'), regexp_extract(s, 'a(.)', 1), if(b, 1, 2), ifnull(s, '?'), ltrim(s), substring(s FROM 1 FOR 2) FROM t
+    """
         .lines();
   }
 
@@ -105,25 +107,34 @@ final class QueryShapesTest {
     engines.assertAgree(query, false, new Tuning(1000, 3), query.hashCode());
   }
 
+  @Test
+  void aLongCasePicksItsFirstTrueBranch() throws Exception {
+    String branches =
+        IntStream.range(0, 2000)
+            .mapToObj(each -> "WHEN 150 * n + k <= " + each + " THEN " + each)
+            .collect(Collectors.joining(" "));
+    engines.assertAgree("SELECT CASE " + branches + " END FROM t", false, Tuning.AUTOMATIC, 1);
+  }
+
   static Stream<String> ordered() {
     return """
-        SELECT s FROM t ORDER BY s
-        SELECT s FROM t ORDER BY s DESC
-        SELECT k, n FROM t ORDER BY k DESC NULLS FIRST, 2 LIMIT 10 OFFSET 3
-        SELECT k FROM t ORDER BY -n, k, k DESC FETCH FIRST 7 ROWS ONLY
-        SELECT -k AS k FROM t ORDER BY k
-        SELECT -k AS k FROM t JOIN u USING (k) ORDER BY k
-        SELECT k FROM t GROUP BY k ORDER BY count(*) DESC, sum(n), k
-        SELECT DISTINCT k + 1 FROM t ORDER BY k + 1 DESC
-        SELECT k FROM t ORDER BY (SELECT count(*) FROM u WHERE u.k = t.k), k
-        SELECT k FROM t UNION ALL SELECT n FROM u ORDER BY k DESC LIMIT 9
-        WITH w AS (SELECT k FROM t) SELECT * FROM w ORDER BY 1 OFFSET 30
-        SELECT * FROM (SELECT k FROM t ORDER BY n, k LIMIT 9) x ORDER BY k DESC
-        SELECT * FROM (SELECT n FROM t ORDER BY n DESC) x LIMIT 5
-        WITH w AS (SELECT n FROM t ORDER BY k DESC, n) SELECT n + 1 FROM w WHERE n > 0
-        (SELECT k FROM t ORDER BY k LIMIT 9) ORDER BY k DESC LIMIT 4
-        SELECT k FROM t LIMIT 0
-        """
+    SELECT s FROM t ORDER BY s
+    SELECT s FROM t ORDER BY s DESC
+    SELECT k, n FROM t ORDER BY k DESC NULLS FIRST, 2 LIMIT 10 OFFSET 3
+    SELECT k FROM t ORDER BY -n, k, k DESC FETCH FIRST 7 ROWS ONLY
+    SELECT -k AS k FROM t ORDER BY k
+    SELECT -k AS k FROM t JOIN u USING (k) ORDER BY k
+    SELECT k FROM t GROUP BY k ORDER BY count(*) DESC, sum(n), k
+    SELECT DISTINCT k + 1 FROM t ORDER BY k + 1 DESC
+    SELECT k FROM t ORDER BY (SELECT count(*) FROM u WHERE u.k = t.k), k
+    SELECT k FROM t UNION ALL SELECT n FROM u ORDER BY k DESC LIMIT 9
+    WITH w AS (SELECT k FROM t) SELECT * FROM w ORDER BY 1 OFFSET 30
+    SELECT * FROM (SELECT k FROM t ORDER BY n, k LIMIT 9) x ORDER BY k DESC
+    SELECT * FROM (SELECT n FROM t ORDER BY n DESC) x LIMIT 5
+    WITH w AS (SELECT n FROM t ORDER BY k DESC, n) SELECT n + 1 FROM w WHERE n > 0
+    (SELECT k FROM t ORDER BY k LIMIT 9) ORDER BY k DESC LIMIT 4
+    SELECT k FROM t LIMIT 0
+    """
         .lines();
   }
 
@@ -144,12 +155,15 @@ final class QueryShapesTest {
             "SELECT * FROM t ANTI JOIN u ON t.k = u.k AND t.n < u.n",
             "SELECT t.k, v.s FROM t LEFT SEMI JOIN u ON t.k = u.k JOIN v ON v.n = t.n",
             "SELECT t.k, v.s FROM t SEMI JOIN u ON t.k = u.k JOIN v ON v.n = t.n",
-            "SELECT t.k, v.s FROM t LEFT ANTI JOIN u ON t.k = u.k JOIN v ON v.n = t.n WHERE v.k > 0",
+            "SELECT t.k, v.s FROM t LEFT ANTI JOIN u ON t.k = u.k JOIN v ON v.n = t.n WHERE v.k >"
+                + " 0",
             "SELECT t.k, v.s FROM t ANTI JOIN u ON t.k = u.k JOIN v ON v.n = t.n WHERE v.k > 0",
             "SELECT k, n FROM t WHERE (k, n) NOT IN (SELECT k, n FROM v)",
-            "SELECT k, n FROM t WHERE NOT EXISTS (FROM v WHERE (t.k = v.k AND t.n = v.n) IS NOT FALSE)");
+            "SELECT k, n FROM t WHERE NOT EXISTS (FROM v WHERE (t.k = v.k AND t.n = v.n) IS NOT"
+                + " FALSE)");
     for (Map.Entry<String, String> each : spellings.entrySet()) {
-      engines.assertAnswer(each.getKey(), engines.duck.query(each.getValue()), false, new Tuning(1000, 3), 1);
+      engines.assertAnswer(
+          each.getKey(), engines.duck.query(each.getValue()), false, new Tuning(1000, 3), 1);
     }
   }
 }

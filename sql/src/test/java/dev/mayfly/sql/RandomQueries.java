@@ -15,12 +15,23 @@ import java.util.stream.Stream;
 
 /** Writes one random query over {@link RandomTables}, whose answer is a well-defined multiset. */
 final class RandomQueries {
-  private static final List<String> COLUMNS = List.of("k", "n", "d", "f", "s", "b", "day", "at_time");
-  private static final List<Kind> KINDS = List.of(Kind.WHOLE, Kind.WHOLE, Kind.DECIMAL, Kind.DOUBLE, Kind.TEXT, Kind.BOOLEAN, Kind.DATE, Kind.TIME);
+  private static final List<String> COLUMNS =
+      List.of("k", "n", "d", "f", "s", "b", "day", "at_time");
+  private static final List<Kind> KINDS =
+      List.of(
+          Kind.WHOLE,
+          Kind.WHOLE,
+          Kind.DECIMAL,
+          Kind.DOUBLE,
+          Kind.TEXT,
+          Kind.BOOLEAN,
+          Kind.DATE,
+          Kind.TIME);
 
   private final Random random;
   private final RandomExpressions expressions;
-  private final List<String> tables = new ArrayList<>(List.of("t", "t", "t", "u", "u", "u", "u", "v", "v", "v", "e"));
+  private final List<String> tables =
+      new ArrayList<>(List.of("t", "t", "t", "u", "u", "u", "u", "v", "v", "v", "e"));
   private int aliases;
 
   /** How many more subqueries and derived tables the query may have. */
@@ -37,7 +48,8 @@ final class RandomQueries {
       with = "WITH w AS (" + query(KINDS, List.of()) + ") ";
       tables.addAll(Collections.nCopies(6, "w"));
     }
-    return with + query(Stream.generate(expressions::kind).limit(random.nextInt(1, 4)).toList(), List.of());
+    return with
+        + query(Stream.generate(expressions::kind).limit(random.nextInt(1, 4)).toList(), List.of());
   }
 
   private boolean oneIn(int count) {
@@ -51,15 +63,28 @@ final class RandomQueries {
   /** A query with columns of these kinds, which may read these tables of the queries around it. */
   private String query(List<Kind> kinds, List<String> outer) {
     if (nests(10)) {
-      String operator = expressions.pick(List.of("UNION ALL", "UNION ALL", "UNION", "INTERSECT", "EXCEPT"));
+      String operator =
+          expressions.pick(List.of("UNION ALL", "UNION ALL", "UNION", "INTERSECT", "EXCEPT"));
       return select(kinds, outer) + " " + operator + " " + select(kinds, outer);
     }
     String select = select(kinds, outer);
     if (!outer.isEmpty() || !oneIn(5)) {
       return select;
     }
-    String order = IntStream.rangeClosed(1, kinds.size()).mapToObj(position -> position + expressions.pick(List.of("", " DESC", " NULLS FIRST", " DESC NULLS FIRST"))).collect(Collectors.joining(", "));
-    return select + " ORDER BY " + order + " LIMIT " + random.nextInt(12) + (oneIn(3) ? " OFFSET 2" : "");
+    String order =
+        IntStream.rangeClosed(1, kinds.size())
+            .mapToObj(
+                position ->
+                    position
+                        + expressions.pick(
+                            List.of("", " DESC", " NULLS FIRST", " DESC NULLS FIRST")))
+            .collect(Collectors.joining(", "));
+    return select
+        + " ORDER BY "
+        + order
+        + " LIMIT "
+        + random.nextInt(12)
+        + (oneIn(3) ? " OFFSET 2" : "");
   }
 
   private String select(List<Kind> kinds, List<String> outer) {
@@ -76,11 +101,20 @@ final class RandomQueries {
       }
       leaves = kind -> groupedLeaf(kind, keys, own, outer);
       grouping = keys.isEmpty() ? "" : " GROUP BY " + String.join(", ", keys.values());
-      grouping += oneIn(3) ? " HAVING " + aggregate(Kind.WHOLE, own, outer) + " > 1 OR " + expressions.of(Kind.BOOLEAN, 1, leaves) : "";
+      grouping +=
+          oneIn(3)
+              ? " HAVING "
+                  + aggregate(Kind.WHOLE, own, outer)
+                  + " > 1 OR "
+                  + expressions.of(Kind.BOOLEAN, 1, leaves)
+              : "";
     }
     List<String> items = new ArrayList<>();
     for (Kind kind : kinds) {
-      items.add(expressions.of(kind, random.nextInt(3), leaves) + " AS " + (kinds.equals(KINDS) ? COLUMNS.get(items.size()) : "c" + items.size()));
+      items.add(
+          expressions.of(kind, random.nextInt(3), leaves)
+              + " AS "
+              + (kinds.equals(KINDS) ? COLUMNS.get(items.size()) : "c" + items.size()));
     }
     return "SELECT " + (oneIn(6) ? "DISTINCT " : "") + String.join(", ", items) + source + grouping;
   }
@@ -90,10 +124,19 @@ final class RandomQueries {
     StringBuilder from = new StringBuilder(" FROM " + table(own, outer));
     List<String> conditions = new ArrayList<>();
     for (int joins = 0; joins < 3 && oneIn(outer.isEmpty() ? 2 : 4); joins++) {
-      String kind = expressions.pick(outer.isEmpty() ? List.of("", "", "LEFT", "LEFT", "RIGHT", "FULL", "CROSS") : List.of("", "LEFT", "CROSS"));
+      String kind =
+          expressions.pick(
+              outer.isEmpty()
+                  ? List.of("", "", "LEFT", "LEFT", "RIGHT", "FULL", "CROSS")
+                  : List.of("", "LEFT", "CROSS"));
       List<String> earlier = List.copyOf(own);
-      from.append(" ").append(kind).append(" JOIN ").append(table(own, kind.matches("|CROSS") ? outer : List.of()));
-      String on = link(List.of(own.getLast()), earlier) + (oneIn(3) ? " AND " + value(Kind.BOOLEAN, 1, own) : "");
+      from.append(" ")
+          .append(kind)
+          .append(" JOIN ")
+          .append(table(own, kind.matches("|CROSS") ? outer : List.of()));
+      String on =
+          link(List.of(own.getLast()), earlier)
+              + (oneIn(3) ? " AND " + value(Kind.BOOLEAN, 1, own) : "");
       if (kind.equals("CROSS")) {
         conditions.add(on);
       } else {
@@ -121,9 +164,18 @@ final class RandomQueries {
   /** A condition between two sets of tables: mostly an equality of columns. */
   private String link(List<String> first, List<String> second) {
     Kind kind = oneIn(2) ? Kind.WHOLE : expressions.kind();
-    Kind other = kind == Kind.WHOLE && oneIn(6) ? expressions.pick(List.of(Kind.DECIMAL, Kind.DOUBLE)) : kind;
+    Kind other =
+        kind == Kind.WHOLE && oneIn(6)
+            ? expressions.pick(List.of(Kind.DECIMAL, Kind.DOUBLE))
+            : kind;
     String operator = oneIn(4) ? expressions.comparison() : oneIn(8) ? "IS NOT DISTINCT FROM" : "=";
-    return "(" + (oneIn(5) ? value(kind, 1, first) : column(kind, first)) + " " + operator + " " + column(other, second) + ")";
+    return "("
+        + (oneIn(5) ? value(kind, 1, first) : column(kind, first))
+        + " "
+        + operator
+        + " "
+        + column(other, second)
+        + ")";
   }
 
   private static List<String> concat(List<String> first, List<String> second) {
@@ -145,7 +197,8 @@ final class RandomQueries {
     return column(kind, !outer.isEmpty() && oneIn(6) ? outer : own);
   }
 
-  private String groupedLeaf(Kind kind, Map<Kind, String> keys, List<String> own, List<String> outer) {
+  private String groupedLeaf(
+      Kind kind, Map<Kind, String> keys, List<String> own, List<String> outer) {
     if (keys.containsKey(kind) && oneIn(2)) {
       return keys.get(kind);
     }
@@ -153,22 +206,46 @@ final class RandomQueries {
     if (keys.getOrDefault(keyKind, "").startsWith("a") && nests(2)) {
       List<String> inner = new ArrayList<>();
       String table = table(inner, List.of());
-      return "(SELECT %s FROM %s WHERE %s %s %s)".formatted(aggregate(kind, inner, List.of()), table, column(keyKind, inner), expressions.comparison(), keys.get(keyKind));
+      return "(SELECT %s FROM %s WHERE %s %s %s)"
+          .formatted(
+              aggregate(kind, inner, List.of()),
+              table,
+              column(keyKind, inner),
+              expressions.comparison(),
+              keys.get(keyKind));
     }
-    return nests(12) ? subquery(kind, each -> aggregate(each, own, outer), outer) : aggregate(kind, own, outer);
+    return nests(12)
+        ? subquery(kind, each -> aggregate(each, own, outer), outer)
+        : aggregate(kind, own, outer);
   }
 
   private String aggregate(Kind kind, List<String> own, List<String> outer) {
     boolean counts = kind == Kind.WHOLE && oneIn(2);
     Kind argument = counts ? expressions.kind() : kind;
-    String function = counts ? "count" : kind.compareTo(Kind.DOUBLE) <= 0 && oneIn(2) ? "sum" : oneIn(2) ? "min" : "max";
+    String function =
+        counts
+            ? "count"
+            : kind.compareTo(Kind.DOUBLE) <= 0 && oneIn(2) ? "sum" : oneIn(2) ? "min" : "max";
     String value = column(argument, own);
     if (oneIn(4)) {
-      value = "coalesce(" + value + ", " + expressions.of(argument, 1, each -> leaf(each, own, outer)) + ")";
+      value =
+          "coalesce("
+              + value
+              + ", "
+              + expressions.of(argument, 1, each -> leaf(each, own, outer))
+              + ")";
     }
-    String call = counts && oneIn(2) ? "count(*)" : function + "(" + (oneIn(5) ? "DISTINCT " : "") + value + ")";
+    String call =
+        counts && oneIn(2)
+            ? "count(*)"
+            : function + "(" + (oneIn(5) ? "DISTINCT " : "") + value + ")";
     call += oneIn(8) ? " FILTER (WHERE " + value(Kind.BOOLEAN, 1, own) + ")" : "";
-    return kind == Kind.WHOLE && !counts ? "CAST(" + call + " AS BIGINT)" : call;
+    // DuckDB's sums are as wide as its types go, and it drops fractions that meet such a type.
+    return switch (kind) {
+      case WHOLE -> counts ? call : "CAST(" + call + " AS BIGINT)";
+      case DECIMAL -> "CAST(" + call + " AS DECIMAL(18,2))";
+      default -> call;
+    };
   }
 
   private String subquery(Kind kind, Function<Kind, String> operands, List<String> visible) {
@@ -181,7 +258,11 @@ final class RandomQueries {
     }
     Kind compared = expressions.kind();
     String query = query(List.of(compared), outer);
-    String operator = expressions.pick(List.of("IN", "NOT IN", expressions.comparison() + (oneIn(2) ? " ANY" : " ALL")));
-    return oneIn(3) ? "(" + (oneIn(2) ? "NOT " : "") + "EXISTS (" + query + "))" : "(" + operands.apply(compared) + " " + operator + " (" + query + "))";
+    String operator =
+        expressions.pick(
+            List.of("IN", "NOT IN", expressions.comparison() + (oneIn(2) ? " ANY" : " ALL")));
+    return oneIn(3)
+        ? "(" + (oneIn(2) ? "NOT " : "") + "EXISTS (" + query + "))"
+        : "(" + operands.apply(compared) + " " + operator + " (" + query + "))";
   }
 }

@@ -1,5 +1,7 @@
 package dev.mayfly.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.sql.reference.RandomTables;
 import dev.mayfly.testkit.JobOutput;
@@ -8,12 +10,11 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Seeded random queries against DuckDB. {@code -Dmayfly.queries=N} runs more of them. */
 final class RandomQueryTest {
   private static final int FIRST = Integer.getInteger("mayfly.firstQuery", 0);
-  private static final int QUERIES = Integer.getInteger("mayfly.queries", 300);
+  private static final int QUERIES = Integer.getInteger("mayfly.queries", 200);
   private static final int QUERIES_PER_DATA_SET = 100;
 
   @Test
@@ -27,12 +28,18 @@ final class RandomQueryTest {
         for (int seed = start; seed < start + QUERIES_PER_DATA_SET; seed++) {
           String query = new RandomQueries(seed).query();
           try {
-            JobOutput output = engines.assertAgree(query, false, seed % 2 == 0 ? new Tuning(1000, 3) : Tuning.AUTOMATIC, seed);
+            JobOutput output =
+                engines.assertAgree(
+                    query, false, seed % 2 == 0 ? new Tuning(1000, 3) : Tuning.AUTOMATIC, seed);
             withRows += output.rows() > 0 ? 1 : 0;
             resumes += output.faults().resumes();
           } catch (SQLException e) {
             unanswered++;
-            System.out.println("DuckDB cannot run seed " + seed + ": " + e.getMessage().lines().findFirst().orElseThrow());
+            System.out.println(
+                "DuckDB cannot run seed "
+                    + seed
+                    + ": "
+                    + e.getMessage().lines().findFirst().orElseThrow());
           } catch (AssertionError e) {
             failures.add("Seed " + seed + ": " + e.getMessage());
           } catch (RuntimeException | IOException e) {

@@ -1,5 +1,8 @@
 package dev.mayfly.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.testkit.JobTester;
 import java.io.IOException;
@@ -8,8 +11,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** The choices that docs/sql.md states, where engines differ. */
 final class SemanticsTest {
@@ -21,46 +22,47 @@ final class SemanticsTest {
 
   static Stream<String> values() {
     return """
-        -7 / 2 => -3 INTEGER
-        -7 % 2 => -1 INTEGER
-        2 / 3.0 => 0.666667 DECIMAL(17,6)
-        0.1 + 0.2 => 0.3 DECIMAL(2,1)
-        2147483648 => 2147483648 BIGINT
-        -9223372036854775808 => -9223372036854775808 BIGINT
-        99999999999999999999999999999999999998 + 1 => 99999999999999999999999999999999999999 DECIMAL(38,0)
-        avg(1) => 1.0 DOUBLE
-        avg(1.5) => 1.500000 DECIMAL(38,6)
-        sum(1) => 1 BIGINT
-        CAST(2.5 AS INTEGER) => 3 INTEGER
-        CAST(2.5e0 AS INTEGER) => 2 INTEGER
-        CAST(' 12 ' AS BIGINT) => 12 BIGINT
-        TRY_CAST('1d' AS DOUBLE) IS NULL => true BOOLEAN
-        CAST('nan' AS DOUBLE) > CAST('inf' AS DOUBLE) => true BOOLEAN
-        round(-2.5) => -3 DECIMAL(2,0)
-        round(2.675e0, 2) => 2.68 DOUBLE
-        1 = '1.4' => false BOOLEAN
-        'a' = 'a ' => false BOOLEAN
-        '\uFF5E' < '😀' => true BOOLEAN
-        length('a😀é') => 3 BIGINT
-        upper('straße') => STRASSE VARCHAR
-        'ΟΔΟΣ' ILIKE '%ς' => true BOOLEAN
-        'a\\b' LIKE 'a\\_' => true BOOLEAN
-        substring('hello', 0, 3) => he VARCHAR
-        substring('hello', -2) => hello VARCHAR
-        split_part('a.b.c', '.', -1) => c VARCHAR
-        'it''s -- /* ; ' || 1 => it's -- /* ; 1 VARCHAR
-        concat('a', NULL, 1) => a1 VARCHAR
-        ('a' || NULL) IS NULL => true BOOLEAN
-        greatest(1, NULL, 2.5) => 2.5 DECIMAL(11,1)
-        DATE '2024-01-31' + INTERVAL '1' MONTH => 2024-02-29 DATE
-        DATE '2024-01-31' + INTERVAL '1' HOUR => 2024-01-31 01:00:00 TIMESTAMP
-        DATE '2024-03-01' - DATE '2024-02-01' => 29 BIGINT
-        TIMESTAMP '2024-01-31 01:02:03.123456' => 2024-01-31 01:02:03.123456 TIMESTAMP
-        date_diff('hour', TIMESTAMP '2024-01-31 01:59:00', TIMESTAMP '2024-01-31 02:00:00') => 1 BIGINT
-        to_timestamp(-0.5) => 1969-12-31 23:59:59.500000 TIMESTAMP
-        epoch_ms(TIMESTAMP '1970-01-01 00:00:01') => 1000 BIGINT
-        date('2024-01-31') => 2024-01-31 DATE
-        """
+    -7 / 2 => -3 INTEGER
+    -7 % 2 => -1 INTEGER
+    2 / 3.0 => 0.666667 DECIMAL(17,6)
+    0.1 + 0.2 => 0.3 DECIMAL(2,1)
+    2147483648 => 2147483648 BIGINT
+    -9223372036854775808 => -9223372036854775808 BIGINT
+    99999999999999999999999999999999999998 + 1 => 99999999999999999999999999999999999999 DECIMAL(38,0)
+    avg(1) => 1.0 DOUBLE
+    avg(1.5) => 1.500000 DECIMAL(38,6)
+    sum(1) => 1 BIGINT
+    coalesce(0.25, ceil(sum(1.5))) => 0.25 DECIMAL(38,2)
+    CAST(2.5 AS INTEGER) => 3 INTEGER
+    CAST(2.5e0 AS INTEGER) => 2 INTEGER
+    CAST(' 12 ' AS BIGINT) => 12 BIGINT
+    TRY_CAST('1d' AS DOUBLE) IS NULL => true BOOLEAN
+    CAST('nan' AS DOUBLE) > CAST('inf' AS DOUBLE) => true BOOLEAN
+    round(-2.5) => -3 DECIMAL(2,0)
+    round(2.675e0, 2) => 2.68 DOUBLE
+    1 = '1.4' => false BOOLEAN
+    'a' = 'a ' => false BOOLEAN
+    '\uFF5E' < '😀' => true BOOLEAN
+    length('a😀é') => 3 BIGINT
+    upper('straße') => STRASSE VARCHAR
+    'ΟΔΟΣ' ILIKE '%ς' => true BOOLEAN
+    'a\\b' LIKE 'a\\_' => true BOOLEAN
+    substring('hello', 0, 3) => he VARCHAR
+    substring('hello', -2) => hello VARCHAR
+    split_part('a.b.c', '.', -1) => c VARCHAR
+    'it''s -- /* ; ' || 1 => it's -- /* ; 1 VARCHAR
+    concat('a', NULL, 1) => a1 VARCHAR
+    ('a' || NULL) IS NULL => true BOOLEAN
+    greatest(1, NULL, 2.5) => 2.5 DECIMAL(11,1)
+    DATE '2024-01-31' + INTERVAL '1' MONTH => 2024-02-29 DATE
+    DATE '2024-01-31' + INTERVAL '1' HOUR => 2024-01-31 01:00:00 TIMESTAMP
+    DATE '2024-03-01' - DATE '2024-02-01' => 29 BIGINT
+    TIMESTAMP '2024-01-31 01:02:03.123456' => 2024-01-31 01:02:03.123456 TIMESTAMP
+    date_diff('hour', TIMESTAMP '2024-01-31 01:59:00', TIMESTAMP '2024-01-31 02:00:00') => 1 BIGINT
+    to_timestamp(-0.5) => 1969-12-31 23:59:59.500000 TIMESTAMP
+    epoch_ms(TIMESTAMP '1970-01-01 00:00:01') => 1000 BIGINT
+    date('2024-01-31') => 2024-01-31 DATE
+    """
         .lines();
   }
 
@@ -69,27 +71,28 @@ final class SemanticsTest {
   void hasTheValueAndType(String line) throws Exception {
     String[] parts = line.split(" => ", 2);
     String query = "SELECT " + parts[0];
-    assertThat(run(query).getFirst() + " " + Sql.compile(query).schema().type(0)).isEqualTo(parts[1]);
+    assertThat(run(query).getFirst() + " " + Sql.compile(query).schema().type(0))
+        .isEqualTo(parts[1]);
   }
 
   static Stream<String> failures() {
     return """
-        1 / 0 => Division by zero
-        1e0 / 0 => Division by zero
-        2147483647 + 1 => does not fit in INTEGER
-        abs(-9223372036854775808) => does not fit in BIGINT
-        sum(x) FROM (VALUES (9223372036854775807), (1)) AS v (x) => does not fit in BIGINT
-        CAST(100 AS DECIMAL(3,1)) => does not fit in DECIMAL(3,1)
-        CAST('x' AS INTEGER) => Cannot cast 'x' to INTEGER
-        sqrt(-1) => Cannot take the sqrt
-        substring('a', 1, -1) => length of a SUBSTRING
-        repeat('a', 1000000000) => more text than fits
-        'a' LIKE 'a!' ESCAPE '!' => ends with its ESCAPE
-        regexp_matches('a', '(') => Bad pattern
-        make_date(2023, 2, 29) => There is no date 2023-2-29
-        DATE '9999-12-31' + 1 => outside the years
-        (SELECT x FROM (VALUES (1), (1)) AS v (x)) => used as a value has 2 rows
-        """
+    1 / 0 => Division by zero
+    1e0 / 0 => Division by zero
+    2147483647 + 1 => does not fit in INTEGER
+    abs(-9223372036854775808) => does not fit in BIGINT
+    sum(x) FROM (VALUES (9223372036854775807), (1)) AS v (x) => does not fit in BIGINT
+    CAST(100 AS DECIMAL(3,1)) => does not fit in DECIMAL(3,1)
+    CAST('x' AS INTEGER) => Cannot cast 'x' to INTEGER
+    sqrt(-1) => Cannot take the sqrt
+    substring('a', 1, -1) => length of a SUBSTRING
+    repeat('a', 1000000000) => more text than fits
+    'a' LIKE 'a!' ESCAPE '!' => ends with its ESCAPE
+    regexp_matches('a', '(') => Bad pattern
+    make_date(2023, 2, 29) => There is no date 2023-2-29
+    DATE '9999-12-31' + 1 => outside the years
+    (SELECT x FROM (VALUES (1), (1)) AS v (x)) => used as a value has 2 rows
+    """
         .lines();
   }
 
@@ -102,17 +105,23 @@ final class SemanticsTest {
 
   @Test
   void aSubqueryOfSeveralRowsFailsOnlyWhereItIsUsed() throws Exception {
-    assertThat(run("""
-            WITH v (x) AS (VALUES (1), (1), (2))
-            SELECT (SELECT x FROM v WHERE x = y) FROM (VALUES (2)) AS w (y)
-            """)).containsExactly("2");
+    assertThat(
+            run(
+                """
+                WITH v (x) AS (VALUES (1), (1), (2))
+                SELECT (SELECT x FROM v WHERE x = y) FROM (VALUES (2)) AS w (y)
+                """))
+        .containsExactly("2");
   }
 
   @Test
   void aLimitWithTiesPicksTheSameRowsWhereverItIsRead() throws Exception {
-    assertThat(run("""
-            WITH w AS (SELECT * FROM (VALUES (1, 9), (2, 8), (3, 7)) AS v (x, y) LIMIT 1)
-            SELECT (SELECT x FROM w) + (SELECT y FROM w)
-            """)).containsExactly("10");
+    assertThat(
+            run(
+                """
+                WITH w AS (SELECT * FROM (VALUES (1, 9), (2, 8), (3, 7)) AS v (x, y) LIMIT 1)
+                SELECT (SELECT x FROM w) + (SELECT y FROM w)
+                """))
+        .containsExactly("10");
   }
 }

@@ -131,7 +131,6 @@ public final class Analyzer {
                 .withConformance(new Dialect())
                 .withIdentifierExpansion(true)
                 .withCallRewrite(false)
-                .withTypeCoercionEnabled(false)
                 .withDefaultNullCollation(NullCollation.LAST));
     RelOptCluster cluster =
         RelOptCluster.create(new HepPlanner(HepProgram.builder().build()), new RexBuilder(types));

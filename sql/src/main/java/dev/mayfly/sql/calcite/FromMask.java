@@ -1,5 +1,7 @@
 package dev.mayfly.sql.calcite;
 
+import static dev.mayfly.sql.calcite.Refusals.refuseIf;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,14 +20,16 @@ import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
-import static dev.mayfly.sql.calcite.Refusals.refuseIf;
 
 /** Masks one FROM clause, and makes up for what Calcite lacks in joins. */
 final class FromMask {
   private final ExpressionMask expressions;
   private final UnaryOperator<SqlNode> queries;
 
-  /** For each column in a USING, a table that has its value. Calcite finds most uses of it ambiguous. */
+  /**
+   * For each column in a USING, a table that has its value. Calcite finds most uses of it
+   * ambiguous.
+   */
   private final Map<String, SqlIdentifier> shared = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private final List<SqlNode> conditions = new ArrayList<>();
@@ -44,7 +48,10 @@ final class FromMask {
       conditions.addFirst(condition(select.getWhere()));
     }
     if (!conditions.isEmpty()) {
-      select.setWhere(conditions.size() == 1 ? conditions.getFirst() : ExpressionMask.asCondition(ExpressionMask.apply("and", select, conditions)));
+      select.setWhere(
+          conditions.size() == 1
+              ? conditions.getFirst()
+              : ExpressionMask.asCondition(ExpressionMask.apply("and", select, conditions)));
     }
   }
 
@@ -65,12 +72,20 @@ final class FromMask {
   }
 
   /** Names a table for each column of a USING in a masked expression, outside its subqueries. */
- SqlNode qualify(SqlNode node) {
- if (node.getKind() == SqlKind.AS) { return QueryMask.inside(node, this::qualify); }
-    if (node instanceof SqlIdentifier name && name.isSimple() && shared.get(name.getSimple()) instanceof SqlIdentifier table) {
-      return new SqlIdentifier(List.of(table.names.getLast(), name.getSimple()), name.getParserPosition());
+  SqlNode qualify(SqlNode node) {
+    if (node.getKind() == SqlKind.AS) {
+      return QueryMask.inside(node, this::qualify);
     }
-    return node instanceof SqlBasicCall call && !call.isA(SqlKind.QUERY) ? QueryMask.rebuild(call, this::qualify) : node;
+    if (node instanceof SqlIdentifier name
+        && name.isSimple()
+        && shared.containsKey(name.getSimple())) {
+      SqlIdentifier table = shared.get(name.getSimple());
+      return new SqlIdentifier(
+          List.of(table.names.getLast(), name.getSimple()), name.getParserPosition());
+    }
+    return node instanceof SqlBasicCall call && !call.isA(SqlKind.QUERY)
+        ? QueryMask.rebuild(call, this::qualify)
+        : node;
   }
 
   /** Masks a table or a join. It is preserved if no outer join above can replace it with nulls. */
@@ -81,7 +96,9 @@ final class FromMask {
         // "a SEMI JOIN b" would parse as an inner join of a table with the alias SEMI.
         SqlIdentifier alias = ((SqlCall) node).operand(1);
         if (alias.getSimple().matches("(?i)semi|anti|positional") && !alias.isComponentQuoted(0)) {
-          throw Refusals.at(alias.getParserPosition(), alias + " cannot be an alias; write LEFT SEMI JOIN or LEFT ANTI JOIN");
+          throw Refusals.at(
+              alias.getParserPosition(),
+              alias + " cannot be an alias; write LEFT SEMI JOIN or LEFT ANTI JOIN");
         }
         yield QueryMask.inside(node, table -> from(table, false));
       }
@@ -96,10 +113,16 @@ final class FromMask {
     boolean keepsRight = type == JoinType.RIGHT || type == JoinType.FULL;
     boolean filters = type == JoinType.LEFT_SEMI_JOIN || type == JoinType.LEFT_ANTI_JOIN;
     refuseIf(type == JoinType.ASOF || type == JoinType.LEFT_ASOF, join, "ASOF JOIN");
-    refuseIf((keepsRight || filters) && (!hasOn || join.isNatural()), join, (filters ? "A semi or anti" : type) + " JOIN without ON");
-    refuseIf(filters && !preserved, join, "A semi or anti JOIN inside another join's optional side");
+    refuseIf(
+        (keepsRight || filters) && (!hasOn || join.isNatural()),
+        join,
+        (filters ? "A semi or anti" : type) + " JOIN without ON");
+    refuseIf(
+        filters && !preserved, join, "A semi or anti JOIN inside another join's optional side");
     // Calcite binds a comma as tightly as JOIN, which matters only here.
-    for (SqlNode left = join.getLeft(); keepsRight && left instanceof SqlJoin earlier; left = earlier.getLeft()) {
+    for (SqlNode left = join.getLeft();
+        keepsRight && left instanceof SqlJoin earlier;
+        left = earlier.getLeft()) {
       refuseIf(earlier.getJoinType() == JoinType.COMMA, join, type + " JOIN after a comma");
     }
     join.setLeft(from(join.getLeft(), preserved && !keepsRight));
@@ -116,15 +139,24 @@ final class FromMask {
   }
 
   private void share(SqlNodeList using, SqlJoin join) {
-    SqlNode side = join.getLeft() instanceof SqlJoin && join.getJoinType() == JoinType.INNER ? join.getRight() : join.getLeft();
-    if ((side.getKind() == SqlKind.AS ? ((SqlCall) side).<SqlNode>operand(1) : side) instanceof SqlIdentifier table) {
+    SqlNode side =
+        join.getLeft() instanceof SqlJoin && join.getJoinType() == JoinType.INNER
+            ? join.getRight()
+            : join.getLeft();
+    if ((side.getKind() == SqlKind.AS ? ((SqlCall) side).<SqlNode>operand(1) : side)
+        instanceof SqlIdentifier table) {
       using.forEach(column -> shared.putIfAbsent(((SqlIdentifier) column).getSimple(), table));
     }
   }
 
   private static SqlNode asExists(SqlJoin join) {
     SqlParserPos place = join.getParserPosition();
-    SqlNode exists = SqlStdOperatorTable.EXISTS.createCall(place, QueryMask.selectAll(join.getRight(), join.getCondition()));
-    return ExpressionMask.asCondition(join.getJoinType() == JoinType.LEFT_SEMI_JOIN ? exists : ExpressionMask.apply("not", join, List.of(exists)));
+    SqlNode exists =
+        SqlStdOperatorTable.EXISTS.createCall(
+            place, QueryMask.selectAll(join.getRight(), join.getCondition()));
+    return ExpressionMask.asCondition(
+        join.getJoinType() == JoinType.LEFT_SEMI_JOIN
+            ? exists
+            : ExpressionMask.apply("not", join, List.of(exists)));
   }
 }

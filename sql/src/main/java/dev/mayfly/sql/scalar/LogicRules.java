@@ -1,5 +1,13 @@
 package dev.mayfly.sql.scalar;
 
+import static dev.mayfly.api.plan.Expr.Comparison.EQUAL;
+import static dev.mayfly.api.plan.Expr.Comparison.GREATER;
+import static dev.mayfly.api.plan.Expr.Comparison.GREATER_OR_EQUAL;
+import static dev.mayfly.api.plan.Expr.Comparison.LESS;
+import static dev.mayfly.api.plan.Expr.Comparison.LESS_OR_EQUAL;
+import static dev.mayfly.api.plan.Expr.Comparison.NOT_DISTINCT;
+import static dev.mayfly.api.plan.Expr.Comparison.NOT_EQUAL;
+
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.expression.Casts;
@@ -7,17 +15,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import static dev.mayfly.api.plan.Expr.Comparison.EQUAL;
-import static dev.mayfly.api.plan.Expr.Comparison.NOT_EQUAL;
-import static dev.mayfly.api.plan.Expr.Comparison.LESS;
-import static dev.mayfly.api.plan.Expr.Comparison.LESS_OR_EQUAL;
-import static dev.mayfly.api.plan.Expr.Comparison.GREATER;
-import static dev.mayfly.api.plan.Expr.Comparison.GREATER_OR_EQUAL;
-import static dev.mayfly.api.plan.Expr.Comparison.NOT_DISTINCT;
-
 
 /** Comparisons, logic, choices and casts. */
 final class LogicRules {
+  private static final int LONGEST_CHAIN = 8;
+
   private LogicRules() {}
 
   static @Nullable Rule find(String name) {
@@ -47,10 +49,17 @@ final class LogicRules {
       case "if" -> new Rule(3, 3, LogicRules::choose);
       case "coalesce" -> new Rule(1, Rule.MANY, LogicRules::coalesce);
       case "ifnull", "nvl" -> new Rule(2, 2, LogicRules::coalesce);
-      case "nullif" -> Rule.binary((value, other) -> new Expr.Case(Coercion.compare(EQUAL, value, other), new Expr.Literal(null, value.type()), value));
+      case "nullif" ->
+          Rule.binary(
+              (value, other) ->
+                  new Expr.Case(
+                      Coercion.compare(EQUAL, value, other),
+                      new Expr.Literal(null, value.type()),
+                      value));
       case "greatest", "least" -> new Rule(1, Rule.MANY, in -> extreme(name, Coercion.unify(in)));
       case "cast" -> Rule.binary((value, like) -> checked(Exprs.cast(value, like.type())));
-      case "try_cast" -> Rule.binary((value, like) -> checked(new Expr.Call(name, List.of(value), like.type())));
+      case "try_cast" ->
+          Rule.binary((value, like) -> checked(new Expr.Call(name, List.of(value), like.type())));
       default -> null;
     };
   }
@@ -60,15 +69,21 @@ final class LogicRules {
   }
 
   private static Rule is(boolean wanted) {
-    return Rule.unary(value -> new Expr.Compare(NOT_DISTINCT, Coercion.condition(value), Exprs.literal(wanted)));
+    return Rule.unary(
+        value -> new Expr.Compare(NOT_DISTINCT, Coercion.condition(value), Exprs.literal(wanted)));
   }
 
   private static Expr between(List<Expr> in) {
-    return Exprs.and(List.of(Coercion.compare(GREATER_OR_EQUAL, in.get(0), in.get(1)), Coercion.compare(LESS_OR_EQUAL, in.get(0), in.get(2))));
+    return Exprs.and(
+        List.of(
+            Coercion.compare(GREATER_OR_EQUAL, in.get(0), in.get(1)),
+            Coercion.compare(LESS_OR_EQUAL, in.get(0), in.get(2))));
   }
 
   private static Expr in(List<Expr> in) {
-    return logic(Expr.Connective.OR, in.stream().skip(1).map(each -> Coercion.compare(EQUAL, in.getFirst(), each)).toList());
+    return logic(
+        Expr.Connective.OR,
+        in.stream().skip(1).map(each -> Coercion.compare(EQUAL, in.getFirst(), each)).toList());
   }
 
   private static Expr logic(Expr.Connective connective, List<Expr> in) {
@@ -87,15 +102,32 @@ final class LogicRules {
   private static Expr choose(List<Expr> in) {
     int count = in.size() / 2;
     List<Expr> results = Coercion.unify(in.subList(count, in.size()));
-    Expr choice = results.getLast();
-    for (int index = count - 1; index >= 0; index--) {
-      choice = new Expr.Case(Coercion.condition(in.get(index)), results.get(index), choice);
+    return choose(
+        in.subList(0, count).stream().map(Coercion::condition).toList(),
+        results,
+        results.getLast());
+  }
+
+  /** Halves a long CASE, since a chain of hundreds would overflow a worker's stack. */
+  private static Expr choose(List<Expr> conditions, List<Expr> results, Expr otherwise) {
+    if (conditions.isEmpty()) {
+      return otherwise;
     }
-    return choice;
+    int first = conditions.size() > LONGEST_CHAIN ? conditions.size() / 2 : 1;
+    Expr last = results.get(first - 1);
+    return new Expr.Case(
+        logic(Expr.Connective.OR, conditions.subList(0, first)),
+        choose(conditions.subList(0, first - 1), results, last),
+        choose(
+            conditions.subList(first, conditions.size()),
+            results.subList(first, results.size()),
+            otherwise));
   }
 
   private static Expr coalesce(List<Expr> in) {
-    return Coercion.unify(in).reversed().stream().reduce((later, value) -> new Expr.Case(new Expr.IsNull(value), later, value)).orElseThrow();
+    return Coercion.unify(in).reversed().stream()
+        .reduce((later, value) -> new Expr.Case(new Expr.IsNull(value), later, value))
+        .orElseThrow();
   }
 
   private static Expr extreme(String name, List<Expr> in) {
@@ -103,7 +135,8 @@ final class LogicRules {
   }
 
   private static Expr checked(Expr cast) {
-    if (cast instanceof Expr.Cast || (cast instanceof Expr.Call call && call.name().equals("try_cast"))) {
+    if (cast instanceof Expr.Cast
+        || (cast instanceof Expr.Call call && call.name().equals("try_cast"))) {
       Objects.requireNonNull(Casts.bind(Exprs.children(cast).getFirst().type(), cast.type()));
     }
     return cast;

@@ -1,0 +1,126 @@
+package dev.mayfly.system.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.platform.admin.FaultReport;
+import dev.mayfly.sql.Sql;
+import dev.mayfly.sql.reference.Answers;
+import dev.mayfly.sql.reference.DuckDb;
+import dev.mayfly.sql.reference.TestTable;
+import dev.mayfly.sql.reference.Tpch;
+import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.RunningJob;
+import dev.mayfly.system.fixture.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** TPC-H under faults, and the {@code sql} command as an analyst uses it. */
+class SqlTest {
+  /** Small tasks, so that there are enough attempts for 5% of them to be several. */
+  private static final Tuning TUNING = new Tuning(1 << 20, 3);
+
+  @TempDir Path folder;
+
+  @Test
+  void allOfTpchAgreesWithDuckDbUnderFaults() throws Exception {
+    List<TestTable> tables = Tpch.tables(0.01);
+    try (DuckDb duck = new DuckDb(tables);
+        TestCluster cluster =
+            TestCluster.start(
+                folder,
+                spec ->
+                    spec.faults("5%")
+                        .platformOption("faults-per", "attempt")
+                        .platformOption("fault-window", "20ms")
+                        .platformOption("fault-duration", "5s-8s")
+                        .seed(1))) {
+      for (TestTable table : tables) {
+        cluster.store().put(table.key(), table.csv().getBytes(UTF_8));
+      }
+      List<Plan> plans = new ArrayList<>();
+      List<RunningJob> jobs = new ArrayList<>();
+      for (int number = 1; number <= Tpch.QUERIES; number++) {
+        plans.add(Sql.compile(TestTable.declare(tables) + Tpch.query(number)));
+        Output output = new Output(plans.getLast(), "csv", Map.of("header", "false"), TUNING);
+        jobs.add(
+            cluster.submit(
+                Submission.compiled(
+                    "q" + number,
+                    List.of(),
+                    catalog -> Planner.plan(output, catalog),
+                    "q" + number)));
+      }
+      for (int number = 1; number <= Tpch.QUERIES; number++) {
+        assertThat(jobs.get(number - 1).awaitEnd().failure()).isNull();
+        String csv =
+            cluster.lines("q" + number).stream()
+                .map(line -> line + "\n")
+                .collect(Collectors.joining());
+        Answers.assertSame(
+            "Query " + number,
+            plans.get(number - 1).schema(),
+            csv,
+            duck.query(Tpch.query(number)),
+            true);
+      }
+      FaultReport faults = cluster.platform().faults();
+      System.out.println("Faults during TPC-H: " + faults.byKind());
+      assertThat(faults.total()).isPositive();
+    }
+  }
+
+  @Test
+  void oneQueryReadsWhatAnotherPublished() throws Exception {
+    Path nightly = Path.of(System.getProperty("mayfly.home"), "examples/sql/nightly.sql");
+    Path second =
+        Files.writeString(
+            folder.resolve("second.sql"),
+            """
+            CREATE EXTERNAL TABLE usage LOCATION 'usage/';
+            SELECT day, sum(cost) AS cost FROM usage GROUP BY day ORDER BY day DESC
+            """);
+    Path wrong = Files.writeString(folder.resolve("wrong.sql"), "SELECT 1,\n  rank() OVER ()");
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      cluster
+          .store()
+          .put(
+              "clicks/a.csv",
+              """
+              ts,account_id,user_id,url,bytes,duration_ms
+              86400001,1,7,/a,10,3
+              86400002,1,7,/b,5,3
+              5,2,8,/c,7,3
+              """
+                  .getBytes(UTF_8));
+      cluster
+          .store()
+          .put(
+              "billing/a.csv",
+              "account_id,plan,region,rate\n1,a,b,0.5\n2,a,b,1.25\n".getBytes(UTF_8));
+
+      assertThat(Command.run(cluster.folder(), "sql", nightly, "--explain").assertSucceeded())
+          .contains("scan clicks/", "join", "cost DECIMAL(38,4)");
+      Command.run(cluster.folder(), "sql", wrong, "--output", "wrong")
+          .assertFailedWith("wrong.sql, line 2, column 3", "window function");
+      Command.run(cluster.folder(), "sql", nightly).assertFailedWith("--output");
+      assertThat(cluster.client().api().jobs()).isEmpty();
+
+      Command.run(cluster.folder(), "sql", nightly, "--output", "usage", "--format", "parquet")
+          .assertSucceeded();
+      Command.run(cluster.folder(), "sql", second, "--output", "days").assertSucceeded();
+      assertThat(cluster.lines("days")).containsExactly("day,cost", "1,7.5000", "0,8.7500");
+    }
+  }
+}

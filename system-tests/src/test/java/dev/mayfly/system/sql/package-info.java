@@ -1,0 +1,2 @@
+/** SQL on a real cluster. */
+package dev.mayfly.system.sql;
