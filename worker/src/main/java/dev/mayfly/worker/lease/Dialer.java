@@ -113,6 +113,11 @@ final class Dialer {
     nextDialAt = now.plus(Times.scale(HEAD_START, random.nextDouble()));
   }
 
+  /** A paused leader still accepts a dial. If it is well, the others send the worker back. */
+  void tryOthersFirst() {
+    members.addLast(members.removeFirst());
+  }
+
   /** Says what went wrong with each address. */
   String problems() {
     StringJoiner text = new StringJoiner("; ");

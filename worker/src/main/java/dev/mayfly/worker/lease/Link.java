@@ -12,6 +12,12 @@ import java.util.random.RandomGenerator;
 final class Link {
   private static final int DOWN = 0;
 
+  /**
+   * How long a heartbeat may go unanswered. A leader that stands still for so long is usually being
+   * replaced, and at two periods the last workers found its successor after more than 3 s.
+   */
+  private static final double SILENT_PERIODS = 1.5;
+
   private final Dialer dialer;
   private final RandomGenerator random;
   private final Consumer<Action> actions;
@@ -102,7 +108,7 @@ final class Link {
   void heartbeat(Heartbeat.Builder heartbeat, Duration now) {
     heartbeatAt = now.plus(period);
     // Counted from a question, so that a pause of this process is not taken for the leader's.
-    silentAt = Times.min(silentAt, now.plus(period.multipliedBy(2)));
+    silentAt = Times.min(silentAt, now.plus(Times.scale(period, SILENT_PERIODS)));
     askedAt = Times.min(askedAt, now);
     heartbeat.setRoundTripMicros(roundTrip.toNanos() / 1000);
     roundTrip = Duration.ZERO;
@@ -112,6 +118,7 @@ final class Link {
   void tick(Duration now) {
     if (Times.reached(now, silentAt)) {
       closed(connection, "stopped answering heartbeats", now);
+      dialer.tryOthersFirst();
     }
     if (!isUp()) {
       dialer.tick(now);

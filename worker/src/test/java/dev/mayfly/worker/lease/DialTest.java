@@ -55,11 +55,11 @@ class DialTest {
   }
 
   @Test
-  void redialsASilentLeaderWithItsLease() {
+  void leavesASilentLeaderForAnotherMemberWithItsLease() {
     Rig rig = Rig.working(LIFE, 1);
     rig.answersHeartbeats = false;
-    assertThat(rig.await(Dial.class).address()).isEqualTo("a:1");
-    assertThat(rig.now).isBetween(ofSeconds(2), ofMillis(3250));
+    assertThat(rig.await(Dial.class).address()).isEqualTo("b:1");
+    assertThat(rig.now).isBetween(ofMillis(1500), ofMillis(2750));
 
     rig.welcome();
     assertThat(rig.sent(FromWorker::hasHello).getLast().getHello().getLease().getToken()).isOne();
@@ -78,7 +78,7 @@ class DialTest {
 
     assertThat(rig.sent(FromWorker::hasHeartbeat))
         .extracting(message -> message.getHeartbeat().getRoundTripMicros())
-        .containsExactly(0L, 30_000L, 0L, 2_000_000L);
+        .containsExactly(0L, 30_000L, 0L, 1_500_000L);
   }
 
   @Test
