@@ -31,6 +31,23 @@ class FleetTest {
   }
 
   @Test
+  void keepsAnIdleWorkerUntilItsResultIsDurable() {
+    Rig cutOff = new Rig(1);
+    String job = cutOff.submit(Rig.ANA, Rig.stage(1));
+    ScriptedWorker worker = cutOff.dial();
+    cutOff.logStalled = true;
+    worker.finish();
+
+    cutOff.passSeconds(3);
+    assertThat(worker.inbox).noneMatch(message -> message.hasDismiss());
+
+    cutOff.logStalled = false;
+    cutOff.passSeconds(1);
+    assertThat(cutOff.status(job).stages().getFirst().finished()).isEqualTo(1);
+    assertThat(worker.inbox).anyMatch(message -> message.hasDismiss());
+  }
+
+  @Test
   void invokesForTheWorkAndThenFallsSilent() {
     rig.submit(ANA, stage(3));
     assertThat(rig.invocations).hasSize(3);

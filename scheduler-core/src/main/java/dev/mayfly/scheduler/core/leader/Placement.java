@@ -117,7 +117,10 @@ final class Placement {
         .orElse(idle.getLast());
   }
 
-  /** Returns the executors that have been idle for too long, beyond those to be kept in reserve. */
+  /**
+   * Returns the executors that have been idle for too long, beyond those to be kept in reserve. One
+   * whose last commit is not yet durable stays: it may have to repeat it to the next leader.
+   */
   List<ExecutorProxy> surplus(int reserve) {
     List.copyOf(parked).forEach(this::update);
     long timeoutMs = term.settings.idleTimeout().toMillis();
@@ -127,6 +130,7 @@ final class Placement {
             .takeWhile(proxy -> term.since(proxy.idleSinceMs) >= timeoutMs);
     return Stream.concat(
             unneeded, queue.waiting() + queue.held() == 0 ? parked.stream() : Stream.empty())
+        .filter(proxy -> !proxy.engaged())
         .toList();
   }
 
