@@ -1,7 +1,8 @@
 # When to checkpoint, and when to hand off
 
 These rules come from arithmetic, and only the save and restore times below were measured. They have
-not been compared under the nightly benchmark.
+not been compared under the nightly benchmark. [saving-large-state.md](saving-large-state.md) has
+their one run under the real cap.
 
 Young's interval, `√(2CM)`, minimises the mean loss. With a checkpoint cost `C` of 0.1 s and a worker
 lost every 5,000 s, it is 32 s, nearly a whole 36 s task. But a stage ends with its unluckiest task,

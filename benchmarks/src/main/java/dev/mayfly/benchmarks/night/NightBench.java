@@ -1,8 +1,5 @@
 package dev.mayfly.benchmarks.night;
 
-import dev.mayfly.client.Parallel;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.ExecutionException;
 import dev.mayfly.benchmarks.harness.Machine;
 import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.Report;
@@ -10,6 +7,7 @@ import dev.mayfly.benchmarks.harness.Testbed;
 import dev.mayfly.benchmarks.night.Analysts.Finished;
 import dev.mayfly.benchmarks.night.NightPlan.Arrival;
 import dev.mayfly.benchmarks.night.NightPlan.Size;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.http.Durations;
 import dev.mayfly.manifest.ManifestKey;
@@ -19,12 +17,13 @@ import dev.mayfly.platform.admin.Meter;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,8 +72,8 @@ public final class NightBench implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     options.requireTemporaryCluster();
-    if (slots < LEAST_SLOTS || minutes < 1) {
-      throw new IllegalArgumentException("a night needs " + LEAST_SLOTS + " slots and a minute");
+    if (slots < LEAST_SLOTS || minutes < 2) {
+      throw new IllegalArgumentException("a night needs " + LEAST_SLOTS + " slots and 2 minutes");
     }
     Report report = options.newReport("night");
     NightPlan plan = new NightPlan(options.seed(), slots, Duration.ofMinutes(minutes));
@@ -191,8 +190,9 @@ public final class NightBench implements Callable<Integer> {
   private static void addSharing(Report report, SlotWatch watch, List<Finished> night) {
     Map<String, Double> shares = watch.shares();
     report.atLeast("slots busy while work waits", 0.9, watch.busyShare());
-    report.atMost("largest share against an even one", 1.25, Collections.max(shares.values()));
-    report.atLeast("smallest share against an even one", 0.75, Collections.min(shares.values()));
+    report.atMost("largest share against an even one", 1.25, Report.percentile(shares.values(), 1));
+    report.atLeast(
+        "smallest share against an even one", 0.75, Report.percentile(shares.values(), 0));
     report.atLeast(
         "slots that big jobs gave back at a checkpoint",
         1,

@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
 /** Compares the night's small jobs with the same jobs on an idle cluster. */
 final class SmallJobs {
   private static final double GOAL = 2;
-  private static final int EXPLAINED = 20;
+  private static final int EXPLAINED = 8;
 
   private final Map<Arrival, Double> idleSeconds;
   private final List<Finished> all;
