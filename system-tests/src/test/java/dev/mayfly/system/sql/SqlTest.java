@@ -9,6 +9,7 @@ import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.platform.admin.FaultReport;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.sql.Sql;
 import dev.mayfly.sql.reference.Answers;
 import dev.mayfly.sql.reference.DuckDb;
@@ -63,7 +64,7 @@ class SqlTest {
                     "q" + number)));
       }
       for (int number = 1; number <= Tpch.QUERIES; number++) {
-        assertThat(jobs.get(number - 1).awaitEnd().failure()).isNull();
+        jobs.get(number - 1).await("the query succeeds", job -> job.state() == JobState.SUCCEEDED);
         String csv =
             cluster.lines("q" + number).stream()
                 .map(line -> line + "\n")
