@@ -1,5 +1,6 @@
 package dev.mayfly.formats;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -135,6 +138,22 @@ class RoundTripTest {
         for (int row = 0; row < rows.size(); row++) {
           assertThat(read.get(row)).as(copy.getKey()).isEqualTo(rows.get(row));
         }
+      }
+    }
+  }
+
+  @Test
+  void anotherParserFindsEveryDigitOfLongDecimalsInOurJson() throws IOException {
+    List<Row> rows = randomRows(20_000);
+    String text = new String(MemoryTable.write(OutputFormat.JSONL, SCHEMA, rows), UTF_8);
+    List<String> lines = text.lines().toList();
+    assertThat(lines).hasSameSizeAs(rows);
+    for (String column : List.of("m", "w")) {
+      Pattern field = Pattern.compile("\"" + column + "\":(-?(?:0|[1-9]\\d*)\\.\\d+)[,}]");
+      for (int row = 0; row < rows.size(); row++) {
+        Matcher number = field.matcher(lines.get(row));
+        assertThat(number.find() ? new BigDecimal(number.group(1)) : null)
+            .isEqualTo(rows.get(row).values().get(SCHEMA.indexOf(column)));
       }
     }
   }

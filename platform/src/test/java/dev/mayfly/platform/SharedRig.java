@@ -1,6 +1,7 @@
 package dev.mayfly.platform;
 
 import dev.mayfly.platform.admin.Injection;
+import dev.mayfly.platform.admin.Meter;
 import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.platform.profile.Profile;
 import java.nio.file.Path;
@@ -32,7 +33,8 @@ abstract class SharedRig {
         "an idle platform",
         () -> {
           rig.admin.inject(Injection.all(FaultKind.KILL));
-          return rig.admin.meter().running() == 0;
+          Meter meter = rig.admin.meter();
+          return meter.running() == 0 && meter.queued() == 0;
         });
     rig.admin.setProfile(Profile.DEFAULT);
   }

@@ -178,8 +178,14 @@ final class FollowerFeed extends LogAppenderBase {
   /** Call it after reading the entries: it throws if this member's term has changed. */
   private AppendEntriesRequestProto request(
       List<LogEntryProto> entries, @Nullable TermIndex previous) {
-    return getLeaderState()
-        .newAppendEntriesRequestProto(getFollower(), entries, previous, CallId.getAndIncrement());
+    AppendEntriesRequestProto request =
+        getLeaderState()
+            .newAppendEntriesRequestProto(
+                getFollower(), entries, previous, CallId.getAndIncrement());
+    // With no previous entry, Ratis's follower would commit one entry more than it has matched.
+    return request.toBuilder()
+        .setLeaderCommit(Math.min(request.getLeaderCommit(), lastIndexOf(request)))
+        .build();
   }
 
   private AppendEntriesReplyProto send(Link link, AppendEntriesRequestProto request, Duration limit)

@@ -27,7 +27,8 @@ public final class VoteFloor {
   public synchronized void learn(Collection<Report> reports) {
     Position highest = reports.stream().map(Report::last).reduce(Position.EMPTY, Position::max);
     if (!known) {
-      term = reports.stream().mapToLong(Report::term).max().orElse(0);
+      // Ratis does not sync the rename that stores a term, so a power cut can leave a log ahead.
+      term = Math.max(highest.term(), reports.stream().mapToLong(Report::term).max().orElse(0));
       last = highest;
       known = true;
     } else if (highest.isBefore(last)) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,52 @@ class OldDiskTest {
       members.commit(10);
       members.stopAll();
       members.startAll();
+    }
+  }
+
+  /** Ratis renames the file that holds its term into place, and does not sync the folder. */
+  @Test
+  void aTermThatAllThreeForgotInAPowerCutIsNotUsedAgain() throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.startAll();
+      members.commit(10);
+      members.awaitAgreement();
+      long term = members.leader().ledger().leadingTerm;
+      members.stopAll();
+      for (String name : List.of("a", "b", "c")) {
+        Path file = members.files(name, "raft-meta").getFirst().resolveSibling("raft-meta");
+        assertThat(Files.readAllLines(file)).contains("term=" + term);
+        Files.write(file, List.of("term=" + (term - 1), "votedFor="));
+      }
+      members.startAll();
+      assertThat(members.leader().ledger().leadingTerm).isGreaterThan(term);
+    }
+  }
+
+  /** As when a new cluster's first leader dies before it has sent anything. */
+  @Test
+  void aFirstEntryThatNobodyElseHasIsReplaced() throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.startAll();
+      members.stopAll();
+      members.backUp("c");
+      for (String name : List.of("a", "b", "c")) {
+        for (Path segment : members.files(name, "log_")) {
+          Files.delete(segment);
+        }
+      }
+      members.startAll();
+      members.commit(10);
+      members.awaitAgreement();
+      // A heartbeat that comes before the entries does the harm, so give it several chances.
+      for (int round = 0; round < 6; round++) {
+        members.stop("c");
+        members.rollBack("c");
+        members.backUp("c");
+        members.leader();
+        members.start("c");
+        members.awaitAgreement();
+      }
     }
   }
 

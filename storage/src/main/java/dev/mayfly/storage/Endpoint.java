@@ -68,10 +68,18 @@ final class Endpoint {
     long base = stalled ? AVOID_AFTER_STALL_NANOS : AVOID_AFTER_ERROR_NANOS;
     avoidUntilNanos = System.nanoTime() + (base << failures);
     failures = Math.min(failures + 1, MAX_DOUBLINGS);
+    if (stalled) {
+      // Connections go silent together, as in a frozen sandbox, and each would cost a longer stall.
+      closeIdle();
+    }
   }
 
   synchronized void close() {
     closed = true;
+    closeIdle();
+  }
+
+  private void closeIdle() {
     while (!idle.isEmpty()) {
       idle.removeFirst().close();
     }

@@ -155,7 +155,8 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   @Override
   public void abortUploads(String prefix) throws IOException {
-    for (S3Request request = uploads(prefix); ; ) {
+    // MinIO takes a prefix here for a whole key, so this starts a listing of all uploads at it.
+    for (S3Request request = uploadsAfter(prefix); ; ) {
       String page = transport.call(request).text();
       boolean encoded = isUrlEncoded(page);
       for (String upload : Xml.all(page, "Upload")) {
@@ -164,10 +165,10 @@ public final class S3Store implements ObjectStore, AutoCloseable {
           S3Upload.abort(transport, key, Xml.required(upload, "UploadId"));
         }
       }
-      if (!isTruncated(page)) {
+      if (!isTruncated(page) || !key(page, "NextKeyMarker", encoded).startsWith(prefix)) {
         return;
       }
-      request = uploads(prefix).parameter("key-marker", key(page, "NextKeyMarker", encoded));
+      request = uploadsAfter(key(page, "NextKeyMarker", encoded));
       request.parameter("upload-id-marker", Xml.required(page, "NextUploadIdMarker"));
     }
   }
@@ -204,8 +205,8 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     return underPrefix(prefix).parameter("list-type", "2");
   }
 
-  private static S3Request uploads(String prefix) {
-    return underPrefix(prefix).parameter("uploads", "");
+  private static S3Request uploadsAfter(String key) {
+    return underPrefix("").parameter("uploads", "").parameter("key-marker", key);
   }
 
   private static S3Request underPrefix(String prefix) {

@@ -107,7 +107,10 @@ final class S3Transport {
       boolean completion = request.method.equals("POST") && !request.key.isEmpty();
       if (!success || (completion && text.contains("<Error>"))) {
         String what = request.method + " s3://" + settings.bucket() + "/" + request.key;
-        throw new S3Exception(what, reply.status, text);
+        String region = reply.header("x-amz-bucket-region");
+        boolean elsewhere = !region.isEmpty() && reply.status / 100 == 3;
+        throw new S3Exception(
+            elsewhere ? what + ", whose bucket is in " + region + "," : what, reply.status, text);
       }
       // S3 may cut the XML of a 200 short, and half a listing would pass for a whole one.
       boolean listing = request.method.equals("GET") && request.key.isEmpty();
@@ -158,12 +161,31 @@ final class S3Transport {
     count(request);
     try {
       connection.setReadTimeout(stallMillis + request.workMillis);
-      connection.send(head(endpoint, request), request.body, request.bodyLength, stallMillis, sentBytes);
+      String head = head(endpoint, request);
+      try {
+        connection.send(head, request.body, request.bodyLength, stallMillis, sentBytes);
+      } catch (IOException cut) {
+        return earlyRefusal(endpoint, connection, cut);
+      }
       return new Reply(endpoint, connection, request.method.equals("HEAD"));
     } catch (IOException | RuntimeException e) {
       connection.close();
       throw e;
     }
+  }
+
+  /** A server may refuse a request by its headers, and hang up on the body. */
+  private static Reply earlyRefusal(Endpoint endpoint, HttpConnection connection, IOException cut)
+      throws IOException {
+    try {
+      Reply reply = new Reply(endpoint, connection, false);
+      if (reply.status >= 300) {
+        return reply;
+      }
+    } catch (IOException silent) {
+      cut.addSuppressed(silent);
+    }
+    throw cut;
   }
 
   private void count(S3Request request) {
@@ -176,7 +198,7 @@ final class S3Transport {
     }
   }
 
-  private String head(Endpoint endpoint, S3Request request) {
+  private String head(Endpoint endpoint, S3Request request) throws IOException {
     String path =
         UrlText.encodePath(
             "/" + settings.bucket() + (request.key.isEmpty() ? "" : "/" + request.key));
@@ -186,7 +208,7 @@ final class S3Transport {
             request.method, path, request.query, request.headers, request.payloadHash);
     StringBuilder head = new StringBuilder(768).append(request.method).append(' ').append(path);
     head.append(request.query.isEmpty() ? "" : "?").append(request.query).append(" HTTP/1.1\r\n");
-    for (Map.Entry<String, String> header : signer.sign(unsigned, Instant.now()).entrySet()) {
+    for (Map.Entry<String, String> header : signer().sign(unsigned, Instant.now()).entrySet()) {
       if (header.getValue().indexOf('\n') >= 0 || header.getValue().indexOf('\r') >= 0) {
         throw new IllegalArgumentException("the " + header.getKey() + " header has a line break");
       }
@@ -196,6 +218,11 @@ final class S3Transport {
       head.append("content-length: ").append(request.bodyLength).append("\r\n");
     }
     return head.append("\r\n").toString();
+  }
+
+  private SigV4 signer() throws IOException {
+    Credentials keys = settings.credentials();
+    return keys.file() == null ? signer : new SigV4(keys.current(), settings.region(), "s3");
   }
 
   private HttpConnection connect(Endpoint endpoint, @Nullable SSLContext context, int stallMillis)

@@ -84,6 +84,9 @@ public record StorageSettings(
     if (credentials.sessionToken() != null) {
       environment.put(PREFIX + "_SESSION_TOKEN", credentials.sessionToken());
     }
+    if (credentials.file() != null) {
+      environment.put(PREFIX + Credentials.FILE, credentials.file());
+    }
     if (proxy != null) {
       environment.put(PROXY, proxy);
     }

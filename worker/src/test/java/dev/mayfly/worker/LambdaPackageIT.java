@@ -80,6 +80,7 @@ class LambdaPackageIT {
   private Path unpack() throws IOException {
     Path lib = Files.createDirectories(scratch.resolve("task/lib"));
     Path zip = Stand.TARGET.resolve(System.getProperty("jar") + "-lambda.zip");
+    assertThat(Files.size(zip)).as("what Lambda takes as a direct upload").isLessThan(50_000_000);
     try (FileSystem archive = FileSystems.newFileSystem(zip);
         Stream<Path> jars = Files.list(archive.getPath("lib"))) {
       for (Path jar : jars.toList()) {

@@ -71,15 +71,8 @@ class BundledContractTest extends StoreContract {
 
   @Test
   void abortingRemovesOnlyThePartsUnderThePrefix() throws IOException {
-    try (var doomed = store.upload("job1/a");
-        var spared = store.upload("job2/a")) {
-      doomed.write(new byte[17 << 20]);
-      spared.write(new byte[17 << 20]);
-      store.abortUploads("job1/");
-      spared.commit();
-      assertThatThrownBy(doomed::commit).isInstanceOf(IOException.class);
-    }
-    assertThat(Fixtures.keys(store, "")).containsExactly("job2/a");
+    checkThatAbortingRemovesOnlyThePartsUnderThePrefix();
+    assertThat(Fixtures.keys(store, "")).containsExactly("job0/a", "job2/a");
     assertThat(folder.resolve("buckets/bucket/uploads")).isEmptyDirectory();
   }
 

@@ -32,6 +32,11 @@ class MinioContractTest extends StoreContract {
   }
 
   @Test
+  void abortingRemovesOnlyThePartsUnderThePrefix() throws IOException {
+    checkThatAbortingRemovesOnlyThePartsUnderThePrefix();
+  }
+
+  @Test
   void survivesAKillAndAnEmptiedDisk() throws Exception {
     Minio.writeAndCheck(store, "emptied/", 0, 8);
     minio.killAndEmpty(0);

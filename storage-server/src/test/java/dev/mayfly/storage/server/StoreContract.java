@@ -119,6 +119,22 @@ abstract class StoreContract {
     assertThat(store().list("many/")).isEmpty();
   }
 
+  /** Only for a store that holds the parts of unfinished uploads. */
+  void checkThatAbortingRemovesOnlyThePartsUnderThePrefix() throws IOException {
+    try (var before = store().upload("job0/a");
+        var doomed = store().upload("job1/a b+c");
+        var after = store().upload("job2/a")) {
+      for (ObjectStore.Upload upload : List.of(before, doomed, after)) {
+        upload.write(new byte[17 << 20]);
+      }
+      store().abortUploads("job1/");
+      before.commit();
+      after.commit();
+      assertThatThrownBy(doomed::commit).isInstanceOf(IOException.class);
+    }
+    assertThat(Fixtures.keys(store(), "job")).containsExactly("job0/a", "job2/a");
+  }
+
   @Test
   void anUploadAppearsOnlyOnCommit() throws IOException {
     for (int size : new int[] {0, 100, (16 << 20) + 1}) {

@@ -8,19 +8,24 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Event.InvocationResult;
 import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.storage.Credentials;
+import io.netty.channel.socket.nio.NioChannelOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -44,6 +49,16 @@ import software.amazon.awssdk.services.lambda.model.InvokeResponse;
 public final class LambdaInvoker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LambdaInvoker.class);
   private static final int THROTTLED = 429;
+
+  /** A function in a VPC can run out of room there. Lambda answers 502, but it is a throttle. */
+  private static final Set<String> NETWORK_FULL =
+      Set.of(
+          "EC2ThrottledException",
+          "ENILimitReachedException",
+          "SubnetIPAddressLimitReachedException");
+
+  /** AWS's gateways drop a connection after 350 silent seconds. Linux would probe after 7,200. */
+  private static final int PROBE_AFTER_SECONDS = 60;
 
   /** Events are answered at once, and a socket for each would double a storm's descriptors. */
   private static final int EVENT_CALLS = 256;
@@ -83,7 +98,6 @@ public final class LambdaInvoker implements AutoCloseable {
   }
 
   private static LambdaAsyncClient connect(PlatformSettings platform, Settings settings) {
-    Credentials keys = platform.credentials();
     Duration longestCall =
         platform.asEvent()
             ? settings.dialTimeout()
@@ -92,12 +106,7 @@ public final class LambdaInvoker implements AutoCloseable {
         .endpointOverride(platform.endpoint())
         .region(Region.of(platform.region()))
         .defaultsMode(DefaultsMode.LEGACY)
-        .credentialsProvider(
-            StaticCredentialsProvider.create(
-                keys.sessionToken() == null
-                    ? AwsBasicCredentials.create(keys.accessKey(), keys.secretKey())
-                    : AwsSessionCredentials.create(
-                        keys.accessKey(), keys.secretKey(), keys.sessionToken())))
+        .credentialsProvider(() -> current(platform.credentials()))
         .overrideConfiguration(
             overrides ->
                 overrides
@@ -117,10 +126,23 @@ public final class LambdaInvoker implements AutoCloseable {
                 .connectionAcquisitionTimeout(CONNECT_TIMEOUT.multipliedBy(2))
                 .readTimeout(longestCall)
                 .tcpKeepAlive(true)
+                .putChannelOption(
+                    NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), PROBE_AFTER_SECONDS)
                 .tlsTrustManagersProvider(platform.trust()::getTrustManagers)
                 .proxyConfiguration(
                     ProxyConfiguration.builder().useEnvironmentVariableValues(false).build()))
         .build();
+  }
+
+  private static AwsCredentials current(Credentials credentials) {
+    try {
+      Credentials keys = credentials.current();
+      return keys.sessionToken() == null
+          ? AwsBasicCredentials.create(keys.accessKey(), keys.secretKey())
+          : AwsSessionCredentials.create(keys.accessKey(), keys.secretKey(), keys.sessionToken());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Starts a worker, and reports how the call ended. An accepted event is not reported. */
@@ -162,7 +184,10 @@ public final class LambdaInvoker implements AutoCloseable {
   }
 
   private Event failed(long number, Throwable failure) {
-    boolean throttled = failure instanceof AwsServiceException e && e.statusCode() == THROTTLED;
+    boolean throttled =
+        failure instanceof AwsServiceException e
+            && (e.statusCode() == THROTTLED
+                || NETWORK_FULL.contains(Objects.toString(e.awsErrorDetails().errorCode(), "")));
     return new Event.InvocationEnded(
         number,
         throttled ? InvocationResult.THROTTLED : InvocationResult.UNKNOWN,

@@ -1,0 +1,132 @@
+package dev.mayfly.scheduler.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.http.Exchange;
+import dev.mayfly.http.Response;
+import dev.mayfly.protocol.Invocation;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.Event.InvocationEnded;
+import dev.mayfly.scheduler.core.Event.InvocationResult;
+import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.server.invoker.LambdaInvoker;
+import dev.mayfly.scheduler.server.invoker.PlatformSettings;
+import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.Tls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Lambda client against what the real service asks of it. */
+@Timeout(120)
+class InvokerTest {
+  private static final Response DONE = Response.json(200, "{}".getBytes(UTF_8));
+
+  @AutoClose private final ScriptedPlatform platform = new ScriptedPlatform();
+  @AutoClose private LambdaInvoker invoker;
+  private final BlockingQueue<Event> reports = new LinkedBlockingQueue<>();
+  private int invoked;
+
+  InvokerTest() throws IOException {}
+
+  @Test
+  void threeThousandCallsStayOpenTogetherAndEachIsReportedOnce() throws Exception {
+    start(new Credentials("a", "s"));
+    for (int i = 0; i < 3000; i++) {
+      invoker.invoke(new Effect.Invoke(i), reports::add);
+    }
+    List<Exchange> held = new ArrayList<>();
+    while (held.size() < 3000) {
+      held.add(platform.nextCall());
+    }
+    assertThat(reports).isEmpty();
+    held.forEach(call -> call.respond(DONE));
+    Set<Long> ended = new HashSet<>();
+    while (ended.size() < 3000) {
+      InvocationEnded end = (InvocationEnded) reports.take();
+      assertThat(end.result()).isEqualTo(InvocationResult.RETURNED);
+      assertThat(ended.add(end.invocation())).isTrue();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aSilentCallIsProbedBeforeAGatewayWouldDropIt() throws Exception {
+    start(new Credentials("a", "s"));
+    call();
+    // The columns are the remote address and "timer:hundredths left", where timer 2 is keep-alive.
+    String remote = ":%04X".formatted(platform.uri().getPort());
+    List<Long> secondsLeft = new ArrayList<>();
+    Rig.eventually(
+        "a keep-alive timer",
+        () -> {
+          for (String table : List.of("tcp", "tcp6")) {
+            Path file = Path.of("/proc/net", table);
+            for (String line : Files.exists(file) ? Files.readAllLines(file) : List.<String>of()) {
+              String[] columns = line.strip().split(" +", -1);
+              if (columns[2].endsWith(remote) && columns[5].startsWith("02:")) {
+                secondsLeft.add(Long.parseLong(columns[5].substring(3), 16) / 100);
+              }
+            }
+          }
+          return !secondsLeft.isEmpty();
+        });
+    assertThat(secondsLeft).allMatch(seconds -> seconds < 350);
+  }
+
+  @Test
+  void aNetworkThatHasNoRoomForMoreSandboxesIsAThrottle() throws Exception {
+    start(new Credentials("a", "s"));
+    Map<String, InvocationResult> results =
+        Map.of(
+            "EC2ThrottledException", InvocationResult.THROTTLED,
+            "ENILimitReachedException", InvocationResult.THROTTLED,
+            "SubnetIPAddressLimitReachedException", InvocationResult.THROTTLED,
+            "InvalidSubnetIDException", InvocationResult.UNKNOWN);
+    for (var result : results.entrySet()) {
+      call().respond(ScriptedPlatform.error(502, result.getKey(), "no"));
+      InvocationEnded end = (InvocationEnded) reports.take();
+      assertThat(end.result()).isEqualTo(result.getValue());
+      assertThat(end.detail()).contains(result.getKey());
+    }
+  }
+
+  @Test
+  void keysFromAFileAreRenewedWithoutARestart(@TempDir Path folder) throws Exception {
+    Path file = folder.resolve("keys");
+    String keys = "AWS_ACCESS_KEY_ID=a\nAWS_SECRET_ACCESS_KEY=s\nAWS_SESSION_TOKEN=";
+    Files.writeString(file, keys + "first");
+    start(Credentials.fromEnvironment(Map.of("P_CREDENTIALS_FILE", file.toString()), "P"));
+    assertThat(call().header("X-Amz-Security-Token")).isEqualTo("first");
+    Files.writeString(file, keys + "second");
+    assertThat(call().header("X-Amz-Security-Token")).isEqualTo("second");
+  }
+
+  private void start(Credentials keys) throws IOException {
+    var settings =
+        new PlatformSettings(
+            platform.uri(), "us-east-1", "f", false, keys, Tls.NONE.trustManagers());
+    invoker =
+        new LambdaInvoker(settings, Settings.DEFAULTS, _ -> new Invocation("t", List.of("a:1")));
+  }
+
+  private Exchange call() throws InterruptedException {
+    invoker.invoke(new Effect.Invoke(++invoked), reports::add);
+    return platform.nextCall();
+  }
+}
