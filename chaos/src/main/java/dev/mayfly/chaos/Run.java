@@ -21,8 +21,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** One run of a scenario on a cluster of its own: load, faults, healing, and the check. */
@@ -52,9 +50,11 @@ final class Run {
       say("the cluster is up and under load");
       try {
         injectFaults(cluster, load, history);
-        heal(rig(cluster, load, history, seed));
+        Rig rig = rig(cluster, load, history, seed);
+        heal(rig);
         say("healed; waiting for the jobs");
         load.settle();
+        WorkerFaults.recordAttempts(rig);
       } catch (IOException e) {
         // A cluster that does not recover has often broken a promise, which the check will name.
         history.add(new Event.Broke(history.now(), e.toString()));
@@ -85,16 +85,25 @@ final class Run {
       throws IOException, InterruptedException {
     Crew crew = new Crew(history);
     Random seeds = new Random(seed);
-    CountDownLatch firstPasses = new CountDownLatch(scenario.series.size());
+    long end = history.now() + scenario.duration.toMillis();
     for (List<Rig.Fault> faults : scenario.series) {
-      crew.repeat(
-          "a fault",
-          new Series(faults, rig(cluster, load, history, seeds.nextLong()), firstPasses));
+      Rig rig = rig(cluster, load, history, seeds.nextLong());
+      crew.once("a fault", () -> deal(new ArrayList<>(faults), rig, end));
     }
-    Thread.sleep(scenario.duration);
-    boolean passed = firstPasses.await(LONGEST_PASS.toSeconds(), TimeUnit.SECONDS);
-    if (!crew.stop(LONGEST_PASS) || !passed) {
+    if (!crew.stop(scenario.duration.plus(LONGEST_PASS))) {
       throw new IOException("a fault did not end");
+    }
+  }
+
+  /** Deals faults one at a time, shuffled anew for each pass. */
+  private static void deal(List<Rig.Fault> faults, Rig rig, long end)
+      throws IOException, InterruptedException {
+    for (int dealt = 0; dealt < faults.size() || rig.history().now() < end; dealt++) {
+      if (dealt % faults.size() == 0) {
+        Collections.shuffle(faults, rig.random());
+      }
+      rig.rest(2000, 3500);
+      faults.get(dealt % faults.size()).inject(rig);
     }
   }
 
@@ -112,36 +121,5 @@ final class Run {
 
   private void say(String what) {
     System.err.printf(Locale.ROOT, "%5.1f s  %s%n", (System.nanoTime() - startNanos) / 1e9, what);
-  }
-
-  /** Deals faults one at a time, shuffled anew for each pass. */
-  private static final class Series implements Crew.Round {
-    private final List<Rig.Fault> faults;
-    private final Rig rig;
-    private final CountDownLatch firstPasses;
-    private int dealt;
-
-    Series(List<Rig.Fault> faults, Rig rig, CountDownLatch firstPasses) {
-      this.faults = new ArrayList<>(faults);
-      this.rig = rig;
-      this.firstPasses = firstPasses;
-    }
-
-    @Override
-    public void run() throws IOException, InterruptedException {
-      if (dealt % faults.size() == 0) {
-        Collections.shuffle(faults, rig.random());
-      }
-      boolean failed = true;
-      try {
-        rig.rest(2000, 3500);
-        faults.get(dealt++ % faults.size()).inject(rig);
-        failed = false;
-      } finally {
-        if (dealt == faults.size() || (failed && dealt < faults.size())) {
-          firstPasses.countDown();
-        }
-      }
-    }
   }
 }

@@ -173,10 +173,8 @@ final class Scenario {
     duration = Duration.ofSeconds(50);
     makeZombies();
     breakStorage();
-    series.add(
-        List.of(
-            StorageFaults.damage(StorageFaults.Damage.INTERMEDIATE_LOST),
-            StorageFaults.damage(StorageFaults.Damage.INTERMEDIATE_CORRUPT)));
+    series.add(List.of(StorageFaults.damage(StorageFaults.Damage.INTERMEDIATE_LOST)));
+    series.add(List.of(StorageFaults.damage(StorageFaults.Damage.INTERMEDIATE_CORRUPT)));
     series.add(
         List.of(WorkerFaults::killPlatform, WorkerFaults::killHost, WorkerFaults::cutOffAll));
     series.add(

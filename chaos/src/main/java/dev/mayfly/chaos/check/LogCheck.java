@@ -32,7 +32,7 @@ final class LogCheck {
   LogCheck(History history, Map<String, Event.Planned> plans, Findings findings) {
     this.findings = findings;
     this.plans = plans;
-    tasks = new TaskCheck(findings);
+    tasks = new TaskCheck(history, findings);
     damaged = history.all(Event.Damaged.class).stream().map(Event.Damaged::key).collect(toSet());
   }
 

@@ -7,11 +7,15 @@ import static dev.mayfly.chaos.check.Promise.SAFE_RESUME;
 
 import dev.mayfly.chaos.check.JobModel.Phase;
 import dev.mayfly.chaos.check.JobModel.Task;
+import dev.mayfly.chaos.history.Event;
+import dev.mayfly.chaos.history.History;
 import dev.mayfly.chaos.load.ScriptedWorker;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** Replays the log's records about leases, checkpoints and splits. */
 final class TaskCheck {
@@ -21,7 +25,10 @@ final class TaskCheck {
   private final Set<String> scripted = new HashSet<>();
   private final Set<Long> lost = new HashSet<>();
 
-  TaskCheck(Findings findings) {
+  private final NavigableSet<Long> begun = new TreeSet<>();
+
+  TaskCheck(History history, Findings findings) {
+    history.all(Event.Begun.class).forEach(attempts -> begun.addAll(attempts.tokens()));
     this.findings = findings;
   }
 
@@ -142,7 +149,8 @@ final class TaskCheck {
       findings.count("leases ended: " + line.text("ending").toLowerCase(Locale.ROOT));
       if (LOSSES.contains(line.text("ending"))) {
         lost.add(line.number("token"));
-        findings.count("leases lost");
+        findings.count(
+            neverBegan(line.number("token")) ? "grants that never arrived" : "leases lost");
       }
     }
   }
@@ -166,6 +174,13 @@ final class TaskCheck {
     }
     task.end = cuts.getFirst();
     findings.count("splits");
+  }
+
+  /**
+   * A grant that died with its leader restarts nothing. Hosts' logs say so, while they reach back.
+   */
+  private boolean neverBegan(long token) {
+    return begun.lower(token) != null && !begun.contains(token);
   }
 
   private boolean isScripted(Line line) {

@@ -25,8 +25,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -103,19 +105,27 @@ public final class StorageFaults {
   private static boolean rollsBack(Rig rig, Jobs.Known job, Damage damage)
       throws IOException, InterruptedException {
     MayflyClient client = rig.cluster().client();
-    boolean damaged = false;
+    Set<String> damaged = new HashSet<>();
+    long damagedAt = -1;
     while (true) {
+      JobStatus status = client.api().status(job.id(), POLL);
       List<String> keys =
           client.store().list(Layout.jobFolder(job.id())).stream()
               .map(ObjectInfo::key)
-              .filter(key -> key.endsWith(damage.extension))
+              .filter(key -> key.endsWith(damage.extension) && !damaged.contains(key))
               .toList();
-      JobStatus status = client.api().status(job.id(), POLL);
       if (status.state().ended() || status.counts().rollbacks() > 0) {
         return status.counts().rollbacks() > 0;
       }
-      if (!damaged && !keys.isEmpty() && isFarFromSeal(status, job.work(), damage)) {
-        damaged = true;
+      // Stored state may never be committed, or be superseded before anyone reads it.
+      long checkpoints = status.counts().checkpoints();
+      boolean due =
+          damage == Damage.STATE_CORRUPT ? checkpoints > Math.max(0, damagedAt) : damagedAt < 0;
+      if (due
+          && !keys.isEmpty()
+          && isFarFromSeal(client.api().status(job.id()), job.work(), damage)) {
+        damagedAt = checkpoints;
+        damaged.addAll(keys);
         rig.strike(damage.label, "job " + job.id(), () -> spoil(rig, keys, damage));
       }
     }

@@ -8,17 +8,24 @@ import dev.mayfly.platform.admin.PlatformClient;
 import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.protocol.Tickets;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Faults of workers, their hosts and the platform, besides those that the platform draws. */
 public final class WorkerFaults {
+  private static final Pattern ATTEMPT_START =
+      Pattern.compile("mayfly attempt-start \\w+ \\d+ \\d+ (\\d+)");
+
   private WorkerFaults() {}
 
   /** Hits one worker that is in the middle of a task. */
@@ -62,6 +69,22 @@ public final class WorkerFaults {
 
   public static void killHost(Rig rig) throws IOException, InterruptedException {
     rig.crash("host killed", rig.anyOf(rig.names(Role.HOST)));
+  }
+
+  /** Records which grants reached their workers. */
+  public static void recordAttempts(Rig rig) throws IOException {
+    List<Long> tokens = new ArrayList<>();
+    for (String host : rig.names(Role.HOST)) {
+      try (var logs = Files.newDirectoryStream(rig.cluster().folder(host), "workers.log*")) {
+        for (Path log : logs) {
+          ATTEMPT_START
+              .matcher(Files.readString(log, StandardCharsets.ISO_8859_1))
+              .results()
+              .forEach(start -> tokens.add(Long.valueOf(start.group(1))));
+        }
+      }
+    }
+    rig.history().add(new Event.Begun(tokens));
   }
 
   /** Stops the platform's own faults, and records those that fired, in all its runs. */

@@ -87,6 +87,9 @@ public sealed interface Event {
   /** An object that is about to be deleted or corrupted on purpose. */
   record Damaged(long at, String key) implements Event {}
 
+  /** The tokens of the attempts that workers began, going by what their hosts saw them print. */
+  record Begun(List<Long> tokens) implements Event {}
+
   /** Something that a part of the cluster says it did this often. */
   record Counted(String what, long times) implements Event {}
 

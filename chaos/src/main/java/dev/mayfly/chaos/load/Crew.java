@@ -26,7 +26,7 @@ public final class Crew {
   }
 
   /** Runs a round at least once. A failure ends the thread, and fails the run. */
-  public void repeat(String name, Round round) {
+  void repeat(String name, Round round) {
     once(
         name,
         () -> {
@@ -36,7 +36,8 @@ public final class Crew {
         });
   }
 
-  void once(String name, Round round) {
+  /** Runs a round, which {@link #stop} waits for. */
+  public void once(String name, Round round) {
     threads.add(Thread.ofPlatform().daemon().name(name).start(() -> work(name, round)));
   }
 

@@ -193,6 +193,18 @@ class CheckerTest {
   }
 
   @Test
+  void aLeaseIsLostUnlessTheHostsShowThatItsGrantNeverArrived() {
+    story.lease(85, "grant", 1, 3, "c");
+    story.lease(86, "end_lease", 1, 3, "c").put("ending", "EXPIRED");
+    assertThat(story.check().findings().counts()).containsEntry("leases lost", 2L);
+
+    story.events.add(new Event.Begun(List.of(1L, 2L)));
+    assertThat(story.check().findings().counts())
+        .containsEntry("leases lost", 1L)
+        .containsEntry("grants that never arrived", 1L);
+  }
+
+  @Test
   void aRunThatWasCutShortOrReadNothingIsNoEvidence() {
     story.events.removeIf(event -> event instanceof Event.Settled || event instanceof Event.Read);
     assertThat(story.check().problems()).hasSize(2);
