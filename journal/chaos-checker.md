@@ -51,13 +51,13 @@ No run broke a promise. All four mutations were reported, each by its promise:
 
 | Taken out | First report | Also |
 |---|---|---|
-| The lease check | A commit counted under an ended lease | 7 wrong results read |
-| The predecessor check | A checkpoint that did not follow the head | 5 wrong results read |
+| The lease check | A commit counted under an ended lease | Exact output, safe resume, durable jobs |
+| The predecessor check | A checkpoint that did not follow the head | Exact output |
 | The vote floor | Two records at one index | The other four promises |
 | Splits' segments | 2,844 rows of 8,556 | |
 
 **A paused leader cost more than 3 s.** The first measure, the time to the next commit, met the goal
-in every run, and that was misleading: it times the luckiest worker. A second measure waits for the
+in the first runs, and that was misleading: it times the luckiest worker. A second measure waits for the
 last. A worker gave a heartbeat two periods, after up to one period's wait to send it, and then
 dialled the paused leader again, which accepts the connection and holds the others up for 250 ms.
 
@@ -71,7 +71,7 @@ workers; it was not traced. One period was not tried. It would make every worker
 pause of the leader, which often causes no election.
 
 **A wrong check.** On two busy cores `failover` reported two restarted tasks. Both leases were
-granted in the 100 ms before all three members died, and the hosts' logs show that neither attempt
-began. The restart took 17 s, and a worker without a lease gives up after 15. No work was repeated, and waiting longer
-would bill idle workers through every outage. The check now excuses a lease only if the hosts' logs
-show that no worker began it.
+granted just as all three members were being killed, and the hosts' logs show that neither attempt
+began. The restart took 17 s, and a worker without a lease gives up after 15. No work was repeated,
+and waiting longer would bill idle workers through every outage. The check now excuses a lease only if
+the hosts' logs show that no worker began it.
