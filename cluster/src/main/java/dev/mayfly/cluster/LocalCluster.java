@@ -79,6 +79,11 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
+  /** What commands take as {@code --cluster}. */
+  public Path folder() {
+    return folder;
+  }
+
   /** What it was last started with. */
   public ClusterSpec spec() {
     return topology.spec();

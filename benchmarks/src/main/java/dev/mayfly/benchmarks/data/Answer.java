@@ -51,6 +51,16 @@ public final class Answer {
     }
   }
 
+  /** Counts every click so far this many times, for a job that reads each file as often. */
+  public synchronized void multiply(int times) {
+    Arrays.setAll(clicks, cell -> clicks[cell] * times);
+    Arrays.setAll(bytes, cell -> bytes[cell] * times);
+  }
+
+  synchronized long clicks() {
+    return Arrays.stream(clicks).sum();
+  }
+
   /** The totals so far, for {@link #restore}. */
   synchronized byte[] save() {
     ByteBuffer saved = ByteBuffer.allocate(2 * Long.BYTES * clicks.length);

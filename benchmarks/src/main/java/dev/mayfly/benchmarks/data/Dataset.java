@@ -1,12 +1,17 @@
 package dev.mayfly.benchmarks.data;
 
+import dev.mayfly.client.Parallel;
+import dev.mayfly.client.files.Uploads;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The main job's two tables in storage, and what it should make of them. */
 public record Dataset(String clicks, String billing, long rows, long bytes, Answer answer) {
@@ -31,6 +36,27 @@ public record Dataset(String clicks, String billing, long rows, long bytes, Answ
     answer.restore(store.get(answerKey));
     long bytes = store.list(folder + "/clicks/").stream().mapToLong(ObjectInfo::size).sum();
     return in(folder, rowsPerFile, bytes, answer);
+  }
+
+  /** Stores a local folder's {@code clicks/} and {@code billing/}, which hold CSV files. */
+  public static Dataset upload(ObjectStore store, Path local) throws IOException {
+    String folder = "bench/local-" + System.currentTimeMillis();
+    Uploads.put(store, local.resolve("billing"), folder + "/billing");
+    long bytes =
+        Uploads.put(store, local.resolve("clicks"), folder + "/clicks").stream()
+            .mapToLong(Uploads.Uploaded::size)
+            .sum();
+    Answer answer = new Answer(store.get(store.list(folder + "/billing/").getFirst().key()));
+    try (Stream<Path> files = Files.list(local.resolve("clicks"))) {
+      Parallel.map(
+          files.toList(),
+          Runtime.getRuntime().availableProcessors(),
+          file -> {
+            answer.add(Files.readAllBytes(file));
+            return file;
+          });
+    }
+    return new Dataset(folder + "/clicks/", folder + "/billing/", answer.clicks(), bytes, answer);
   }
 
   private static Dataset generate(

@@ -41,7 +41,11 @@ public record Run(JobStatus status, double seconds, double billedSeconds, double
         Installation.find().jar("examples"),
         "dev.mayfly.examples." + className,
         arguments,
-        "bench-out/" + UUID.randomUUID());
+        freshOutput());
+  }
+
+  public static String freshOutput() {
+    return "bench-out/" + UUID.randomUUID();
   }
 
   /** Compute by the platform's meter, and the storage requests that workers reported. */
@@ -51,7 +55,12 @@ public record Run(JobStatus status, double seconds, double billedSeconds, double
 
   /** Adds the two figures by which versions are compared. They come last. */
   public void addHeadline(Report report) {
-    report.figure("seconds to manifest", seconds);
-    report.figure("billed seconds", billedSeconds);
+    addHeadline(report, "");
+  }
+
+  /** The same, with a label before each name, for a report of several cases. */
+  public void addHeadline(Report report, String label) {
+    report.figure(label + "seconds to manifest", seconds);
+    report.figure(label + "billed seconds", billedSeconds);
   }
 }
