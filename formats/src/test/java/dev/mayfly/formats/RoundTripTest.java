@@ -143,7 +143,7 @@ class RoundTripTest {
   }
 
   @Test
-  void anotherParserFindsEveryDigitOfLongDecimalsInOurJson() throws IOException {
+  void ourJsonHoldsEveryDigitOfLongDecimals() throws IOException {
     List<Row> rows = randomRows(20_000);
     String text = new String(MemoryTable.write(OutputFormat.JSONL, SCHEMA, rows), UTF_8);
     List<String> lines = text.lines().toList();

@@ -119,6 +119,7 @@ class AccessTest {
                       .setCheckpoint(empty)
                       .setKind(Commit.Kind.FINISHED)));
 
+      job.awaitFencedCommit(lease.getToken(), Commit.Kind.FINISHED);
       job.await("the commit is refused", status -> status.counts().fenced() > 0);
     }
   }

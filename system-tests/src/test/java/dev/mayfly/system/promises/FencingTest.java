@@ -64,14 +64,8 @@ class FencingTest {
 
       thawed.countDown();
       cluster.signalWorker(counting.starts(0).getFirst().pid(), "CONT");
-      // A refused heartbeat or hello counts as fenced too, and would prove nothing of the commit.
       long zombie = late.get().getLease().getToken();
-      Eventually.until(
-          "the log refuses the zombie's commit",
-          () ->
-              job.audit().entries().stream()
-                  .filter(entry -> entry.token() == zombie && kind.name().equals(entry.kind()))
-                  .anyMatch(entry -> entry.outcome().equals("FENCED")));
+      job.awaitFencedCommit(zombie, kind);
       job.await("the zombie is refused", status -> status.counts().fenced() > 0);
       counting.release();
 
