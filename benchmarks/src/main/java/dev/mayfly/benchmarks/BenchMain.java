@@ -27,7 +27,9 @@ public final class BenchMain {
       description = "Runs a benchmark, sized to this machine. A wrong answer fails it.",
       subcommands = {
         JoinBench.class,
-        NightlyBench.class, LongBench.class, NightBench.class,
+        NightlyBench.class,
+        LongBench.class,
+        NightBench.class,
         RecoveryBench.class,
         SmallBench.class,
         StormBench.class,

@@ -83,7 +83,7 @@ public final class LongAggregation implements TaskJob {
     for (String argument : arguments) {
       if (!argument.matches(
           "(tasks|state-mb)=\\d{1,9}|seconds=\\d{1,9}(\\.\\d{1,3})?"
- + "|(events|seed)=\\d{1,12}|save=(changes|whole)")) {
+              + "|(events|seed)=\\d{1,12}|save=(changes|whole)")) {
         throw new BadInputException(
             "LongAggregation takes tasks=N, state-mb=N, events=N, seconds=N, seed=N and"
                 + " save=changes|whole, not "

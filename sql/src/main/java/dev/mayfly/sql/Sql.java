@@ -23,11 +23,14 @@ public final class Sql {
   public static Plan compile(String text, PublishedColumns published) throws IOException {
     Script script = Script.read(text, published);
     try {
-      return Refusals.locating(SqlParserPos.ZERO, "", () -> Translator.translate(Analyzer.analyze(script)));
+      return Refusals.locating(
+          SqlParserPos.ZERO, "", () -> Translator.translate(Analyzer.analyze(script)));
     } catch (SqlException e) {
       throw script.query().inFile(e);
     } catch (StackOverflowError e) {
-      throw script.query().inFile(new SqlException(0, 0, "The query is nested too deeply; for a long OR, use IN"));
+      throw script
+          .query()
+          .inFile(new SqlException(0, 0, "The query is nested too deeply; for a long OR, use IN"));
     }
   }
 

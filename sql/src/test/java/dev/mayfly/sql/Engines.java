@@ -41,14 +41,18 @@ final class Engines implements AutoCloseable {
     return run(compile(query), Tuning.AUTOMATIC, 1).lines();
   }
 
-  JobOutput assertAgree(String query, boolean ordered, Tuning tuning, long seed) throws IOException, SQLException {
+  JobOutput assertAgree(String query, boolean ordered, Tuning tuning, long seed)
+      throws IOException, SQLException {
     return assertAnswer(query, duck.query(query), ordered, tuning, seed);
   }
 
-  JobOutput assertAnswer(String query, List<List<Object>> expected, boolean ordered, Tuning tuning, long seed) throws IOException {
+  JobOutput assertAnswer(
+      String query, List<List<Object>> expected, boolean ordered, Tuning tuning, long seed)
+      throws IOException {
     Plan plan = compile(query);
     JobOutput output = run(plan, tuning, seed);
-    String csv = output.files().stream().map(JobOutput.DataFile::text).collect(Collectors.joining());
+    String csv =
+        output.files().stream().map(JobOutput.DataFile::text).collect(Collectors.joining());
     Answers.assertSame(query, plan.schema(), csv, expected, ordered);
     return output;
   }

@@ -1,8 +1,7 @@
 package dev.mayfly.sql;
 
-import org.junit.platform.commons.support.ReflectionSupport;
-import org.junit.jupiter.api.Assertions;
-import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.Catalog;
@@ -17,15 +16,17 @@ import dev.mayfly.sql.reference.Tpch;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** What queries compile to, over tables that exist only as sizes. */
 final class PlanShapeTest {
@@ -59,20 +60,38 @@ final class PlanShapeTest {
   @Test
   void noTpchQueryHasACrossProduct() throws Exception {
     List<TestTable> tables = Tpch.tables(0.001);
-    Catalog catalog = new Sized(tables.stream().collect(Collectors.toMap(table -> table.name() + "/", table -> 1000L * table.csv().length())));
+    Catalog catalog =
+        new Sized(
+            tables.stream()
+                .collect(
+                    Collectors.toMap(
+                        table -> table.name() + "/", table -> 1000L * table.csv().length())));
     // These compare with a subquery's single row.
     Set<Integer> withOneRow = Set.of(11, 15, 16, 22);
     for (int number = 1; number <= Tpch.QUERIES; number++) {
-      TaskGraph graph = Planner.plan(new Output(Sql.compile(TestTable.declare(tables) + Tpch.query(number)), "csv"), catalog);
-      assertThat(joins(graph).filter(join -> join.nullSafe().length == 0).map(JoinSpec::kind)).as("query %d", number).isEqualTo(withOneRow.contains(number) ? List.of(Plan.JoinKind.LEFT) : List.of());
+      TaskGraph graph =
+          Planner.plan(
+              new Output(Sql.compile(TestTable.declare(tables) + Tpch.query(number)), "csv"),
+              catalog);
+      assertThat(joins(graph).filter(join -> join.nullSafe().length == 0).map(JoinSpec::kind))
+          .as("query %d", number)
+          .isEqualTo(withOneRow.contains(number) ? List.of(Plan.JoinKind.LEFT) : List.of());
     }
   }
 
   private static Object[] operators(TaskGraph.Stage stage) {
- return (Object[]) Assertions.assertDoesNotThrow(() -> ReflectionSupport.tryToReadFieldValue(PipelineTask.class.getDeclaredField("operatorSpecs"), stage.code()).get());
-}
+    return (Object[])
+        Assertions.assertDoesNotThrow(
+            () ->
+                ReflectionSupport.tryToReadFieldValue(
+                        PipelineTask.class.getDeclaredField("operatorSpecs"), stage.code())
+                    .get());
+  }
 
- private static Stream<JoinSpec> joins(TaskGraph graph) {
-    return graph.stages().stream().flatMap(stage -> Arrays.stream(operators(stage))).filter(JoinSpec.class::isInstance).map(JoinSpec.class::cast);
+  private static Stream<JoinSpec> joins(TaskGraph graph) {
+    return graph.stages().stream()
+        .flatMap(stage -> Arrays.stream(operators(stage)))
+        .filter(JoinSpec.class::isInstance)
+        .map(JoinSpec.class::cast);
   }
 }

@@ -12,7 +12,13 @@ import java.util.regex.Pattern;
 final class RandomExpressions {
   /** A type, with the columns that have it. */
   enum Kind {
-    WHOLE("kn"), DECIMAL("d"), DOUBLE("f"), TEXT("s"), BOOLEAN("b"), DATE("y"), TIME("t");
+    WHOLE("kn"),
+    DECIMAL("d"),
+    DOUBLE("f"),
+    TEXT("s"),
+    BOOLEAN("b"),
+    DATE("y"),
+    TIME("t");
 
     private final String columns;
 
@@ -28,21 +34,130 @@ final class RandomExpressions {
   private static final Map<Kind, List<String>> FORMS =
       Map.of(
           Kind.WHOLE,
-          List.of("($W + $W)", "($W - $W)", "($W % 7 * $W)", "($W / nullif($W, 0))", "($W % 3)", "(- $W)", "abs($W)", "sign($D)", "length($S)", "strpos($S, $S)", "position('a' IN $S)", "CAST($D AS BIGINT)", "CAST($F AS INTEGER)", "CAST($B AS INTEGER)", "extract(month FROM $Y)", "extract(dow FROM $T)", "extract(minute FROM $T)", "date_part('week', $Y)", "year($T)", "($Y - $Y)", "date_diff('month', $Y, $Y)", "date_diff('day', $T, $T)"),
+          List.of(
+              "($W + $W)",
+              "($W - $W)",
+              "($W % 7 * $W)",
+              "($W / nullif($W, 0))",
+              "($W % 3)",
+              "(- $W)",
+              "abs($W)",
+              "sign($D)",
+              "length($S)",
+              "strpos($S, $S)",
+              "position('a' IN $S)",
+              "CAST($D AS BIGINT)",
+              "CAST($F AS INTEGER)",
+              "CAST($B AS INTEGER)",
+              "extract(month FROM $Y)",
+              "extract(dow FROM $T)",
+              "extract(minute FROM $T)",
+              "date_part('week', $Y)",
+              "year($T)",
+              "($Y - $Y)",
+              "date_diff('month', $Y, $Y)",
+              "date_diff('day', $T, $T)"),
           Kind.DECIMAL,
-          List.of("($D + $D)", "($D - $W)", "($D * 2)", "($D % 1.5)", "round($D, 1)", "round($D)", "floor($D)", "ceil($D)", "abs($D)", "CAST($D AS DECIMAL(18,1))", "CAST($F AS DECIMAL(18,2))"),
+          List.of(
+              "($D + $D)",
+              "($D - $W)",
+              "($D * 2)",
+              "($D % 1.5)",
+              "round($D, 1)",
+              "round($D)",
+              "floor($D)",
+              "ceil($D)",
+              "abs($D)",
+              "CAST($D AS DECIMAL(18,1))",
+              "CAST($F AS DECIMAL(18,2))"),
           Kind.DOUBLE,
-          List.of("($F + $F)", "($F * $W)", "($F - $W)", "floor($F)", "round($F)", "abs($F)", "(- $F)", "CAST($W AS DOUBLE)"),
+          List.of(
+              "($F + $F)",
+              "($F * $W)",
+              "($F - $W)",
+              "floor($F)",
+              "round($F)",
+              "abs($F)",
+              "(- $F)",
+              "CAST($W AS DOUBLE)"),
           Kind.TEXT,
-          List.of("($S || $S)", "concat($S, $W, $S)", "upper($S)", "lower($S)", "trim($S)", "trim(LEADING 'a' FROM $S)", "rtrim($S, 'b😀')", "substring($S FROM 2)", "substr($S, 1 + abs($W % 3), 2)", "left($S, $W % 4)", "right($S, $W % 4)", "replace($S, $S, $S)", "reverse($S)", "lpad($S, 4, '日x')", "rpad($S, 2, '.')", "repeat($S, 2)", "split_part($S, 'a', $W % 3)", "CAST($W AS VARCHAR)", "CAST($Y AS VARCHAR)", "CAST($T AS VARCHAR)", "CAST($B AS VARCHAR)"),
+          List.of(
+              "($S || $S)",
+              "concat($S, $W, $S)",
+              "upper($S)",
+              "lower($S)",
+              "trim($S)",
+              "trim(LEADING 'a' FROM $S)",
+              "rtrim($S, 'b😀')",
+              "substring($S FROM 2)",
+              "substr($S, 1 + abs($W % 3), 2)",
+              "left($S, $W % 4)",
+              "right($S, $W % 4)",
+              "replace($S, $S, $S)",
+              "reverse($S)",
+              "lpad($S, 4, '日x')",
+              "rpad($S, 2, '.')",
+              "repeat($S, 2)",
+              "split_part($S, 'a', $W % 3)",
+              "CAST($W AS VARCHAR)",
+              "CAST($Y AS VARCHAR)",
+              "CAST($T AS VARCHAR)",
+              "CAST($B AS VARCHAR)"),
           Kind.BOOLEAN,
-          List.of("($X $O $X)", "($X $O $X)", "($W $O $W)", "($W $O $D)", "($D $O $F)", "($Y $O $T)", "($B AND $B)", "($B OR $B)", "($B OR $B)", "(NOT $B)", "($X IS NULL)", "($X IS NOT NULL)", "($X IS DISTINCT FROM $X)", "($X IS NOT DISTINCT FROM $X)", "($B IS NOT TRUE)", "($B IS FALSE)", "($X BETWEEN $X AND $X)", "($W NOT BETWEEN 1 AND $D)", "($X IN ($X, $X))", "($W NOT IN (1, 2, $W))", "($S LIKE $S)", "($S LIKE '%a_')", "($S NOT LIKE '_%b%')", "($S ILIKE 'é%')", "($S LIKE '%!%' ESCAPE '!')", "starts_with($S, $S)", "ends_with($S, $S)", "contains($S, $S)"),
+          List.of(
+              "($X $O $X)",
+              "($X $O $X)",
+              "($W $O $W)",
+              "($W $O $D)",
+              "($D $O $F)",
+              "($Y $O $T)",
+              "($B AND $B)",
+              "($B OR $B)",
+              "($B OR $B)",
+              "(NOT $B)",
+              "($X IS NULL)",
+              "($X IS NOT NULL)",
+              "($X IS DISTINCT FROM $X)",
+              "($X IS NOT DISTINCT FROM $X)",
+              "($B IS NOT TRUE)",
+              "($B IS FALSE)",
+              "($X BETWEEN $X AND $X)",
+              "($W NOT BETWEEN 1 AND $D)",
+              "($X IN ($X, $X))",
+              "($W NOT IN (1, 2, $W))",
+              "($S LIKE $S)",
+              "($S LIKE '%a_')",
+              "($S NOT LIKE '_%b%')",
+              "($S ILIKE 'é%')",
+              "($S LIKE '%!%' ESCAPE '!')",
+              "starts_with($S, $S)",
+              "ends_with($S, $S)",
+              "contains($S, $S)"),
           Kind.DATE,
-          List.of("CAST($T AS DATE)", "CAST($Y + INTERVAL '1' MONTH AS DATE)", "CAST($Y - INTERVAL '1' YEAR AS DATE)", "($Y + CAST($W % 50 AS INTEGER))", "last_day($Y)"),
+          List.of(
+              "CAST($T AS DATE)",
+              "CAST($Y + INTERVAL '1' MONTH AS DATE)",
+              "CAST($Y - INTERVAL '1' YEAR AS DATE)",
+              "($Y + CAST($W % 50 AS INTEGER))",
+              "last_day($Y)"),
           Kind.TIME,
-          List.of("CAST($Y AS TIMESTAMP)", "($T + INTERVAL '90' MINUTE)", "($T - INTERVAL '2' MONTH)", "date_trunc('week', $T)", "date_trunc('quarter', $T)", "date_trunc('hour', $T)"));
+          List.of(
+              "CAST($Y AS TIMESTAMP)",
+              "($T + INTERVAL '90' MINUTE)",
+              "($T - INTERVAL '2' MONTH)",
+              "date_trunc('week', $T)",
+              "date_trunc('quarter', $T)",
+              "date_trunc('hour', $T)"));
 
-  private static final List<String> OF_ANY_KIND = List.of("(CASE WHEN $B THEN $X ELSE $X END)", "(CASE WHEN $B THEN $X WHEN $B THEN $X END)", "(CASE $W WHEN 1 THEN $X ELSE $X END)", "coalesce($X, $X)", "nullif($X, $X)", "greatest($X, $X)", "least($X, $X)");
+  private static final List<String> OF_ANY_KIND =
+      List.of(
+          "(CASE WHEN $B THEN $X ELSE $X END)",
+          "(CASE WHEN $B THEN $X WHEN $B THEN $X END)",
+          "(CASE $W WHEN 1 THEN $X ELSE $X END)",
+          "coalesce($X, $X)",
+          "nullif($X, $X)",
+          "greatest($X, $X)",
+          "least($X, $X)");
 
   private static final String LETTERS = "WDFSBYT";
   private static final Pattern HOLE = Pattern.compile("\\$(.)");
@@ -68,7 +183,9 @@ final class RandomExpressions {
 
   String column(Kind kind, String alias) {
     char letter = kind.columns.charAt(random.nextInt(kind.columns.length()));
-    return alias + "." + (letter == 'y' ? "day" : letter == 't' ? "at_time" : String.valueOf(letter));
+    return alias
+        + "."
+        + (letter == 'y' ? "day" : letter == 't' ? "at_time" : String.valueOf(letter));
   }
 
   /** An expression whose leaves are constants, or come from {@code leaves}. */
@@ -78,11 +195,16 @@ final class RandomExpressions {
     }
     boolean generic = random.nextInt(6) == 0;
     Kind any = generic ? kind : kind();
-    return HOLE.matcher(pick(generic ? OF_ANY_KIND : FORMS.get(kind))).replaceAll(hole -> Matcher.quoteReplacement(switch (hole.group(1)) {
-              case "O" -> comparison();
-              case "X" -> of(any, depth - 1, leaves);
-              default -> of(Kind.values()[LETTERS.indexOf(hole.group(1))], depth - 1, leaves);
-            }));
+    return HOLE.matcher(pick(generic ? OF_ANY_KIND : FORMS.get(kind)))
+        .replaceAll(
+            hole ->
+                Matcher.quoteReplacement(
+                    switch (hole.group(1)) {
+                      case "O" -> comparison();
+                      case "X" -> of(any, depth - 1, leaves);
+                      default ->
+                          of(Kind.values()[LETTERS.indexOf(hole.group(1))], depth - 1, leaves);
+                    }));
   }
 
   private String constant(Kind kind) {
@@ -93,7 +215,9 @@ final class RandomExpressions {
       case TEXT -> "'" + pick(RandomTables.TEXTS) + "'";
       case BOOLEAN -> pick(List.of("TRUE", "FALSE", "CAST(NULL AS BOOLEAN)"));
       case DATE -> pick(List.of("DATE '2024-01-31'", "DATE '2024-02-29'", "DATE '1970-01-01'"));
-      case TIME -> pick(List.of("TIMESTAMP '2024-01-15 00:00:00'", "TIMESTAMP '1969-12-31 23:59:59.999999'"));
+      case TIME ->
+          pick(
+              List.of("TIMESTAMP '2024-01-15 00:00:00'", "TIMESTAMP '1969-12-31 23:59:59.999999'"));
     };
   }
 }

@@ -1,5 +1,8 @@
 package dev.mayfly.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
@@ -10,8 +13,6 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 /** The conventions of a SQL file. */
 final class ScriptTest {
@@ -21,7 +22,8 @@ final class ScriptTest {
       create external table "My Table" (
       \tid int, /* another; */ "Größe" numeric(5, 1), name varchar(2), user double precision
       ) location 'it''s/' options (separator ';', 'header' = TRUE, skip_rows 1);;
-      select /*+ no hint */ ID, größe * 2, name AS "a ""b\""", user from "my table" -- the end""";
+      select /*+ no hint */ ID, größe * 2, name AS "a ""b\""", user from "my table" -- the end\
+      """;
 
   private static List<String> run(String text) throws IOException {
     return new JobTester()
@@ -32,26 +34,32 @@ final class ScriptTest {
 
   @Test
   void aFileAsPeopleSaveItGivesTheSameResult() throws Exception {
-    for (String text : List.of(FILE, FILE + "\n;\n-- after\n", "\uFEFF" + FILE.replace("\n", "\r\n"))) {
+    for (String text :
+        List.of(FILE, FILE + "\n;\n-- after\n", "\uFEFF" + FILE.replace("\n", "\r\n"))) {
       assertThat(run(text)).containsExactly("ID,column2,\"a \"\"b\"\"\",user", "1,5.0,not cut,3.0");
     }
   }
 
   @Test
   void placesCountFromTheStartOfTheFile() {
-    assertThatThrownBy(() -> run("\uFEFF" + (FILE + "\n\twhere nope").replace("\n", "\r\n"))).hasMessageStartingWith("line 6, column 8: Column 'nope'");
+    assertThatThrownBy(() -> run("\uFEFF" + (FILE + "\n\twhere nope").replace("\n", "\r\n")))
+        .hasMessageStartingWith("line 6, column 8: Column 'nope'");
   }
 
   @Test
   void aPublishedOutputNeedsNoColumns() throws Exception {
     Schema published = Schema.parse("day DATE, cost DECIMAL(38,4)");
-    Plan plan = Sql.compile("CREATE EXTERNAL TABLE r LOCATION 'report'; SELECT * FROM r", location -> Optional.of(published).filter(_ -> location.equals("report")));
+    Plan plan =
+        Sql.compile(
+            "CREATE EXTERNAL TABLE r LOCATION 'report'; SELECT * FROM r",
+            location -> Optional.of(published).filter(_ -> location.equals("report")));
     assertThat(plan.schema()).isEqualTo(published);
   }
 
   @Test
   void aLongListIsNoProblem() throws Exception {
-    String list = IntStream.range(0, 5000).mapToObj(String::valueOf).collect(Collectors.joining(","));
+    String list =
+        IntStream.range(0, 5000).mapToObj(String::valueOf).collect(Collectors.joining(","));
     assertThat(run(FILE + "\nwhere id in (" + list + ")")).hasSize(2);
   }
 }

@@ -1,5 +1,7 @@
 package dev.mayfly.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.sql.reference.Tpch;
 import dev.mayfly.testkit.JobOutput;
@@ -8,7 +10,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** All of TPC-H against DuckDB, with restores and splits. */
 final class TpchTest {
@@ -35,7 +36,8 @@ final class TpchTest {
   @ParameterizedTest
   @MethodSource("numbers")
   void agreesWithDuckDb(int number) throws Exception {
-    JobOutput output = engines.assertAgree(Tpch.query(number), true, new Tuning(2 << 20, 3), number);
+    JobOutput output =
+        engines.assertAgree(Tpch.query(number), true, new Tuning(2 << 20, 3), number);
     assertThat(output.rows()).isPositive();
     resumes += output.faults().resumes();
     splits += output.faults().splits();

@@ -40,7 +40,8 @@ final class HttpConnection {
   }
 
   /** Sends a request, and counts a large body as it leaves. */
-  void send(String head, byte[] body, int length, int stallMillis, AtomicLong sentBytes) throws IOException {
+  void send(String head, byte[] body, int length, int stallMillis, AtomicLong sentBytes)
+      throws IOException {
     byte[] headBytes = head.getBytes(ISO_8859_1);
     if (length <= SMALL_BYTES) {
       byte[] whole = Arrays.copyOf(headBytes, headBytes.length + length);

@@ -13,11 +13,11 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
-import java.util.concurrent.FutureTask;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -121,7 +121,9 @@ class MisbehavingServerTest {
         socket.getInputStream().skipNBytes(1 << 20);
         assertThat(writer.sentBytes()).isBetween(1L, bytes.length - 1L);
         socket.getInputStream().skipNBytes(bytes.length - (1 << 20));
-        socket.getOutputStream().write("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8));
+        socket
+            .getOutputStream()
+            .write("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n".getBytes(UTF_8));
         assertThat(put.get()).isTrue();
       }
       assertThat(writer.sentBytes()).isEqualTo(bytes.length);

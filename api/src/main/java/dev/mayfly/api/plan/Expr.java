@@ -143,7 +143,10 @@ public sealed interface Expr extends Serializable {
     }
   }
 
-  /** A conversion. Numbers are rounded half up, but a DOUBLE goes to the nearest even integer on a tie. One that does not fit fails the job. */
+  /**
+   * A conversion. Numbers are rounded half up, but a DOUBLE goes to the nearest even integer on a
+   * tie. One that does not fit fails the job.
+   */
   record Cast(Expr operand, Type type) implements Expr {}
 
   /** A call of one of the engine's scalar functions, by its lower-case name. */

@@ -1,30 +1,24 @@
 package dev.mayfly.benchmarks.longtask;
 
+import dev.mayfly.benchmarks.data.PacedTotals;
 import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.ProgressLines;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Run;
 import dev.mayfly.benchmarks.harness.Testbed;
-import dev.mayfly.benchmarks.data.PacedTotals;
 import dev.mayfly.client.Parallel;
-import dev.mayfly.examples.LongAggregation;
 import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.examples.LongAggregation;
 import dev.mayfly.http.Durations;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,7 +62,9 @@ public final class LongBench implements Callable<Integer> {
   @Option(names = "--lifetime", description = "The cap on a worker. Default: 40s.")
   private Duration lifetime = Duration.ofSeconds(40);
 
-  @Option(names = "--state-mb", description = "Default: ${DEFAULT-VALUE}, which is to 40s about what 512 is to 10m.")
+  @Option(
+      names = "--state-mb",
+      description = "Default: ${DEFAULT-VALUE}, which is to 40s about what 512 is to 10m.")
   private int stateMb = 32;
 
   @Option(
@@ -121,19 +117,23 @@ public final class LongBench implements Callable<Integer> {
     if (leg != Leg.UNCAPPED && run.status().counts().resumes() == 0) {
       throw new IOException("the task never reached the cap; give it a longer time");
     }
-    return new Result(leg, run, bed.client().api().attempts(run.status().id()), bed.platform().faults().byKind());
+    return new Result(
+        leg, run, bed.client().api().attempts(run.status().id()), bed.platform().faults().byKind());
   }
 
   private void report(List<Result> results) {
     Report report = options.newReport("long");
     Result faulty = of(Leg.FAULTY, results);
-    report.atMost("time against no cap", 1.05, of(Leg.CAPPED, results).run().seconds() / of(Leg.UNCAPPED, results).run().seconds());
+    report.atMost(
+        "time against no cap",
+        1.05,
+        of(Leg.CAPPED, results).run().seconds() / of(Leg.UNCAPPED, results).run().seconds());
     report.figure("paced seconds of work (no catching up)", duration.toSeconds());
     report.figure("lifetime", Durations.format(lifetime));
     report.figure("state MiB", stateMb);
     results.forEach(
         result -> {
- Leg leg = result.leg();
+          Leg leg = result.leg();
           JobStatus status = result.run().status();
           report.figure(leg.label + ": seconds", result.run().seconds());
           report.figure(leg.label + ": checkpoints", status.counts().checkpoints());

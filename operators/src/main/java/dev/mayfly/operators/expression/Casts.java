@@ -61,7 +61,9 @@ public final class Casts {
     if (!Double.isFinite(value)) {
       throw new ArithmeticException(value + " does not fit in " + out.type());
     }
-    Numbers.append(out, out.type().isIntegral() ? new BigDecimal(Math.rint(value)) : BigDecimal.valueOf(value));
+    Numbers.append(
+        out,
+        out.type().isIntegral() ? new BigDecimal(Math.rint(value)) : BigDecimal.valueOf(value));
   }
 
   private static String format(Vector in, int row) {

@@ -43,7 +43,12 @@ public final class Functions {
     }
     if (!fits) {
       throw new IllegalArgumentException(
-          "%s takes %s and returns %s, but is given %s".formatted(call.name(), definition.parameters(), definition.result(), arguments.stream().map(Expr::type).toList()));
+          "%s takes %s and returns %s, but is given %s"
+              .formatted(
+                  call.name(),
+                  definition.parameters(),
+                  definition.result(),
+                  arguments.stream().map(Expr::type).toList()));
     }
     return ScalarFunction.strict(definition.code());
   }

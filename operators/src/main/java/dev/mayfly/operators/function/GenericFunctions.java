@@ -40,7 +40,8 @@ public final class GenericFunctions {
 
   /** Rounds the first argument to the second's digits after the point. */
   private static ScalarFunction rounding(RoundingMode mode) {
-    return ScalarFunction.strict((in, row, out) -> {
+    return ScalarFunction.strict(
+        (in, row, out) -> {
           int digits = Math.clamp(in[1].getLong(row), -MAX_DIGITS, MAX_DIGITS);
           if (in[0].type().isExact()) {
             Numbers.append(out, in[0].getDecimal(row).setScale(digits, mode));
@@ -66,7 +67,8 @@ public final class GenericFunctions {
       for (int row = 0; row < rows; row++) {
         Vector best = in[0];
         for (Vector other : in) {
-          if (!other.isNull(row) && (best.isNull(row) || sign * Comparing.compare(other, row, best, row) > 0)) {
+          if (!other.isNull(row)
+              && (best.isNull(row) || sign * Comparing.compare(other, row, best, row) > 0)) {
             best = other;
           }
         }
@@ -79,14 +81,16 @@ public final class GenericFunctions {
   private static void onlyValue(Vector[] in, int rows, Vector out) {
     for (int row = 0; row < rows; row++) {
       if (in[1].getLong(row) > 1) {
-        throw new ArithmeticException("A subquery that is used as a value has " + in[1].getLong(row) + " rows");
+        throw new ArithmeticException(
+            "A subquery that is used as a value has " + in[1].getLong(row) + " rows");
       }
       out.appendFrom(in[0], row);
     }
   }
 
   private static ScalarFunction tryCast(ScalarFunction.OfRow cast) {
-    return ScalarFunction.strict((in, row, out) -> {
+    return ScalarFunction.strict(
+        (in, row, out) -> {
           try {
             cast.apply(in, row, out);
           } catch (ArithmeticException e) {

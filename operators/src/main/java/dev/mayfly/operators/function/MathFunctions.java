@@ -1,9 +1,10 @@
 package dev.mayfly.operators.function;
 
+import static dev.mayfly.api.data.Type.DOUBLE;
+
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import static dev.mayfly.api.data.Type.DOUBLE;
 
 /** Functions of doubles. They use StrictMath, so that every machine computes the same bits. */
 public final class MathFunctions {
@@ -26,23 +27,33 @@ public final class MathFunctions {
       case "sqrt" -> partial(name, StrictMath::sqrt);
       case "ln" -> partial(name, StrictMath::log);
       case "log10" -> partial(name, StrictMath::log10);
-      case "power" -> Definition.of(DOUBLE, List.of(DOUBLE, DOUBLE), (in, row, out) -> out.appendDouble(StrictMath.pow(in[0].getDouble(row), in[1].getDouble(row))));
+      case "power" ->
+          Definition.of(
+              DOUBLE,
+              List.of(DOUBLE, DOUBLE),
+              (in, row, out) ->
+                  out.appendDouble(StrictMath.pow(in[0].getDouble(row), in[1].getDouble(row))));
       default -> null;
     };
   }
 
   private static Definition total(DoubleUnaryOperator function) {
-    return Definition.of(DOUBLE, List.of(DOUBLE), (in, row, out) -> out.appendDouble(function.applyAsDouble(in[0].getDouble(row))));
+    return Definition.of(
+        DOUBLE,
+        List.of(DOUBLE),
+        (in, row, out) -> out.appendDouble(function.applyAsDouble(in[0].getDouble(row))));
   }
 
   /** A function that fails outside its domain. */
   private static Definition partial(String name, DoubleUnaryOperator function) {
-    return total(value -> {
-          double result = function.applyAsDouble(value);
-          if (Double.isFinite(value) && !Double.isFinite(result)) {
-            throw new ArithmeticException("Cannot take the " + name + " of " + value);
-          }
-          return result;
-        }).failing();
+    return total(
+            value -> {
+              double result = function.applyAsDouble(value);
+              if (Double.isFinite(value) && !Double.isFinite(result)) {
+                throw new ArithmeticException("Cannot take the " + name + " of " + value);
+              }
+              return result;
+            })
+        .failing();
   }
 }

@@ -1,5 +1,11 @@
 package dev.mayfly.operators.function;
 
+import static dev.mayfly.api.data.Type.BIGINT;
+import static dev.mayfly.api.data.Type.BOOLEAN;
+import static dev.mayfly.api.data.Type.VARCHAR;
+import static dev.mayfly.operators.function.Utf8.end;
+import static dev.mayfly.operators.function.Utf8.start;
+
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import java.util.Arrays;
@@ -7,11 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import static dev.mayfly.api.data.Type.BIGINT;
-import static dev.mayfly.api.data.Type.BOOLEAN;
-import static dev.mayfly.api.data.Type.VARCHAR;
-import static dev.mayfly.operators.function.Utf8.end;
-import static dev.mayfly.operators.function.Utf8.start;
 
 /** Functions of text. Positions and lengths count code points, from 1. */
 public final class TextFunctions {
@@ -35,12 +36,19 @@ public final class TextFunctions {
       case "upper" -> mapping(text -> text.toUpperCase(Locale.ROOT));
       case "fold case" -> mapping(TextFunctions::foldCase);
       case "reverse" -> mapping(text -> new StringBuilder(text).reverse().toString());
-      case "length" -> Definition.of(BIGINT, TEXT, (in, row, out) -> out.appendLong(length(in[0], row)));
-      case "octet_length" -> Definition.of(BIGINT, TEXT, (in, row, out) -> out.appendLong(Utf8.size(in[0], row)));
+      case "length" ->
+          Definition.of(BIGINT, TEXT, (in, row, out) -> out.appendLong(length(in[0], row)));
+      case "octet_length" ->
+          Definition.of(BIGINT, TEXT, (in, row, out) -> out.appendLong(Utf8.size(in[0], row)));
       case "||" -> Definition.of(VARCHAR, TWO_TEXTS, TextFunctions::concatenate);
-      case "substring" -> Definition.of(VARCHAR, List.of(VARCHAR, BIGINT, BIGINT), TextFunctions::substring).lastIsOptional().failing();
-      case "left" -> Definition.of(VARCHAR, TEXT_AND_COUNT, (in, row, out) -> side(in, row, out, true));
-      case "right" -> Definition.of(VARCHAR, TEXT_AND_COUNT, (in, row, out) -> side(in, row, out, false));
+      case "substring" ->
+          Definition.of(VARCHAR, List.of(VARCHAR, BIGINT, BIGINT), TextFunctions::substring)
+              .lastIsOptional()
+              .failing();
+      case "left" ->
+          Definition.of(VARCHAR, TEXT_AND_COUNT, (in, row, out) -> side(in, row, out, true));
+      case "right" ->
+          Definition.of(VARCHAR, TEXT_AND_COUNT, (in, row, out) -> side(in, row, out, false));
       case "btrim" -> trimming(true, true);
       case "ltrim" -> trimming(true, false);
       case "rtrim" -> trimming(false, true);
@@ -48,27 +56,43 @@ public final class TextFunctions {
       case "rpad" -> padding(false);
       case "repeat" -> Definition.of(VARCHAR, TEXT_AND_COUNT, TextFunctions::repeat).failing();
       case "replace" -> Definition.of(VARCHAR, THREE_TEXTS, TextFunctions::replace).failing();
-      case "split_part" -> Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR, BIGINT), TextFunctions::splitPart);
-      case "strpos" -> Definition.of(BIGINT, TWO_TEXTS, (in, row, out) -> out.appendLong(position(in, row)));
-      case "contains" -> Definition.of(BOOLEAN, TWO_TEXTS, (in, row, out) -> out.appendLong(position(in, row) > 0 ? 1 : 0));
-      case "starts_with" -> Definition.of(BOOLEAN, TWO_TEXTS, (in, row, out) -> occursAt(in, row, out, start(in[0], row)));
-      case "ends_with" -> Definition.of(BOOLEAN, TWO_TEXTS, (in, row, out) -> occursAt(in, row, out, end(in[0], row) - Utf8.size(in[1], row)));
+      case "split_part" ->
+          Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR, BIGINT), TextFunctions::splitPart);
+      case "strpos" ->
+          Definition.of(BIGINT, TWO_TEXTS, (in, row, out) -> out.appendLong(position(in, row)));
+      case "contains" ->
+          Definition.of(
+              BOOLEAN, TWO_TEXTS, (in, row, out) -> out.appendLong(position(in, row) > 0 ? 1 : 0));
+      case "starts_with" ->
+          Definition.of(
+              BOOLEAN, TWO_TEXTS, (in, row, out) -> occursAt(in, row, out, start(in[0], row)));
+      case "ends_with" ->
+          Definition.of(
+              BOOLEAN,
+              TWO_TEXTS,
+              (in, row, out) -> occursAt(in, row, out, end(in[0], row) - Utf8.size(in[1], row)));
       case "like" -> Definition.of(BOOLEAN, TWO_TEXTS, Like::apply);
       case "like escape" -> Definition.of(BOOLEAN, THREE_TEXTS, Like::apply).failing();
       case "regexp_matches" -> Definition.of(BOOLEAN, TWO_TEXTS, new Regex()::matches).failing();
-      case "regexp_extract" -> Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR, BIGINT), new Regex()::extract).lastIsOptional().failing();
+      case "regexp_extract" ->
+          Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR, BIGINT), new Regex()::extract)
+              .lastIsOptional()
+              .failing();
       default -> null;
     };
   }
 
   private static Definition mapping(UnaryOperator<String> function) {
-    return Definition.of(VARCHAR, TEXT, (in, row, out) -> out.appendString(function.apply(in[0].getString(row))));
+    return Definition.of(
+        VARCHAR, TEXT, (in, row, out) -> out.appendString(function.apply(in[0].getString(row))));
   }
 
   /** Folds each code point by itself, so that a pattern's wildcards change nothing beside them. */
   private static String foldCase(String text) {
     StringBuilder folded = new StringBuilder(text.length());
-    text.codePoints().forEach(each -> folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(each))));
+    text.codePoints()
+        .forEach(
+            each -> folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(each))));
     return folded.toString();
   }
 
@@ -128,18 +152,22 @@ public final class TextFunctions {
   }
 
   private static Definition trimming(boolean leading, boolean trailing) {
-    return Definition.of(VARCHAR, TWO_TEXTS, (in, row, out) -> {
-          byte[] bytes = in[0].bytes();
-          int from = start(in[0], row);
-          int to = end(in[0], row);
-          while (leading && from < to && isTrimmed(in, row, from)) {
-            from = Utf8.next(bytes, from);
-          }
-          while (trailing && from < to && isTrimmed(in, row, Utf8.previous(bytes, to))) {
-            to = Utf8.previous(bytes, to);
-          }
-          out.appendUtf8(bytes, from, to - from);
-        }).lastIsOptional();
+    return Definition.of(
+            VARCHAR,
+            TWO_TEXTS,
+            (in, row, out) -> {
+              byte[] bytes = in[0].bytes();
+              int from = start(in[0], row);
+              int to = end(in[0], row);
+              while (leading && from < to && isTrimmed(in, row, from)) {
+                from = Utf8.next(bytes, from);
+              }
+              while (trailing && from < to && isTrimmed(in, row, Utf8.previous(bytes, to))) {
+                to = Utf8.previous(bytes, to);
+              }
+              out.appendUtf8(bytes, from, to - from);
+            })
+        .lastIsOptional();
   }
 
   private static boolean isTrimmed(Vector[] in, int row, int at) {
@@ -157,23 +185,31 @@ public final class TextFunctions {
   }
 
   private static Definition padding(boolean before) {
-    return Definition.of(VARCHAR, List.of(VARCHAR, BIGINT, VARCHAR), (in, row, out) -> {
-          long wanted = count(in[1], row);
-          long missing = wanted - length(in[0], row);
-          int fill = length(in[2], row);
-          if (missing <= 0 || fill == 0) {
-            slice(in[0], row, 0, wanted, out);
-            return;
-          }
-          requireRoom(out, (double) wanted);
-          slice(in[0], row, 0, before ? 0 : wanted, out);
-          for (int from = start(in[2], row); missing > 0; missing -= fill) {
-            extend(out, in[2].bytes(), from, Utf8.skip(in[2].bytes(), from, end(in[2], row), missing));
-          }
-          if (before) {
-            extend(out, in[0], row);
-          }
-        }).failing();
+    return Definition.of(
+            VARCHAR,
+            List.of(VARCHAR, BIGINT, VARCHAR),
+            (in, row, out) -> {
+              long wanted = count(in[1], row);
+              long missing = wanted - length(in[0], row);
+              int fill = length(in[2], row);
+              if (missing <= 0 || fill == 0) {
+                slice(in[0], row, 0, wanted, out);
+                return;
+              }
+              requireRoom(out, (double) wanted);
+              slice(in[0], row, 0, before ? 0 : wanted, out);
+              for (int from = start(in[2], row); missing > 0; missing -= fill) {
+                extend(
+                    out,
+                    in[2].bytes(),
+                    from,
+                    Utf8.skip(in[2].bytes(), from, end(in[2], row), missing));
+              }
+              if (before) {
+                extend(out, in[0], row);
+              }
+            })
+        .failing();
   }
 
   private static void repeat(Vector[] in, int row, Vector out) {
@@ -187,7 +223,9 @@ public final class TextFunctions {
 
   /** Where the second argument next occurs in the first, or -1. Empty text occurs nowhere. */
   private static int occurrence(Vector[] in, int row, int from) {
-    return Utf8.size(in[1], row) == 0 ? -1 : Utf8.find(in[0].bytes(), from, end(in[0], row), in[1], row);
+    return Utf8.size(in[1], row) == 0
+        ? -1
+        : Utf8.find(in[0].bytes(), from, end(in[0], row), in[1], row);
   }
 
   private static void replace(Vector[] in, int row, Vector out) {
@@ -227,7 +265,8 @@ public final class TextFunctions {
   }
 
   private static void occursAt(Vector[] in, int row, Vector out, int at) {
-    boolean occurs = at >= start(in[0], row) && Utf8.startsWith(in[0].bytes(), at, end(in[0], row), in[1], row);
+    boolean occurs =
+        at >= start(in[0], row) && Utf8.startsWith(in[0].bytes(), at, end(in[0], row), in[1], row);
     out.appendLong(occurs ? 1 : 0);
   }
 }

@@ -1,5 +1,10 @@
 package dev.mayfly.operators.function;
 
+import static dev.mayfly.api.data.Type.BIGINT;
+import static dev.mayfly.api.data.Type.DATE;
+import static dev.mayfly.api.data.Type.DOUBLE;
+import static dev.mayfly.api.data.Type.TIMESTAMP;
+
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import java.time.DateTimeException;
@@ -9,10 +14,6 @@ import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
-import static dev.mayfly.api.data.Type.BIGINT;
-import static dev.mayfly.api.data.Type.DATE;
-import static dev.mayfly.api.data.Type.DOUBLE;
-import static dev.mayfly.api.data.Type.TIMESTAMP;
 
 /**
  * Functions of dates and timestamps. Those that take a unit have it in their names, as in {@code
@@ -46,20 +47,27 @@ public final class TimeFunctions {
       case "epoch" -> ofTime(DOUBLE, time -> Double.doubleToLongBits((double) time / 1e6));
       case "epoch_ms" -> ofTime(BIGINT, time -> Math.floorDiv(time, 1000));
       case "epoch_us" -> ofTime(BIGINT, time -> time);
-      case "last_day" -> ofTime(DATE, time -> TimeUnits.dateOf(time).withDayOfMonth(1).plusMonths(1).toEpochDay() - 1);
-      case "make_date" -> Definition.of(DATE, List.of(BIGINT, BIGINT, BIGINT), TimeFunctions::makeDate).failing();
-      case "to_timestamp" -> Definition.of(TIMESTAMP, List.of(DOUBLE), TimeFunctions::fromSeconds).failing();
+      case "last_day" ->
+          ofTime(
+              DATE,
+              time -> TimeUnits.dateOf(time).withDayOfMonth(1).plusMonths(1).toEpochDay() - 1);
+      case "make_date" ->
+          Definition.of(DATE, List.of(BIGINT, BIGINT, BIGINT), TimeFunctions::makeDate).failing();
+      case "to_timestamp" ->
+          Definition.of(TIMESTAMP, List.of(DOUBLE), TimeFunctions::fromSeconds).failing();
       default -> withUnit(name.split(" ", -1));
     };
   }
 
   private static @Nullable Definition withUnit(String[] words) {
-    return words.length != 2 ? null : switch (words[0]) {
-      case "date_trunc" -> ofTime(TIMESTAMP, TimeUnits.parse(words[1])::truncate);
-      case "date_diff" -> difference(TimeUnits.parse(words[1]));
-      case "date_add" -> addition(TimeUnits.parse(words[1]));
-      default -> null;
-    };
+    return words.length != 2
+        ? null
+        : switch (words[0]) {
+          case "date_trunc" -> ofTime(TIMESTAMP, TimeUnits.parse(words[1])::truncate);
+          case "date_diff" -> difference(TimeUnits.parse(words[1]));
+          case "date_add" -> addition(TimeUnits.parse(words[1]));
+          default -> null;
+        };
   }
 
   private static long time(Vector in, int row) {
@@ -69,7 +77,8 @@ public final class TimeFunctions {
   }
 
   private static Definition ofTime(Type result, LongUnaryOperator function) {
-    return Definition.of(result, TIME, (in, row, out) -> out.appendLong(function.applyAsLong(time(in[0], row))));
+    return Definition.of(
+        result, TIME, (in, row, out) -> out.appendLong(function.applyAsLong(time(in[0], row))));
   }
 
   private static Definition ofDate(ToIntFunction<LocalDate> function) {
@@ -78,11 +87,20 @@ public final class TimeFunctions {
 
   /** Counts the boundaries that lie between two times. */
   private static Definition difference(TimeUnits unit) {
-    return Definition.of(BIGINT, List.of(TIMESTAMP, TIMESTAMP), (in, row, out) -> out.appendLong(unit.period(time(in[1], row)) - unit.period(time(in[0], row))));
+    return Definition.of(
+        BIGINT,
+        List.of(TIMESTAMP, TIMESTAMP),
+        (in, row, out) ->
+            out.appendLong(unit.period(time(in[1], row)) - unit.period(time(in[0], row))));
   }
 
   private static Definition addition(TimeUnits unit) {
-    return Definition.of(TIMESTAMP, List.of(TIMESTAMP, BIGINT), (in, row, out) -> out.appendLong(inRange(unit.add(time(in[0], row), in[1].getLong(row))))).failing();
+    return Definition.of(
+            TIMESTAMP,
+            List.of(TIMESTAMP, BIGINT),
+            (in, row, out) ->
+                out.appendLong(inRange(unit.add(time(in[0], row), in[1].getLong(row)))))
+        .failing();
   }
 
   private static void fromSeconds(Vector[] in, int row, Vector out) {
@@ -92,10 +110,15 @@ public final class TimeFunctions {
 
   private static void makeDate(Vector[] in, int row, Vector out) {
     try {
-      LocalDate date = LocalDate.of(Math.toIntExact(in[0].getLong(row)), Math.toIntExact(in[1].getLong(row)), Math.toIntExact(in[2].getLong(row)));
+      LocalDate date =
+          LocalDate.of(
+              Math.toIntExact(in[0].getLong(row)),
+              Math.toIntExact(in[1].getLong(row)),
+              Math.toIntExact(in[2].getLong(row)));
       out.appendLong(inRange(TimeUnits.midnight(date)) / TimeUnits.DAY.micros());
     } catch (DateTimeException e) {
-      throw new ArithmeticException("There is no date " + in[0].get(row) + "-" + in[1].get(row) + "-" + in[2].get(row));
+      throw new ArithmeticException(
+          "There is no date " + in[0].get(row) + "-" + in[1].get(row) + "-" + in[2].get(row));
     }
   }
 

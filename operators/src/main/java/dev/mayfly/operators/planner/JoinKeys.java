@@ -26,12 +26,17 @@ final class JoinKeys {
   /** The condition as a key of a join whose left side has this many columns. */
   static Optional<Plan.JoinKey> key(Expr condition, int width) {
     if (condition instanceof Expr.Compare compare && isEquality(compare)) {
-      for (List<Expr> sides : List.of(Exprs.children(compare), Exprs.children(compare).reversed())) {
+      for (List<Expr> sides :
+          List.of(Exprs.children(compare), Exprs.children(compare).reversed())) {
         Expr left = sides.getFirst();
         Expr right = sides.getLast();
         if (Plans.readsOnly(left, 0, width) && Plans.readsOnly(right, width, Integer.MAX_VALUE)) {
           Type type = Exprs.commonType(left.type(), right.type());
-          return Optional.of(new Plan.JoinKey(Exprs.cast(left, type), Exprs.cast(Plans.renumber(right, index -> index - width), type), compare.comparison() == Expr.Comparison.NOT_DISTINCT));
+          return Optional.of(
+              new Plan.JoinKey(
+                  Exprs.cast(left, type),
+                  Exprs.cast(Plans.renumber(right, index -> index - width), type),
+                  compare.comparison() == Expr.Comparison.NOT_DISTINCT));
         }
       }
     }
@@ -40,8 +45,10 @@ final class JoinKeys {
 
   /** Whether this is an equality with columns on both sides. */
   static boolean isEquality(Expr.Compare compare) {
-    return (compare.comparison() == Expr.Comparison.EQUAL || compare.comparison() == Expr.Comparison.NOT_DISTINCT)
-        && Exprs.children(compare).stream().noneMatch(side -> Exprs.columns(List.of(side)).isEmpty());
+    return (compare.comparison() == Expr.Comparison.EQUAL
+            || compare.comparison() == Expr.Comparison.NOT_DISTINCT)
+        && Exprs.children(compare).stream()
+            .noneMatch(side -> Exprs.columns(List.of(side)).isEmpty());
   }
 
   /** A condition's conjuncts, and before each OR the equalities that all of its branches have. */
@@ -50,7 +57,11 @@ final class JoinKeys {
     for (Expr conjunct : Exprs.conjuncts(condition)) {
       if (conjunct instanceof Expr.Logic or) {
         List<Expr> common = new ArrayList<>(conjuncts(or.operands().getFirst()));
-        common.removeIf(each -> !(each instanceof Expr.Compare compare && isEquality(compare) && Plans.cannotFail(each)));
+        common.removeIf(
+            each ->
+                !(each instanceof Expr.Compare compare
+                    && isEquality(compare)
+                    && Plans.cannotFail(each)));
         or.operands().stream().skip(1).forEach(branch -> common.retainAll(conjuncts(branch)));
         all.addAll(common);
       }

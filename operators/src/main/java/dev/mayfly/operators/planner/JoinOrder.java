@@ -32,7 +32,11 @@ final class JoinOrder {
       return new Group().order(plan);
     }
     if (plan instanceof Plan.Join join && isOpen(join)) {
-      return JoinKeys.join(apply(join.left()), apply(join.right()), join.kind(), JoinKeys.conjuncts(join.condition()));
+      return JoinKeys.join(
+          apply(join.left()),
+          apply(join.right()),
+          join.kind(),
+          JoinKeys.conjuncts(join.condition()));
     }
     return Plans.mapInputs(plan, this::apply);
   }
@@ -75,20 +79,24 @@ final class JoinOrder {
       for (Expr condition : conditions) {
         result = new Plan.Filter(result, Plans.renumber(condition, columns::indexOf));
       }
-      return Plans.select(result, IntStream.range(0, columns.size()).mapToObj(columns::indexOf).toList());
+      return Plans.select(
+          result, IntStream.range(0, columns.size()).mapToObj(columns::indexOf).toList());
     }
 
     private void gather(Plan plan, int offset) {
       if (!isInnerJoin(plan)) {
-        List<Integer> columns = IntStream.range(offset, offset + plan.schema().size()).boxed().toList();
+        List<Integer> columns =
+            IntStream.range(offset, offset + plan.schema().size()).boxed().toList();
         inputs.add(new Part(apply(plan), columns, sizes.bytes(plan)));
       } else if (plan instanceof Plan.Filter filter) {
         gather(filter.input(), offset);
-        conditions.addAll(JoinKeys.conjuncts(Plans.renumber(filter.condition(), index -> index + offset)));
+        conditions.addAll(
+            JoinKeys.conjuncts(Plans.renumber(filter.condition(), index -> index + offset)));
       } else if (plan instanceof Plan.Join join) {
         gather(join.left(), offset);
         gather(join.right(), offset + join.left().schema().size());
-        conditions.addAll(JoinKeys.conjuncts(Plans.renumber(join.condition(), index -> index + offset)));
+        conditions.addAll(
+            JoinKeys.conjuncts(Plans.renumber(join.condition(), index -> index + offset)));
       }
     }
 
@@ -100,7 +108,8 @@ final class JoinOrder {
       placed.add(centre);
       while (!placed.isEmpty()) {
         Part parent = placed.remove();
-        List<Part> neighbours = inputs.stream().filter(other -> areConnected(parent, other)).toList();
+        List<Part> neighbours =
+            inputs.stream().filter(other -> areConnected(parent, other)).toList();
         inputs.removeIf(other -> areConnected(parent, other));
         children.put(parent, neighbours);
         placed.addAll(neighbours);
@@ -128,11 +137,23 @@ final class JoinOrder {
     }
 
     private Part join(Part left, Part right) {
-      List<Integer> columns = Stream.concat(left.columns().stream(), right.columns().stream()).toList();
-      Predicate<Expr> belongs = each -> connects(each, left, right) || (Plans.cannotFail(each) && Exprs.columns(List.of(each)).stream().allMatch(columns::contains));
-      List<Expr> here = conditions.stream().filter(belongs).map(each -> Plans.renumber(each, columns::indexOf)).toList();
+      List<Integer> columns =
+          Stream.concat(left.columns().stream(), right.columns().stream()).toList();
+      Predicate<Expr> belongs =
+          each ->
+              connects(each, left, right)
+                  || (Plans.cannotFail(each)
+                      && Exprs.columns(List.of(each)).stream().allMatch(columns::contains));
+      List<Expr> here =
+          conditions.stream()
+              .filter(belongs)
+              .map(each -> Plans.renumber(each, columns::indexOf))
+              .toList();
       conditions.removeIf(belongs);
-      return new Part(JoinKeys.join(left.plan(), right.plan(), Plan.JoinKind.INNER, here), columns, left.bytes() + right.bytes());
+      return new Part(
+          JoinKeys.join(left.plan(), right.plan(), Plan.JoinKind.INNER, here),
+          columns,
+          left.bytes() + right.bytes());
     }
   }
 }

@@ -1,19 +1,18 @@
 package dev.mayfly.sql.calcite;
 
-import org.apache.calcite.rel.core.AggregateCall;
-import org.apache.calcite.util.ImmutableBitSet;
 import com.google.common.collect.ImmutableList;
-import java.util.HashSet;
-import java.util.Set;
 import dev.mayfly.api.plan.Expr;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.prepare.Prepare;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -24,6 +23,7 @@ import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.sql2rel.SqlRexContext;
 import org.apache.calcite.sql2rel.SqlToRelConverter;
+import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +36,28 @@ final class Converter extends SqlToRelConverter {
 
   private final Deque<Frame> frames = new ArrayDeque<>();
   private final Set<Blackboard> grouped = new HashSet<>();
- private int subqueries;
+  private int subqueries;
 
   Converter(SqlValidator validator, Prepare.CatalogReader catalog, RelOptCluster cluster) {
-    super((_, _, _, _) -> { throw new IllegalStateException("There are no views"); },
-        validator, catalog, cluster, _ -> Converter::convertCall,
-        config().withExpand(false).withRemoveSortInSubQuery(false).withTrimUnusedFields(false).withRelBuilderConfigTransform(builder -> builder.withSimplify(false).withSimplifyValues(false).withBloat(-1).withPushJoinCondition(false)));
+    super(
+        (_, _, _, _) -> {
+          throw new IllegalStateException("There are no views");
+        },
+        validator,
+        catalog,
+        cluster,
+        _ -> Converter::convertCall,
+        config()
+            .withExpand(false)
+            .withRemoveSortInSubQuery(false)
+            .withTrimUnusedFields(false)
+            .withRelBuilderConfigTransform(
+                builder ->
+                    builder
+                        .withSimplify(false)
+                        .withSimplifyValues(false)
+                        .withBloat(-1)
+                        .withPushJoinCondition(false)));
   }
 
   private static RexNode convertCall(SqlRexContext context, SqlCall call) {
@@ -53,7 +69,11 @@ final class Converter extends SqlToRelConverter {
     if (!(call.getOperator() instanceof Opaque)) {
       throw Refusals.unsupported(call, call.getOperator().getName() + " in this place");
     }
-    return context.getRexBuilder().makeCall(call.getOperator(), call.getOperandList().stream().map(context::convertExpression).toList());
+    return context
+        .getRexBuilder()
+        .makeCall(
+            call.getOperator(),
+            call.getOperandList().stream().map(context::convertExpression).toList());
   }
 
   @Override
@@ -65,13 +85,21 @@ final class Converter extends SqlToRelConverter {
       case IN -> subquery(Meaning.Form.ANY, SqlKind.EQUALS, (SqlCall) node, board);
       case NOT_IN -> not(subquery(Meaning.Form.ANY, SqlKind.EQUALS, (SqlCall) node, board), node);
       case SOME -> subquery(Meaning.Form.ANY, comparisonOf(node), (SqlCall) node, board);
-      case ALL -> not(subquery(Meaning.Form.ANY, comparisonOf(node).negateNullSafe(), (SqlCall) node, board), node);
+      case ALL ->
+          not(
+              subquery(
+                  Meaning.Form.ANY, comparisonOf(node).negateNullSafe(), (SqlCall) node, board),
+              node);
       default -> null;
     };
   }
 
   @Override
-  protected RelNode createAggregate(Blackboard board, ImmutableBitSet keys, ImmutableList<ImmutableBitSet> keySets, List<AggregateCall> calls) {
+  protected RelNode createAggregate(
+      Blackboard board,
+      ImmutableBitSet keys,
+      ImmutableList<ImmutableBitSet> keySets,
+      List<AggregateCall> calls) {
     grouped.add(board);
     return super.createAggregate(board, keys, keySets, calls);
   }
@@ -92,7 +120,8 @@ final class Converter extends SqlToRelConverter {
     List<RexNode> operands = new ArrayList<>();
     if (form == Meaning.Form.ANY) {
       SqlNode left = call.operand(0);
-      (left.getKind() == SqlKind.ROW ? ((SqlCall) left).getOperandList() : List.of(left)).forEach(each -> operands.add(board.convertExpression(each)));
+      (left.getKind() == SqlKind.ROW ? ((SqlCall) left).getOperandList() : List.of(left))
+          .forEach(each -> operands.add(board.convertExpression(each)));
     }
     int compared = operands.size();
     frames.push(new Frame(board, new ArrayList<>()));
@@ -107,7 +136,11 @@ final class Converter extends SqlToRelConverter {
           case GREATER_THAN_OR_EQUAL -> Expr.Comparison.GREATER_OR_EQUAL;
           default -> Expr.Comparison.EQUAL;
         };
-    return opaque("subquery " + subqueries++, new Meaning.Subquery(form, comparison, compared, query), call, operands);
+    return opaque(
+        "subquery " + subqueries++,
+        new Meaning.Subquery(form, comparison, compared, query),
+        call,
+        operands);
   }
 
   /** A column of an enclosing query as a parameter, or null for a column of this one. */
@@ -116,13 +149,17 @@ final class Converter extends SqlToRelConverter {
     if (frames.isEmpty() || Objects.equals(owner, board.scope)) {
       // Keys never get here. The validator misses a column that only a subquery reads.
       if (grouped.contains(board)) {
-        throw Refusals.at(name.getParserPosition(), "Expression '" + name + "' is not being grouped");
+        throw Refusals.at(
+            name.getParserPosition(), "Expression '" + name + "' is not being grouped");
       }
       return null;
     }
     Frame frame = frames.pop();
     SqlIdentifier qualified = board.scope.fullyQualify(name).identifier;
-    Refusals.refuseIf(!Objects.equals(owner(qualified, frame.outside()), owner), name, "Reading " + name + " where another table hides its own");
+    Refusals.refuseIf(
+        !Objects.equals(owner(qualified, frame.outside()), owner),
+        name,
+        "Reading " + name + " where another table hides its own");
     frame.arguments().add(frame.outside().convertExpression(qualified));
     frames.push(frame);
     int index = frame.arguments().size() - 1;
@@ -131,7 +168,8 @@ final class Converter extends SqlToRelConverter {
 
   private SqlValidatorScope owner(SqlIdentifier name, Blackboard board) {
     SqlValidatorScope.ResolvedImpl resolved = new SqlValidatorScope.ResolvedImpl();
-    board.scope.resolve(board.scope.fullyQualify(name).prefix(), catalogReader.nameMatcher(), false, resolved);
+    board.scope.resolve(
+        board.scope.fullyQualify(name).prefix(), catalogReader.nameMatcher(), false, resolved);
     return resolved.only().scope;
   }
 }

@@ -1,6 +1,8 @@
 package dev.mayfly.sql.calcite;
 
-import dev.mayfly.sql.script.Script;
+import static dev.mayfly.sql.calcite.Refusals.refuseIf;
+import static dev.mayfly.sql.calcite.Refusals.unsupported;
+
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.sql.scalar.Aggregates;
@@ -27,13 +29,12 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.jspecify.annotations.Nullable;
-import static dev.mayfly.sql.calcite.Refusals.refuseIf;
-import static dev.mayfly.sql.calcite.Refusals.unsupported;
 
 /** Replaces an expression's constants and operators with opaque ones, and refuses unknown ones. */
 final class ExpressionMask {
   /** Calcite parses these as names. */
-  private static final Set<String> CLOCKS = Set.of("current_date", "current_time", "current_timestamp", "localtime", "localtimestamp");
+  private static final Set<String> CLOCKS =
+      Set.of("current_date", "current_time", "current_timestamp", "localtime", "localtimestamp");
 
   private final UnaryOperator<SqlNode> queries;
 
@@ -45,22 +46,36 @@ final class ExpressionMask {
   }
 
   static SqlNode asCondition(SqlNode masked) {
-    return new Opaque("condition", new Meaning.Condition(), masked.getParserPosition()).of(List.of(masked));
+    return new Opaque("condition", new Meaning.Condition(), masked.getParserPosition())
+        .of(List.of(masked));
   }
 
   SqlNode mask(SqlNode node) {
-    return Refusals.locating(node.getParserPosition(), "", () -> switch (node) {
-          case SqlIdentifier name -> {
-            refuseIf(name.isSimple() && !name.isComponentQuoted(0) && CLOCKS.contains(lower(name.toString())), name, name.toString().toUpperCase(Locale.ROOT));
-            yield name;
-          }
-          case SqlLiteral literal -> constant(Literals.value(literal), node);
-          case SqlDataTypeSpec type -> constant(new Expr.Literal(null, Literals.type(type)), node);
-          case SqlIntervalQualifier unit -> constant(Exprs.literal(Literals.unit(unit)), node);
-          case SqlCall query when query.isA(SqlKind.QUERY) -> queries.apply(query);
-          case SqlCall call -> call(call);
-          default -> throw unsupported(node, node instanceof SqlDynamicParam ? "A parameter" : "A list in this place");
-        });
+    return Refusals.locating(
+        node.getParserPosition(),
+        "",
+        () ->
+            switch (node) {
+              case SqlIdentifier name -> {
+                refuseIf(
+                    name.isSimple()
+                        && !name.isComponentQuoted(0)
+                        && CLOCKS.contains(lower(name.toString())),
+                    name,
+                    name.toString().toUpperCase(Locale.ROOT));
+                yield name;
+              }
+              case SqlLiteral literal -> constant(Literals.value(literal), node);
+              case SqlDataTypeSpec type ->
+                  constant(new Expr.Literal(null, Literals.type(type)), node);
+              case SqlIntervalQualifier unit -> constant(Exprs.literal(Literals.unit(unit)), node);
+              case SqlCall query when query.isA(SqlKind.QUERY) -> queries.apply(query);
+              case SqlCall call -> call(call);
+              default ->
+                  throw unsupported(
+                      node,
+                      node instanceof SqlDynamicParam ? "A parameter" : "A list in this place");
+            });
   }
 
   List<SqlNode> mask(List<SqlNode> nodes) {
@@ -78,7 +93,8 @@ final class ExpressionMask {
 
   private SqlNode constant(Expr value, SqlNode at) {
     int number = constants.computeIfAbsent(value, _ -> constants.size());
-    return new Opaque("constant " + number, new Meaning.Constant(value), at.getParserPosition()).of(List.of());
+    return new Opaque("constant " + number, new Meaning.Constant(value), at.getParserPosition())
+        .of(List.of());
   }
 
   static SqlNode apply(String name, SqlNode at, List<SqlNode> masked) {
@@ -90,11 +106,14 @@ final class ExpressionMask {
     return switch (call.getKind()) {
       case OVER -> throw unsupported(call, "A window function (OVER)");
       case ROW -> throw unsupported(call, "A row value in this place");
-      case INTERVAL -> throw unsupported(call, "An INTERVAL that is not added to or subtracted from a date or a timestamp");
+      case INTERVAL ->
+          throw unsupported(
+              call, "An INTERVAL that is not added to or subtracted from a date or a timestamp");
       // The script writes x::T as x[CAST(NULL AS T)].
- case ITEM -> apply("cast", call, mask(operands));
- case FILTER -> aggregate(call.operand(0), call.operand(1));
-      case EXISTS -> call.getOperator().createCall(call.getParserPosition(), queries.apply(call.operand(0)));
+      case ITEM -> apply("cast", call, mask(operands));
+      case FILTER -> aggregate(call.operand(0), call.operand(1));
+      case EXISTS ->
+          call.getOperator().createCall(call.getParserPosition(), queries.apply(call.operand(0)));
       case IN, NOT_IN, SOME, ALL -> membership(call);
       case CASE -> {
         SqlCase choice = (SqlCase) call;
@@ -107,20 +126,25 @@ final class ExpressionMask {
         if (isInterval(operands.getLast())) {
           yield shift(call, operands.getFirst(), operands.getLast());
         }
-        yield call.getKind() == SqlKind.PLUS && isInterval(operands.getFirst()) ? shift(call, operands.getLast(), operands.getFirst()) : function(call);
+        yield call.getKind() == SqlKind.PLUS && isInterval(operands.getFirst())
+            ? shift(call, operands.getLast(), operands.getFirst())
+            : function(call);
       }
       default -> function(call);
     };
   }
 
   private SqlNode function(SqlCall call) {
- String name = lower(call.getOperator().getName());
+    String name = lower(call.getOperator().getName());
     if (Aggregates.exists(name)) {
       return aggregate(call, null);
     }
     boolean named = call.getOperator() instanceof SqlFunction;
     // Some internal names have spaces, and a quoted name could spell one.
-    refuseIf((named && !name.matches("\\w+")) || !Scalars.exists(name), call, (named ? "The function " : "") + name.toUpperCase(Locale.ROOT));
+    refuseIf(
+        (named && !name.matches("\\w+")) || !Scalars.exists(name),
+        call,
+        (named ? "The function " : "") + name.toUpperCase(Locale.ROOT));
     refuseIf(call.getFunctionQuantifier() != null, call, "DISTINCT or ALL in a scalar function");
     return apply(name, call, mask(call.getOperandList()));
   }
@@ -129,20 +153,30 @@ final class ExpressionMask {
   private SqlNode aggregate(SqlCall call, @Nullable SqlNode filter) {
     String name = lower(call.getOperator().getName());
     refuseIf(!Aggregates.exists(name), call, "The aggregate " + name.toUpperCase(Locale.ROOT));
-    refuseIf(call.operandCount() != 1, call, name.toUpperCase(Locale.ROOT) + " of " + call.operandCount() + " arguments");
-    boolean rows = name.equals("count") && call.getFunctionQuantifier() == null && call.operand(0).toString().equals("*");
+    refuseIf(
+        call.operandCount() != 1,
+        call,
+        name.toUpperCase(Locale.ROOT) + " of " + call.operandCount() + " arguments");
+    boolean rows =
+        name.equals("count")
+            && call.getFunctionQuantifier() == null
+            && call.operand(0).toString().equals("*");
     SqlNode argument = rows ? constant(Exprs.TRUE, call) : mask(call.getOperandList()).getFirst();
     if (filter != null) {
-      argument = apply("case", filter, List.of(mask(filter), argument, constant(Coercion.NULL, call)));
+      argument =
+          apply("case", filter, List.of(mask(filter), argument, constant(Coercion.NULL, call)));
     }
-    return new OpaqueAggregate(name).createCall(call.getFunctionQuantifier(), call.getParserPosition(), argument);
+    return new OpaqueAggregate(name)
+        .createCall(call.getFunctionQuantifier(), call.getParserPosition(), argument);
   }
 
   private SqlNode membership(SqlCall call) {
     SqlNode left = call.operand(0);
     SqlNode right = call.operand(1);
     boolean in = call.getKind() == SqlKind.IN || call.getKind() == SqlKind.NOT_IN;
-    if (right instanceof SqlNodeList list && list.size() == 1 && list.getFirst().isA(SqlKind.QUERY)) {
+    if (right instanceof SqlNodeList list
+        && list.size() == 1
+        && list.getFirst().isA(SqlKind.QUERY)) {
       right = list.getFirst();
     }
     if (right instanceof SqlNodeList list) {
@@ -151,7 +185,11 @@ final class ExpressionMask {
       operands.addFirst(left);
       return apply(lower(call.getOperator().getName()), call, mask(operands));
     }
-    return call.getOperator().createCall(call.getParserPosition(), in && left.getKind() == SqlKind.ROW ? row((SqlCall) left) : mask(left), queries.apply(right));
+    return call.getOperator()
+        .createCall(
+            call.getParserPosition(),
+            in && left.getKind() == SqlKind.ROW ? row((SqlCall) left) : mask(left),
+            queries.apply(right));
   }
 
   SqlNode row(SqlCall row) {
@@ -168,7 +206,8 @@ final class ExpressionMask {
     SqlNode count;
     SqlNode unit;
     if (interval instanceof SqlIntervalLiteral literal) {
-      SqlIntervalLiteral.IntervalValue value = literal.getValueAs(SqlIntervalLiteral.IntervalValue.class);
+      SqlIntervalLiteral.IntervalValue value =
+          literal.getValueAs(SqlIntervalLiteral.IntervalValue.class);
       negative ^= value.getSign() < 0;
       count = constant(Exprs.literal(value.getIntervalLiteral()), interval);
       unit = value.getIntervalQualifier();
@@ -176,6 +215,9 @@ final class ExpressionMask {
       count = mask(((SqlCall) interval).<SqlNode>operand(0));
       unit = ((SqlCall) interval).operand(1);
     }
-    return apply("+ interval", call, List.of(mask(time), negative ? apply("-", interval, List.of(count)) : count, mask(unit)));
+    return apply(
+        "+ interval",
+        call,
+        List.of(mask(time), negative ? apply("-", interval, List.of(count)) : count, mask(unit)));
   }
 }

@@ -30,13 +30,16 @@ final class Literals {
       }
       case SqlCharStringLiteral text -> Exprs.literal(text.getValueAs(String.class));
       case SqlUnknownLiteral tagged -> tagged(tagged.tag, tagged.getValue());
-      case SqlIntervalLiteral _ -> throw Refusals.unsupported(literal, "An INTERVAL that is not added to or subtracted from a date or a timestamp");
+      case SqlIntervalLiteral _ ->
+          throw Refusals.unsupported(
+              literal, "An INTERVAL that is not added to or subtracted from a date or a timestamp");
       default ->
           switch (literal.getTypeName()) {
             case NULL -> Coercion.NULL;
             case BOOLEAN -> new Expr.Literal(literal.getValue(), Type.BOOLEAN);
             case SYMBOL -> Exprs.literal(String.valueOf(literal.getValue()));
-            default -> throw Refusals.unsupported(literal, "A " + literal.getTypeName() + " constant");
+            default ->
+                throw Refusals.unsupported(literal, "A " + literal.getTypeName() + " constant");
           };
     };
   }

@@ -21,7 +21,8 @@ public sealed interface Meaning {
    *
    * @param comparison for IN and ANY
    */
-  record Subquery(Form form, Expr.Comparison comparison, int compared, RelNode query) implements Meaning {}
+  record Subquery(Form form, Expr.Comparison comparison, int compared, RelNode query)
+      implements Meaning {}
 
   /** The ways to use a subquery. IN is ANY of an equality. */
   enum Form {

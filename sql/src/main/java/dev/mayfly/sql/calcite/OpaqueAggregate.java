@@ -13,7 +13,17 @@ import org.apache.calcite.util.Optionality;
 /** An aggregate function of one operand, of which Calcite knows only its name. */
 final class OpaqueAggregate extends SqlAggFunction {
   OpaqueAggregate(String name) {
-    super(name, null, SqlKind.OTHER_FUNCTION, binding -> Opaque.anyType(binding.getTypeFactory()), null, OperandTypes.ANY, SqlFunctionCategory.SYSTEM, false, false, Optionality.FORBIDDEN);
+    super(
+        name,
+        null,
+        SqlKind.OTHER_FUNCTION,
+        binding -> Opaque.anyType(binding.getTypeFactory()),
+        null,
+        OperandTypes.ANY,
+        SqlFunctionCategory.SYSTEM,
+        false,
+        false,
+        Optionality.FORBIDDEN);
   }
 
   @Override

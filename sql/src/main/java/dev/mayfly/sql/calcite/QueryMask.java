@@ -1,14 +1,12 @@
 package dev.mayfly.sql.calcite;
 
+import static dev.mayfly.sql.calcite.Refusals.refuseIf;
+import static dev.mayfly.sql.calcite.Refusals.unsupported;
+
 import java.util.IdentityHashMap;
-import org.apache.calcite.sql.parser.SqlParserPos;
-import java.util.Objects;
 import java.util.function.UnaryOperator;
-import org.apache.calcite.sql.JoinConditionType;
-import org.apache.calcite.sql.JoinType;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -19,9 +17,8 @@ import org.apache.calcite.sql.SqlSelectKeyword;
 import org.apache.calcite.sql.SqlSetOperator;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
-import static dev.mayfly.sql.calcite.Refusals.refuseIf;
-import static dev.mayfly.sql.calcite.Refusals.unsupported;
 
 /** Masks every expression of a parsed query, and refuses each clause that it does not know. */
 final class QueryMask {
@@ -29,16 +26,22 @@ final class QueryMask {
 
   private final IdentityHashMap<SqlNode, FromMask> sources = new IdentityHashMap<>();
 
- SqlNode query(SqlNode node) {
+  SqlNode query(SqlNode node) {
     switch (node) {
       case SqlSelect select -> select(select);
       case SqlOrderBy order -> {
         requireCounts(order.offset, order.fetch);
         // Calcite fails on one ORDER BY directly inside another.
- SqlNode input = query(order.query instanceof SqlOrderBy ? selectAll(order.query, null) : order.query);
- FromMask from = sources.get(input instanceof SqlWith with ? with.body : input);
- SqlNodeList keys = map(order.orderList, this::orderItem);
- return new SqlOrderBy(order.getParserPosition(), input, from == null ? keys : map(keys, from::qualify), order.offset, order.fetch);
+        SqlNode input =
+            query(order.query instanceof SqlOrderBy ? selectAll(order.query, null) : order.query);
+        FromMask from = sources.get(input instanceof SqlWith with ? with.body : input);
+        SqlNodeList keys = map(order.orderList, this::orderItem);
+        return new SqlOrderBy(
+            order.getParserPosition(),
+            input,
+            from == null ? keys : map(keys, from::qualify),
+            order.offset,
+            order.fetch);
       }
       case SqlWith with -> {
         for (SqlNode each : with.withList) {
@@ -62,7 +65,20 @@ final class QueryMask {
 
   static SqlNode selectAll(SqlNode from, @Nullable SqlNode where) {
     SqlParserPos place = from.getParserPosition();
-    return new SqlSelect(place, null, SqlNodeList.of(SqlIdentifier.star(place)), from, where, null, null, null, null, null, null, null, null);
+    return new SqlSelect(
+        place,
+        null,
+        SqlNodeList.of(SqlIdentifier.star(place)),
+        from,
+        where,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null,
+        null);
   }
 
   private static String name(SqlNode node) {
@@ -70,7 +86,11 @@ final class QueryMask {
   }
 
   static SqlNode rebuild(SqlCall call, UnaryOperator<SqlNode> change) {
-    return call.getOperator().createCall(call.getFunctionQuantifier(), call.getParserPosition(), call.getOperandList().stream().map(change).toArray(SqlNode[]::new));
+    return call.getOperator()
+        .createCall(
+            call.getFunctionQuantifier(),
+            call.getParserPosition(),
+            call.getOperandList().stream().map(change).toArray(SqlNode[]::new));
   }
 
   private static SqlNodeList map(SqlNodeList nodes, UnaryOperator<SqlNode> change) {
@@ -93,7 +113,14 @@ final class QueryMask {
     requireCounts(select.getOffset(), select.getFetch());
     FromMask from = new FromMask(expressions, this::query);
     from.apply(select);
-    select.setSelectList(map(select.getSelectList(), item -> from.qualify(item.getKind() == SqlKind.AS ? inside(item, expressions::mask) : expressions.mask(item))));
+    select.setSelectList(
+        map(
+            select.getSelectList(),
+            item ->
+                from.qualify(
+                    item.getKind() == SqlKind.AS
+                        ? inside(item, expressions::mask)
+                        : expressions.mask(item))));
     if (select.getGroup() != null) {
       select.setGroupBy(map(select.getGroup(), key -> from.qualify(positionOrExpression(key))));
     }
@@ -126,5 +153,4 @@ final class QueryMask {
       default -> positionOrExpression(node);
     };
   }
-
 }

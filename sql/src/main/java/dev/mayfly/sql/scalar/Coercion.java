@@ -25,7 +25,8 @@ public final class Coercion {
 
   /** A number as it is written: with an exponent a DOUBLE, else the narrowest exact type. */
   public static Expr number(BigDecimal value) {
-    if (value.precision() - (long) value.scale() > Type.MAX_PRECISION || Math.max(value.precision(), value.scale()) > Type.MAX_PRECISION) {
+    if (value.precision() - (long) value.scale() > Type.MAX_PRECISION
+        || Math.max(value.precision(), value.scale()) > Type.MAX_PRECISION) {
       throw new IllegalArgumentException("The number " + value + " has more than 38 digits");
     }
     int bits = value.scale() == 0 ? value.unscaledValue().bitLength() : Long.SIZE;
@@ -71,7 +72,12 @@ public final class Coercion {
 
   /** Lets the untyped constants among the expressions take the type of the others. */
   static List<Expr> meet(List<Expr> exprs) {
-    Type type = exprs.stream().filter(each -> !isUntyped(each)).map(Expr::type).reduce(Exprs::commonType).orElse(Type.VARCHAR);
+    Type type =
+        exprs.stream()
+            .filter(each -> !isUntyped(each))
+            .map(Expr::type)
+            .reduce(Exprs::commonType)
+            .orElse(Type.VARCHAR);
     return exprs.stream().map(each -> toward(each, type)).toList();
   }
 
@@ -86,13 +92,18 @@ public final class Coercion {
     List<Expr> sides = meet(List.of(left, right));
     Expr first = sides.getFirst();
     Expr second = sides.getLast();
-    return Exprs.mapChildren(Exprs.compare(comparison, alike(first, second), alike(second, first)), Coercion::fold);
+    return Exprs.mapChildren(
+        Exprs.compare(comparison, alike(first, second), alike(second, first)), Coercion::fold);
   }
 
   /** Decimals of one scale compare as plain longs. */
   private static Expr alike(Expr expr, Expr other) {
     Type type = other.type();
-    boolean widens = expr instanceof Expr.Literal && expr.type().isExact() && type.scale() > expr.type().scale() && expr.type().wholeDigits() + type.scale() <= Type.MAX_PRECISION;
+    boolean widens =
+        expr instanceof Expr.Literal
+            && expr.type().isExact()
+            && type.scale() > expr.type().scale()
+            && expr.type().wholeDigits() + type.scale() <= Type.MAX_PRECISION;
     return widens ? constant(expr, Type.decimal(Type.MAX_PRECISION, type.scale())) : expr;
   }
 
@@ -114,6 +125,7 @@ public final class Coercion {
   }
 
   private static Expr evaluate(Expr expr) {
-    return new Expr.Literal(Evaluator.of(expr).evaluate(new Batch(new Vector[0], 1)).get(0), expr.type());
+    return new Expr.Literal(
+        Evaluator.of(expr).evaluate(new Batch(new Vector[0], 1)).get(0), expr.type());
   }
 }

@@ -1,16 +1,16 @@
 package dev.mayfly.sql.scalar;
 
+import static dev.mayfly.api.plan.Expr.Operator.ADD;
+import static dev.mayfly.api.plan.Expr.Operator.DIVIDE;
+import static dev.mayfly.api.plan.Expr.Operator.MODULO;
+import static dev.mayfly.api.plan.Expr.Operator.MULTIPLY;
+import static dev.mayfly.api.plan.Expr.Operator.SUBTRACT;
+
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static dev.mayfly.api.plan.Expr.Operator.ADD;
-import static dev.mayfly.api.plan.Expr.Operator.SUBTRACT;
-import static dev.mayfly.api.plan.Expr.Operator.MULTIPLY;
-import static dev.mayfly.api.plan.Expr.Operator.DIVIDE;
-import static dev.mayfly.api.plan.Expr.Operator.MODULO;
-
 
 /** Arithmetic and rounding. */
 final class NumberRules {
@@ -20,14 +20,17 @@ final class NumberRules {
 
   static @Nullable Rule find(String name) {
     return switch (name) {
-      case "+" -> new Rule(1, 2, in -> in.size() == 1 ? numeric(in.get(0)) : add(in.get(0), in.get(1)));
-      case "-" -> new Rule(1, 2, in -> in.size() == 1 ? negate(in.get(0)) : subtract(in.get(0), in.get(1)));
+      case "+" ->
+          new Rule(1, 2, in -> in.size() == 1 ? numeric(in.get(0)) : add(in.get(0), in.get(1)));
+      case "-" ->
+          new Rule(1, 2, in -> in.size() == 1 ? negate(in.get(0)) : subtract(in.get(0), in.get(1)));
       case "*" -> Rule.binary((left, right) -> arithmetic(MULTIPLY, left, right));
       case "/" -> Rule.binary((left, right) -> arithmetic(DIVIDE, left, right));
       case "%", "mod" -> Rule.binary((left, right) -> arithmetic(MODULO, left, right));
       case "abs" -> Rule.unary(value -> absolute(numeric(value)));
       case "sign" -> Rule.unary(value -> sign(numeric(value)));
-      case "round", "trunc" -> new Rule(1, 2, in -> round(name, in.get(0), in.size() == 2 ? in.get(1) : ZERO));
+      case "round", "trunc" ->
+          new Rule(1, 2, in -> round(name, in.get(0), in.size() == 2 ? in.get(1) : ZERO));
       case "floor", "ceil" -> Rule.unary(value -> round(name, value, ZERO));
       case "ceiling" -> find("ceil");
       case "pow" -> Rule.ofEngine("power");
@@ -47,8 +50,11 @@ final class NumberRules {
 
   private static Expr arithmetic(Expr.Operator operator, Expr left, Expr right) {
     Expr result = Exprs.arithmetic(operator, numeric(left), numeric(right));
- // Constants take the result's type, as they would in a Java job.
- return result.type().equals(Type.BIGINT) ? Exprs.mapChildren(result, each -> each instanceof Expr.Literal ? Exprs.cast(each, Type.BIGINT) : each) : result;
+    // Constants take the result's type, as they would in a Java job.
+    return result.type().equals(Type.BIGINT)
+        ? Exprs.mapChildren(
+            result, each -> each instanceof Expr.Literal ? Exprs.cast(each, Type.BIGINT) : each)
+        : result;
   }
 
   private static boolean isDate(Expr expr) {
@@ -66,9 +72,13 @@ final class NumberRules {
     if (isDate(left) && isDate(right)) {
       return Rule.call("date_diff day", right, left);
     } else if (left.type().equals(Type.TIMESTAMP) || right.type().equals(Type.TIMESTAMP)) {
-      throw new IllegalArgumentException("Subtracting timestamps is not supported; use date_diff('second', start, end), or subtract an INTERVAL");
+      throw new IllegalArgumentException(
+          "Subtracting timestamps is not supported; use date_diff('second', start, end), or"
+              + " subtract an INTERVAL");
     }
-    return isDate(left) ? TimeRules.add(left, negate(right), "day") : arithmetic(SUBTRACT, left, right);
+    return isDate(left)
+        ? TimeRules.add(left, negate(right), "day")
+        : arithmetic(SUBTRACT, left, right);
   }
 
   private static Expr negate(Expr value) {
@@ -85,7 +95,8 @@ final class NumberRules {
   }
 
   private static Expr sign(Expr value) {
-    return Exprs.arithmetic(SUBTRACT,
+    return Exprs.arithmetic(
+        SUBTRACT,
         Exprs.cast(Coercion.compare(Expr.Comparison.GREATER, value, ZERO), Type.INTEGER),
         Exprs.cast(Coercion.compare(Expr.Comparison.LESS, value, ZERO), Type.INTEGER));
   }
@@ -95,11 +106,15 @@ final class NumberRules {
     Expr number = numeric(value);
     Expr digits = numeric(count);
     if (!digits.type().isIntegral()) {
-      throw new IllegalArgumentException("Expected a whole number of digits but got " + digits.type());
+      throw new IllegalArgumentException(
+          "Expected a whole number of digits but got " + digits.type());
     }
     Type type = number.type();
     if (type.kind() == Type.Kind.DECIMAL) {
-      int scale = digits instanceof Expr.Literal literal && literal.value() instanceof Number asked ? Math.clamp(asked.longValue(), 0, type.scale()) : type.scale();
+      int scale =
+          digits instanceof Expr.Literal literal && literal.value() instanceof Number asked
+              ? Math.clamp(asked.longValue(), 0, type.scale())
+              : type.scale();
       type = Type.decimal(Math.min(Type.MAX_PRECISION, type.wholeDigits() + 1 + scale), scale);
     }
     return new Expr.Call(name, List.of(number, digits), type);

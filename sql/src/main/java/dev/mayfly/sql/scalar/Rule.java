@@ -29,7 +29,9 @@ record Rule(int fewest, int most, Function<List<Expr>, Expr> build) {
   /** A function of the engine that has one signature, or null if there is none of that name. */
   static @Nullable Rule ofEngine(String name) {
     Definition definition = Functions.find(name);
-    return definition == null ? null : new Rule(definition.required(), definition.parameters().size(), in -> call(name, in));
+    return definition == null
+        ? null
+        : new Rule(definition.required(), definition.parameters().size(), in -> call(name, in));
   }
 
   static Expr call(String name, Expr... arguments) {

@@ -15,13 +15,27 @@ final class TextRules {
   static @Nullable Rule find(String name) {
     return switch (name) {
       case "||" -> Rule.binary((left, right) -> Rule.call("||", text(left), text(right)));
-      case "concat" -> new Rule(1, Rule.MANY, in -> in.stream().map(each -> Scalars.apply("coalesce", text(each), EMPTY)).reduce((left, right) -> Rule.call("||", left, right)).orElseThrow());
+      case "concat" ->
+          new Rule(
+              1,
+              Rule.MANY,
+              in ->
+                  in.stream()
+                      .map(each -> Scalars.apply("coalesce", text(each), EMPTY))
+                      .reduce((left, right) -> Rule.call("||", left, right))
+                      .orElseThrow());
       case "like" -> new Rule(2, 3, TextRules::like);
       case "not like" -> new Rule(2, 3, TextRules::like).negated();
       case "ilike" -> new Rule(2, 3, TextRules::likeInAnyCase);
       case "not ilike" -> new Rule(2, 3, TextRules::likeInAnyCase).negated();
       case "trim" -> new Rule(3, 3, TextRules::trim);
-      case "lpad", "rpad" -> new Rule(2, 3, in -> Rule.call(name, in.get(0), in.get(1), in.size() == 3 ? in.get(2) : Exprs.literal(" ")));
+      case "lpad", "rpad" ->
+          new Rule(
+              2,
+              3,
+              in ->
+                  Rule.call(
+                      name, in.get(0), in.get(1), in.size() == 3 ? in.get(2) : Exprs.literal(" ")));
       case "position" -> Rule.binary((part, whole) -> Rule.call("strpos", whole, part));
       case "instr" -> Rule.ofEngine("strpos");
       case "substr" -> Rule.ofEngine("substring");

@@ -10,7 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** The functions of dates and timestamps that take a unit, or depend on a type. */
 final class TimeRules {
   private static final Set<String> FIELDS =
-      Set.of("year", "quarter", "month", "week", "isoyear", "day", "dow", "isodow", "doy", "hour", "minute", "second", "epoch");
+      Set.of(
+          "year", "quarter", "month", "week", "isoyear", "day", "dow", "isodow", "doy", "hour",
+          "minute", "second", "epoch");
 
   private TimeRules() {}
 
@@ -18,10 +20,23 @@ final class TimeRules {
     return switch (name) {
       case "+ interval" -> new Rule(3, 3, in -> add(in.get(0), in.get(1), Rule.word(in.get(2))));
       case "extract", "date_part" -> Rule.binary((field, time) -> extract(Rule.word(field), time));
-      case "date_trunc" -> Rule.binary((unit, time) -> Rule.call(name + " " + TimeUnits.parse(Rule.word(unit)), time));
-      case "date_diff" -> new Rule(3, 3, in -> difference(TimeUnits.parse(Rule.word(in.get(0))), in.get(1), in.get(2)));
-      case "date" -> Rule.unary(value -> Scalars.apply("cast", value, new Expr.Literal(null, Type.DATE)));
-      case "epoch_ms" -> Rule.unary(value -> value.type().isIntegral() ? add(Coercion.constant(Exprs.literal("1970-01-01"), Type.TIMESTAMP), value, "millisecond") : Rule.call(name, value));
+      case "date_trunc" ->
+          Rule.binary(
+              (unit, time) -> Rule.call(name + " " + TimeUnits.parse(Rule.word(unit)), time));
+      case "date_diff" ->
+          new Rule(
+              3, 3, in -> difference(TimeUnits.parse(Rule.word(in.get(0))), in.get(1), in.get(2)));
+      case "date" ->
+          Rule.unary(value -> Scalars.apply("cast", value, new Expr.Literal(null, Type.DATE)));
+      case "epoch_ms" ->
+          Rule.unary(
+              value ->
+                  value.type().isIntegral()
+                      ? add(
+                          Coercion.constant(Exprs.literal("1970-01-01"), Type.TIMESTAMP),
+                          value,
+                          "millisecond")
+                      : Rule.call(name, value));
       case "dayofmonth" -> Rule.ofEngine("day");
       case "dayofweek" -> Rule.ofEngine("dow");
       case "dayofyear" -> Rule.ofEngine("doy");

@@ -46,7 +46,11 @@ public final class QueryText {
   private boolean needsQuotes(Tokens.Token token) {
     String word = token.text().toLowerCase(Locale.ROOT);
     Tokens.Token next = tokens.peek();
-    return next.is("(") ? PLAIN_FUNCTIONS.contains(word) : TYPES_OR_NAMES.contains(word) && !next.isString() && !next.text().matches("(?i)with|without|zone");
+    return next.is("(")
+        ? PLAIN_FUNCTIONS.contains(word)
+        : TYPES_OR_NAMES.contains(word)
+            && !next.isString()
+            && !next.text().matches("(?i)with|without|zone");
   }
 
   /** Calcite reads {@code 1 + x::T} as {@code (1 + x)::T}. A subscript binds as a cast should. */

@@ -32,7 +32,12 @@ public record Script(Map<String, Plan.Scan> tables, QueryText query) {
     skipSemicolons(tokens);
     while (tokens.skip("CREATE")) {
       if (!tokens.skip("EXTERNAL")) {
-        throw tokens.error(tokens.peek().offset(), "CREATE " + tokens.peek().text() + " is not supported; declare tables with CREATE EXTERNAL TABLE, and name queries with WITH");
+        throw tokens.error(
+            tokens.peek().offset(),
+            "CREATE "
+                + tokens.peek().text()
+                + " is not supported; declare tables with CREATE EXTERNAL TABLE, and name queries"
+                + " with WITH");
       }
       tokens.expect("TABLE");
       int offset = tokens.peek().offset();
@@ -59,8 +64,10 @@ public record Script(Map<String, Plan.Scan> tables, QueryText query) {
       throw tokens.expected("CREATE EXTERNAL TABLE or a query");
     }
     QueryText query = new QueryText(text, tokens);
- skipSemicolons(tokens);
- if (!tokens.atEnd()) { throw tokens.error(tokens.peek().offset(), "A file ends with its one query, but this follows");
+    skipSemicolons(tokens);
+    if (!tokens.atEnd()) {
+      throw tokens.error(
+          tokens.peek().offset(), "A file ends with its one query, but this follows");
     }
     return query;
   }
@@ -76,7 +83,13 @@ public record Script(Map<String, Plan.Scan> tables, QueryText query) {
     Optional<Schema> schema = declared.isPresent() ? declared : published.at(location.value());
     return new Plan.Scan(
         location.value(),
-        schema.orElseThrow(() -> tokens.error(location.offset(), location.text() + " is not a published output with known columns, so list the table's columns")),
+        schema.orElseThrow(
+            () ->
+                tokens.error(
+                    location.offset(),
+                    location.text()
+                        + " is not a published output with known columns, so list the table's"
+                        + " columns")),
         options);
   }
 
@@ -90,7 +103,8 @@ public record Script(Map<String, Plan.Scan> tables, QueryText query) {
       }
       columns.add(new Schema.Column(name, type(tokens)));
       if (tokens.peek().is("NOT") || tokens.peek().is("PRIMARY") || tokens.peek().is("UNIQUE")) {
-        throw tokens.error(tokens.peek().offset(), "Constraints such as NOT NULL are not supported");
+        throw tokens.error(
+            tokens.peek().offset(), "Constraints such as NOT NULL are not supported");
       }
     } while (tokens.skip(","));
     tokens.expect(")");

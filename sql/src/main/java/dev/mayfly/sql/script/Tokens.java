@@ -9,7 +9,8 @@ import java.util.regex.Pattern;
 final class Tokens {
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?<space>\\s++|--[^\\n]*+)|[0-9]++(?:\\.[0-9]*+)?+(?:[eE][+-]?[0-9]++)?+(?<glued>[\\p{L}_])?"
+          "(?<space>\\s++|--[^\\n"
+              + "]*+)|[0-9]++(?:\\.[0-9]*+)?+(?:[eE][+-]?[0-9]++)?+(?<glued>[\\p{L}_])?"
               + "|[\\p{L}_][\\p{L}\\p{M}\\p{N}_$]*+|//|::|.",
           Pattern.DOTALL);
 

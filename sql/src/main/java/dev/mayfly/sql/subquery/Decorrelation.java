@@ -1,5 +1,9 @@
 package dev.mayfly.sql.subquery;
 
+import static dev.mayfly.sql.subquery.Relations.columns;
+import static dev.mayfly.sql.subquery.Relations.concat;
+import static dev.mayfly.sql.subquery.Relations.shift;
+
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -9,9 +13,6 @@ import dev.mayfly.sql.scalar.Scalars;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import static dev.mayfly.sql.subquery.Relations.columns;
-import static dev.mayfly.sql.subquery.Relations.concat;
-import static dev.mayfly.sql.subquery.Relations.shift;
 
 /**
  * Lifts whatever reads the outer row to the top of a subquery, where a join can evaluate it.
@@ -53,13 +54,19 @@ final class Decorrelation {
       case Plan.Filter filter -> restrict(rows(filter.input()), filter.condition());
       case Plan.Project project -> {
         Lifted input = lift(project.input());
-        yield new Lifted(input.plan(), input.conditions(), inline(project.exprs(), input.outputs()), input.padded());
+        yield new Lifted(
+            input.plan(),
+            input.conditions(),
+            inline(project.exprs(), input.outputs()),
+            input.padded());
       }
       case Plan.Aggregate aggregate -> aggregate(aggregate);
       case Plan.Join join -> join.kind() == Plan.JoinKind.INNER ? innerJoin(join) : otherJoin(join);
       case Plan.UnionAll union -> union(union);
- case Plan.Sort sort when Relations.keepsAll(sort) -> lift(sort.input());
-      default -> throw new IllegalArgumentException("LIMIT or OFFSET in a correlated subquery is not supported");
+      case Plan.Sort sort when Relations.keepsAll(sort) -> lift(sort.input());
+      default ->
+          throw new IllegalArgumentException(
+              "LIMIT or OFFSET in a correlated subquery is not supported");
     };
   }
 
@@ -80,13 +87,18 @@ final class Decorrelation {
 
   private List<Expr> matchingDomain() {
     List<Expr> columns = columns(domain);
-    return Relations.same(columns, columns.stream().map(each -> outer.seenFromInside(Plans.renumber(each, read::get))).toList());
+    return Relations.same(
+        columns,
+        columns.stream()
+            .map(each -> outer.seenFromInside(Plans.renumber(each, read::get)))
+            .toList());
   }
 
   private Lifted withDomain(Lifted input) {
     Plan.JoinKind kind = input.padded() ? Plan.JoinKind.LEFT : Plan.JoinKind.INNER;
     return new Lifted(
-        Relations.join(domain, input.plan(), kind, fromDomain(shift(input.conditions(), read.size()))),
+        Relations.join(
+            domain, input.plan(), kind, fromDomain(shift(input.conditions(), read.size()))),
         matchingDomain(),
         fromDomain(shift(input.outputs(), read.size())),
         false);
@@ -124,33 +136,51 @@ final class Decorrelation {
       left = withDomain(left);
     }
     return new Lifted(
-        Relations.join(left.plan(), right.plan(), join.kind(), fromDomain(conditions(join, left, right))),
+        Relations.join(
+            left.plan(), right.plan(), join.kind(), fromDomain(conditions(join, left, right))),
         left.conditions(),
-        join.kind().yieldsRight() ? concat(left.outputs(), shift(right.outputs(), left.width())) : left.outputs(),
+        join.kind().yieldsRight()
+            ? concat(left.outputs(), shift(right.outputs(), left.width()))
+            : left.outputs(),
         false);
   }
 
   private static List<Expr> conditions(Plan.Join join, Lifted left, Lifted right) {
     List<Expr> row = concat(left.outputs(), shift(right.outputs(), left.width()));
-    return concat(shift(right.conditions(), left.width()), Exprs.conjuncts(Plans.inline(join.condition(), row)));
+    return concat(
+        shift(right.conditions(), left.width()),
+        Exprs.conjuncts(Plans.inline(join.condition(), row)));
   }
 
   /** Makes the outputs columns, so that a left join can make them null. */
   private static Lifted computed(Lifted input) {
     Plan plan = Relations.project(input.plan(), concat(columns(input.plan()), input.outputs()));
-    return new Lifted(plan, input.conditions(), columns(plan).subList(input.width(), plan.schema().size()), false);
+    return new Lifted(
+        plan,
+        input.conditions(),
+        columns(plan).subList(input.width(), plan.schema().size()),
+        false);
   }
 
   private Lifted union(Plan.UnionAll union) {
-    Plan plan = new Plan.UnionAll(union.inputs().stream().map(each -> withDomain(lift(each))).map(each -> Relations.project(each.plan(), concat(columns(domain), each.outputs()))).toList());
-    return new Lifted(plan, matchingDomain(), columns(plan).subList(read.size(), plan.schema().size()), false);
+    Plan plan =
+        new Plan.UnionAll(
+            union.inputs().stream()
+                .map(each -> withDomain(lift(each)))
+                .map(
+                    each -> Relations.project(each.plan(), concat(columns(domain), each.outputs())))
+                .toList());
+    return new Lifted(
+        plan, matchingDomain(), columns(plan).subList(read.size(), plan.schema().size()), false);
   }
 
   /** The inner side of each equality with the outer row becomes one more key. */
   private Lifted aggregate(Plan.Aggregate aggregate) {
     Lifted input = rows(aggregate.input());
     List<Expr> read = OuterColumns.inputsOf(aggregate);
-    if (outer.areIn(inline(read, input.outputs())) || !input.conditions().stream().allMatch(each -> readsNoColumn(each) || innerSide(each) != null)) {
+    if (outer.areIn(inline(read, input.outputs()))
+        || !input.conditions().stream()
+            .allMatch(each -> readsNoColumn(each) || innerSide(each) != null)) {
       input = withDomain(input);
     }
     List<Expr> values = fromDomain(inline(read, input.outputs()));
@@ -175,7 +205,8 @@ final class Decorrelation {
       outputs.add(counts ? Scalars.apply("coalesce", result, Exprs.literal(0L)) : result);
       aggregations.add(each.withArgument(values.get(keyCount + aggregations.size())));
     }
-    return new Lifted(Relations.aggregate(input.plan(), keys, aggregations), conditions, outputs, keyCount == 0);
+    return new Lifted(
+        Relations.aggregate(input.plan(), keys, aggregations), conditions, outputs, keyCount == 0);
   }
 
   private static boolean readsNoColumn(Expr expr) {

@@ -18,18 +18,22 @@ public record OuterColumns(int depth) {
 
   /** An expression over the outer row, as the subquery writes it. */
   public Expr seenFromInside(Expr expr) {
-    return Exprs.mapColumns(expr, column -> new Expr.Call(prefix() + column.index(), List.of(), column.type()));
+    return Exprs.mapColumns(
+        expr, column -> new Expr.Call(prefix() + column.index(), List.of(), column.type()));
   }
 
   /** Whether an expression reads the row of any query around its own. */
   public static boolean anyIn(Expr expr) {
-    return (expr instanceof Expr.Call call && call.name().startsWith(PREFIX)) || Exprs.children(expr).stream().anyMatch(OuterColumns::anyIn);
+    return (expr instanceof Expr.Call call && call.name().startsWith(PREFIX))
+        || Exprs.children(expr).stream().anyMatch(OuterColumns::anyIn);
   }
 
   /** Replaces each outer column with the column that now holds it. */
   Expr bind(Expr expr, IntUnaryOperator place) {
     int index = indexOf(expr);
-    return index >= 0 ? new Expr.Column(place.applyAsInt(index), expr.type()) : Exprs.mapChildren(expr, child -> bind(child, place));
+    return index >= 0
+        ? new Expr.Column(place.applyAsInt(index), expr.type())
+        : Exprs.mapChildren(expr, child -> bind(child, place));
   }
 
   boolean areIn(Expr expr) {
@@ -51,7 +55,9 @@ public record OuterColumns(int depth) {
   }
 
   private int indexOf(Expr expr) {
-    return expr instanceof Expr.Call call && call.name().startsWith(prefix()) ? Integer.parseInt(call.name().substring(prefix().length())) : -1;
+    return expr instanceof Expr.Call call && call.name().startsWith(prefix())
+        ? Integer.parseInt(call.name().substring(prefix().length()))
+        : -1;
   }
 
   private String prefix() {
@@ -62,7 +68,8 @@ public record OuterColumns(int depth) {
     return switch (plan) {
       case Plan.Filter p -> Stream.concat(Stream.of(p.condition()), exprs(p.input()));
       case Plan.Project p -> Stream.concat(p.exprs().stream(), exprs(p.input()));
-      case Plan.Join p -> Stream.concat(Stream.of(p.condition()), Stream.concat(exprs(p.left()), exprs(p.right())));
+      case Plan.Join p ->
+          Stream.concat(Stream.of(p.condition()), Stream.concat(exprs(p.left()), exprs(p.right())));
       case Plan.Aggregate p -> Stream.concat(inputsOf(p).stream(), exprs(p.input()));
       case Plan.UnionAll p -> p.inputs().stream().flatMap(OuterColumns::exprs);
       case Plan.Sort p -> exprs(p.input());
@@ -72,6 +79,7 @@ public record OuterColumns(int depth) {
 
   /** The keys, and then the arguments. */
   static List<Expr> inputsOf(Plan.Aggregate aggregate) {
-    return Relations.concat(aggregate.keys(), aggregate.aggregations().stream().map(Aggregation::argument).toList());
+    return Relations.concat(
+        aggregate.keys(), aggregate.aggregations().stream().map(Aggregation::argument).toList());
   }
 }

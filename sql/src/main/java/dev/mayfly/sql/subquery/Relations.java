@@ -37,7 +37,9 @@ public final class Relations {
   }
 
   public static Plan project(Plan input, List<Expr> exprs) {
-    return exprs.equals(columns(input)) ? input : new Plan.Project(input, exprs, names(exprs.size()));
+    return exprs.equals(columns(input))
+        ? input
+        : new Plan.Project(input, exprs, names(exprs.size()));
   }
 
   public static Plan filter(Plan input, List<Expr> conditions) {
@@ -45,7 +47,8 @@ public final class Relations {
   }
 
   public static Plan join(Plan left, Plan right, Plan.JoinKind kind, List<Expr> conditions) {
-    return new Plan.Join(left, right, kind, List.of(), Exprs.and(conditions), Plan.JoinStrategy.AUTO);
+    return new Plan.Join(
+        left, right, kind, List.of(), Exprs.and(conditions), Plan.JoinStrategy.AUTO);
   }
 
   public static Plan aggregate(Plan input, List<Expr> keys, List<Aggregation> aggregations) {
@@ -57,11 +60,17 @@ public final class Relations {
   }
 
   /** Whether a sort has no limit and no offset. */
- public static boolean keepsAll(Plan.Sort sort) { return sort.offset() == 0 && sort.limit() == Plan.Sort.NO_LIMIT; }
+  public static boolean keepsAll(Plan.Sort sort) {
+    return sort.offset() == 0 && sort.limit() == Plan.Sort.NO_LIMIT;
+  }
 
- /** Conditions that pair the expressions up, with null equal to null. */
+  /** Conditions that pair the expressions up, with null equal to null. */
   public static List<Expr> same(List<Expr> first, List<Expr> second) {
-    return IntStream.range(0, first.size()).<Expr>mapToObj(index -> new Expr.Compare(Expr.Comparison.NOT_DISTINCT, first.get(index), second.get(index))).toList();
+    return IntStream.range(0, first.size())
+        .<Expr>mapToObj(
+            index ->
+                new Expr.Compare(Expr.Comparison.NOT_DISTINCT, first.get(index), second.get(index)))
+        .toList();
   }
 
   private static List<String> names(int count) {

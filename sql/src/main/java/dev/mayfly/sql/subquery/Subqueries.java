@@ -1,5 +1,7 @@
 package dev.mayfly.sql.subquery;
 
+import static dev.mayfly.sql.subquery.Relations.columns;
+
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -8,7 +10,6 @@ import dev.mayfly.sql.scalar.Coercion;
 import dev.mayfly.sql.scalar.Scalars;
 import java.util.List;
 import java.util.stream.IntStream;
-import static dev.mayfly.sql.subquery.Relations.columns;
 
 /**
  * A plan to which subqueries are joined, one after another. It keeps its columns and gains more.
@@ -44,7 +45,9 @@ public final class Subqueries {
     if (outer.readBy(rows).isEmpty()) {
       keep(wanted ? exists(rows) : new Expr.Not(exists(rows)));
     } else {
-      join(new Decorrelation(plan, outer, rows).rows(rows), wanted ? Plan.JoinKind.SEMI : Plan.JoinKind.ANTI);
+      join(
+          new Decorrelation(plan, outer, rows).rows(rows),
+          wanted ? Plan.JoinKind.SEMI : Plan.JoinKind.ANTI);
     }
   }
 
@@ -71,15 +74,27 @@ public final class Subqueries {
 
   /** The three-valued {@code operands IN subquery}. */
   public Expr in(List<Expr> operands, Plan subquery) {
-    return threeValued(exists(new Plan.Filter(subquery, equal(operands, subquery))), isInDoubt(operands, subquery));
+    return threeValued(
+        exists(new Plan.Filter(subquery, equal(operands, subquery))),
+        isInDoubt(operands, subquery));
   }
 
   /** The three-valued ANY of an inequality, which only the extremes decide. */
   public Expr any(Expr.Comparison comparison, Expr operand, Plan subquery) {
-    List<Expr> found = aggregates(subquery, List.of(ROWS, of(Aggregation.Function.COUNT, subquery), of(Aggregation.Function.MIN, subquery), of(Aggregation.Function.MAX, subquery)));
+    List<Expr> found =
+        aggregates(
+            subquery,
+            List.of(
+                ROWS,
+                of(Aggregation.Function.COUNT, subquery),
+                of(Aggregation.Function.MIN, subquery),
+                of(Aggregation.Function.MAX, subquery)));
     Expr value = outer.bind(operand, index -> index);
     return threeValued(
-        Scalars.apply("or", Coercion.compare(comparison, value, found.get(2)), Coercion.compare(comparison, value, found.get(3))),
+        Scalars.apply(
+            "or",
+            Coercion.compare(comparison, value, found.get(2)),
+            Coercion.compare(comparison, value, found.get(3))),
         meetsNull(value, found.get(0), found.get(1)));
   }
 
@@ -92,12 +107,16 @@ public final class Subqueries {
     if (operands.size() > 1) {
       return exists(new Plan.Filter(subquery, new Expr.IsNull(equal(operands, subquery))));
     }
-    List<Expr> counts = aggregates(subquery, List.of(ROWS, of(Aggregation.Function.COUNT, subquery)));
+    List<Expr> counts =
+        aggregates(subquery, List.of(ROWS, of(Aggregation.Function.COUNT, subquery)));
     return meetsNull(outer.bind(operands.getFirst(), index -> index), counts.get(0), counts.get(1));
   }
 
   private static Expr meetsNull(Expr operand, Expr rows, Expr values) {
-    return Scalars.apply("and", isPositive(rows), Scalars.apply("or", new Expr.IsNull(operand), Scalars.apply("<", values, rows)));
+    return Scalars.apply(
+        "and",
+        isPositive(rows),
+        Scalars.apply("or", new Expr.IsNull(operand), Scalars.apply("<", values, rows)));
   }
 
   private static Expr isPositive(Expr count) {
@@ -106,7 +125,10 @@ public final class Subqueries {
 
   private static Expr equal(List<Expr> operands, Plan subquery) {
     List<Expr> columns = columns(subquery);
-    return Exprs.and(IntStream.range(0, operands.size()).mapToObj(index -> Scalars.apply("=", operands.get(index), columns.get(index))).toList());
+    return Exprs.and(
+        IntStream.range(0, operands.size())
+            .mapToObj(index -> Scalars.apply("=", operands.get(index), columns.get(index)))
+            .toList());
   }
 
   private static Aggregation of(Aggregation.Function function, Plan subquery) {
@@ -129,11 +151,15 @@ public final class Subqueries {
   }
 
   private List<Expr> joined(List<Expr> exprs, int width) {
-    return Relations.shift(exprs, width).stream().map(each -> outer.bind(each, index -> index)).toList();
+    return Relations.shift(exprs, width).stream()
+        .map(each -> outer.bind(each, index -> index))
+        .toList();
   }
 
   private static boolean hasOneRow(Plan plan) {
-    return plan instanceof Plan.Project project ? hasOneRow(project.input()) : plan instanceof Plan.Aggregate aggregate && aggregate.keys().isEmpty();
+    return plan instanceof Plan.Project project
+        ? hasOneRow(project.input())
+        : plan instanceof Plan.Aggregate aggregate && aggregate.keys().isEmpty();
   }
 
   /** Drops what cannot change whether there is a row. */

@@ -70,19 +70,28 @@ final class Expressions {
     }
     return meaning(node) instanceof Meaning.Subquery
         ? (Opaque) call.getOperator()
-        : call.getOperands().stream().map(Expressions::findSubquery).filter(Objects::nonNull).findFirst().orElse(null);
+        : call.getOperands().stream()
+            .map(Expressions::findSubquery)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null);
   }
 
   private static @Nullable Meaning meaning(RexNode node) {
-    return node instanceof RexCall call && call.getOperator() instanceof Opaque opaque ? opaque.meaning() : null;
+    return node instanceof RexCall call && call.getOperator() instanceof Opaque opaque
+        ? opaque.meaning()
+        : null;
   }
 
   private static SqlParserPos place(RexNode node) {
-    return node instanceof RexCall call && call.getOperator() instanceof Opaque opaque ? opaque.place() : SqlParserPos.ZERO;
+    return node instanceof RexCall call && call.getOperator() instanceof Opaque opaque
+        ? opaque.place()
+        : SqlParserPos.ZERO;
   }
 
   private static List<RexNode> conjuncts(RexNode node) {
-    return meaning(node) instanceof Meaning.Condition || new Meaning.Call("and").equals(meaning(node))
+    return meaning(node) instanceof Meaning.Condition
+            || new Meaning.Call("and").equals(meaning(node))
         ? ((RexCall) node).getOperands().stream().flatMap(each -> conjuncts(each).stream()).toList()
         : List.of(node);
   }
@@ -100,7 +109,10 @@ final class Expressions {
     return meaning(call) instanceof Meaning.Subquery subquery
         && subquery.form() != Meaning.Form.SCALAR
         && subquery.comparison() == Expr.Comparison.EQUAL
-        && withSubquery(call, subquery, (compared, plan) -> {
+        && withSubquery(
+            call,
+            subquery,
+            (compared, plan) -> {
               if (compared.isEmpty()) {
                 subqueries.keepIfExists(plan, wanted);
               } else {
@@ -111,15 +123,23 @@ final class Expressions {
   }
 
   /** Hands over the operands that are compared with a subquery, and its plan. */
-  private <T> T withSubquery(RexCall call, Meaning.Subquery subquery, BiFunction<List<Expr>, Plan, T> use) {
+  private <T> T withSubquery(
+      RexCall call, Meaning.Subquery subquery, BiFunction<List<Expr>, Plan, T> use) {
     OuterColumns outer = subqueries.outer();
-    List<Expr> operands = call.getOperands().stream().map(each -> outer.seenFromInside(translate(each))).toList();
-    return Refusals.locating(place(call), "", () -> {
-          Translator inner = new Translator(operands.subList(subquery.compared(), operands.size()), outer.depth() + 1);
+    List<Expr> operands =
+        call.getOperands().stream().map(each -> outer.seenFromInside(translate(each))).toList();
+    return Refusals.locating(
+        place(call),
+        "",
+        () -> {
+          Translator inner =
+              new Translator(
+                  operands.subList(subquery.compared(), operands.size()), outer.depth() + 1);
           Plan plan = Orderings.unordered(inner.translate(subquery.query()));
           int wanted = Math.max(1, subquery.compared());
           if (subquery.form() != Meaning.Form.EXISTS && plan.schema().size() != wanted) {
-            throw new IllegalArgumentException("The subquery has " + plan.schema().size() + " columns instead of " + wanted);
+            throw new IllegalArgumentException(
+                "The subquery has " + plan.schema().size() + " columns instead of " + wanted);
           }
           return use.apply(operands.subList(0, subquery.compared()), plan);
         });
@@ -132,7 +152,8 @@ final class Expressions {
       case RexLiteral literal -> literal.isAlwaysTrue() ? Exprs.TRUE : Coercion.NULL;
       case RexCall call when call.getOperator() instanceof Opaque opaque -> opaque(call, opaque);
       // The condition of USING.
-      case RexCall call when call.isA(Set.of(SqlKind.EQUALS, SqlKind.AND)) -> apply(call.getOperator().getName().toLowerCase(Locale.ROOT), call);
+      case RexCall call when call.isA(Set.of(SqlKind.EQUALS, SqlKind.AND)) ->
+          apply(call.getOperator().getName().toLowerCase(Locale.ROOT), call);
       default -> throw new IllegalArgumentException("The expression " + node + " is not supported");
     };
   }
@@ -146,13 +167,24 @@ final class Expressions {
       case Meaning.Constant(Expr value) -> value;
       case Meaning.Parameter(int index) -> arguments.get(index);
       case Meaning.Condition() -> condition(call.getOperands().getFirst(), call);
-      case Meaning.Call(String name) -> Refusals.locating(operator.place(), "In " + name.toUpperCase(Locale.ROOT) + ": ", () -> apply(name, call));
+      case Meaning.Call(String name) ->
+          Refusals.locating(
+              operator.place(),
+              "In " + name.toUpperCase(Locale.ROOT) + ": ",
+              () -> apply(name, call));
       case Meaning.Subquery subquery ->
-          withSubquery(call, subquery, (compared, plan) -> switch (subquery.form()) {
-                case SCALAR -> subqueries.scalar(plan);
-                case EXISTS -> subqueries.exists(plan);
-                case ANY -> subquery.comparison() == Expr.Comparison.EQUAL ? subqueries.in(compared, plan) : subqueries.any(subquery.comparison(), compared.getFirst(), plan);
-              });
+          withSubquery(
+              call,
+              subquery,
+              (compared, plan) ->
+                  switch (subquery.form()) {
+                    case SCALAR -> subqueries.scalar(plan);
+                    case EXISTS -> subqueries.exists(plan);
+                    case ANY ->
+                        subquery.comparison() == Expr.Comparison.EQUAL
+                            ? subqueries.in(compared, plan)
+                            : subqueries.any(subquery.comparison(), compared.getFirst(), plan);
+                  });
     };
   }
 }

@@ -27,13 +27,31 @@ final class Orderings {
   private record Ordered(Plan rows, List<SortKey> keys, List<Expr> outputs) {}
 
   static Plan translate(Sort sort, Plan input) {
-    List<SortKey> keys = sort.getCollation().getFieldCollations().stream().map(key -> new SortKey(key.getFieldIndex(), key.direction.isDescending(), key.nullDirection == RelFieldCollation.NullDirection.FIRST)).toList();
-    Ordered ordered = keys.isEmpty() ? takeApart(input) : new Ordered(unordered(input), keys, Relations.columns(input));
+    List<SortKey> keys =
+        sort.getCollation().getFieldCollations().stream()
+            .map(
+                key ->
+                    new SortKey(
+                        key.getFieldIndex(),
+                        key.direction.isDescending(),
+                        key.nullDirection == RelFieldCollation.NullDirection.FIRST))
+            .toList();
+    Ordered ordered =
+        keys.isEmpty()
+            ? takeApart(input)
+            : new Ordered(unordered(input), keys, Relations.columns(input));
     Map<Integer, SortKey> total = new LinkedHashMap<>();
     ordered.keys().forEach(key -> total.putIfAbsent(key.column(), key));
     // A query may run in several places that read different columns. All must pick the same rows.
-    Exprs.columns(ordered.outputs()).stream().forEach(column -> total.putIfAbsent(column, new SortKey(column, false, false)));
-    return Relations.project(new Plan.Sort(ordered.rows(), List.copyOf(total.values()), count(sort.offset, 0), count(sort.fetch, Plan.Sort.NO_LIMIT)), ordered.outputs());
+    Exprs.columns(ordered.outputs()).stream()
+        .forEach(column -> total.putIfAbsent(column, new SortKey(column, false, false)));
+    return Relations.project(
+        new Plan.Sort(
+            ordered.rows(),
+            List.copyOf(total.values()),
+            count(sort.offset, 0),
+            count(sort.fetch, Plan.Sort.NO_LIMIT)),
+        ordered.outputs());
   }
 
   /** The same rows, without a last sort that only orders them. */
@@ -44,20 +62,30 @@ final class Orderings {
 
   private static Ordered takeApart(Plan plan) {
     return switch (plan) {
-      case Plan.Sort sort -> new Ordered(Relations.keepsAll(sort) ? sort.input() : sort, sort.keys(), Relations.columns(sort));
+      case Plan.Sort sort ->
+          new Ordered(
+              Relations.keepsAll(sort) ? sort.input() : sort, sort.keys(), Relations.columns(sort));
       case Plan.Project project -> {
         Ordered input = takeApart(project.input());
-        yield new Ordered(input.rows(), input.keys(), project.exprs().stream().map(each -> Plans.inline(each, input.outputs())).toList());
+        yield new Ordered(
+            input.rows(),
+            input.keys(),
+            project.exprs().stream().map(each -> Plans.inline(each, input.outputs())).toList());
       }
       case Plan.Filter filter -> {
         Ordered input = takeApart(filter.input());
-        yield new Ordered(new Plan.Filter(input.rows(), Plans.inline(filter.condition(), input.outputs())), input.keys(), input.outputs());
+        yield new Ordered(
+            new Plan.Filter(input.rows(), Plans.inline(filter.condition(), input.outputs())),
+            input.keys(),
+            input.outputs());
       }
       default -> new Ordered(plan, List.of(), Relations.columns(plan));
     };
   }
 
   private static long count(@Nullable RexNode node, long absent) {
-    return node == null ? absent : Objects.requireNonNull(((RexLiteral) node).getValueAs(Long.class));
+    return node == null
+        ? absent
+        : Objects.requireNonNull(((RexLiteral) node).getValueAs(Long.class));
   }
 }

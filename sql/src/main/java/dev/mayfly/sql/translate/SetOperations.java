@@ -25,7 +25,12 @@ final class SetOperations {
     Plan result = Relations.distinct(inputs.getFirst());
     List<Expr> columns = Relations.columns(result);
     for (Plan other : inputs.subList(1, inputs.size())) {
-      result = Relations.join(result, Relations.distinct(other), kind, Relations.same(columns, Relations.shift(columns, columns.size())));
+      result =
+          Relations.join(
+              result,
+              Relations.distinct(other),
+              kind,
+              Relations.same(columns, Relations.shift(columns, columns.size())));
     }
     return result;
   }
@@ -33,8 +38,17 @@ final class SetOperations {
   /** Gives each column one type. A constant stands for its column, so that NULL can take any. */
   private static List<Plan> unify(List<Plan> inputs) {
     List<List<Expr>> rows = inputs.stream().map(Relations::row).toList();
-    List<List<Expr>> columns = IntStream.range(0, rows.getFirst().size()).mapToObj(column -> Coercion.unify(rows.stream().map(row -> row.get(column)).toList())).toList();
-    return IntStream.range(0, inputs.size()).mapToObj(input -> Relations.project(Relations.source(inputs.get(input)), columns.stream().map(column -> column.get(input)).toList())).toList();
+    List<List<Expr>> columns =
+        IntStream.range(0, rows.getFirst().size())
+            .mapToObj(column -> Coercion.unify(rows.stream().map(row -> row.get(column)).toList()))
+            .toList();
+    return IntStream.range(0, inputs.size())
+        .mapToObj(
+            input ->
+                Relations.project(
+                    Relations.source(inputs.get(input)),
+                    columns.stream().map(column -> column.get(input)).toList()))
+        .toList();
   }
 
   /** Each input of a union costs a stage, so unions are merged, and so are constant rows. */
@@ -46,8 +60,13 @@ final class SetOperations {
       for (Plan part : input instanceof Plan.UnionAll union ? union.inputs() : List.of(input)) {
         if (part instanceof Plan.Values values) {
           constants.addAll(values.rows());
-        } else if (Relations.source(part).equals(Translator.ONE_ROW) && Relations.row(part).stream().allMatch(Expr.Literal.class::isInstance)) {
-          constants.add(Row.of(Relations.row(part).stream().map(each -> ((Expr.Literal) each).value()).toArray()));
+        } else if (Relations.source(part).equals(Translator.ONE_ROW)
+            && Relations.row(part).stream().allMatch(Expr.Literal.class::isInstance)) {
+          constants.add(
+              Row.of(
+                  Relations.row(part).stream()
+                      .map(each -> ((Expr.Literal) each).value())
+                      .toArray()));
         } else {
           parts.add(part);
         }

@@ -4,18 +4,13 @@ import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.sql.calcite.Analyzer;
 import dev.mayfly.sql.calcite.Opaque;
 import dev.mayfly.sql.calcite.Refusals;
 import dev.mayfly.sql.subquery.Relations;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import org.apache.calcite.rel.RelFieldCollation;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.core.Aggregate;
@@ -27,9 +22,6 @@ import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.core.TableScan;
 import org.apache.calcite.rel.core.Values;
-import org.apache.calcite.rex.RexLiteral;
-import org.apache.calcite.rex.RexNode;
-import org.jspecify.annotations.Nullable;
 
 /** Translates the operators of one query or subquery. */
 public final class Translator {
@@ -54,15 +46,22 @@ public final class Translator {
     for (String name : root.validatedRowType.getFieldNames()) {
       names.add(name.startsWith("EXPR$") ? "column" + (names.size() + 1) : name);
     }
-    return new Plan.Project(plan, root.fields.stream().map(field -> columns.get(field.getKey())).toList(), names);
+    return new Plan.Project(
+        plan, root.fields.stream().map(field -> columns.get(field.getKey())).toList(), names);
   }
 
   Plan translate(RelNode node) {
     boolean keepsOrder = node instanceof Filter || node instanceof Project || node instanceof Sort;
- List<Plan> inputs = node.getInputs().stream().map(this::translate).map(input -> keepsOrder ? input : Orderings.unordered(input)).toList();
+    List<Plan> inputs =
+        node.getInputs().stream()
+            .map(this::translate)
+            .map(input -> keepsOrder ? input : Orderings.unordered(input))
+            .toList();
     return switch (node) {
       case TableScan scan -> scan.getTable().unwrapOrThrow(Analyzer.Table.class).scan();
-      case Values values when values.getTuples().size() == 1 && values.getRowType().getFieldCount() == 1 -> ONE_ROW;
+      case Values values
+          when values.getTuples().size() == 1 && values.getRowType().getFieldCount() == 1 ->
+          ONE_ROW;
       case Filter filter -> over(inputs.getFirst()).filter(filter.getCondition());
       case Project project -> over(inputs.getFirst()).project(project.getProjects());
       case Join join -> join(join, inputs.getFirst(), inputs.getLast());
@@ -84,7 +83,9 @@ public final class Translator {
     }
     Opaque subquery = Expressions.findSubquery(join.getCondition());
     if (subquery != null) {
-      throw Refusals.at(subquery.place(), "A subquery in the ON of a " + join.getJoinType() + " join is not supported");
+      throw Refusals.at(
+          subquery.place(),
+          "A subquery in the ON of a " + join.getJoinType() + " join is not supported");
     }
     List<Expr> on = List.of(pairs.translate(join.getCondition()));
     return switch (join.getJoinType()) {
@@ -92,7 +93,11 @@ public final class Translator {
       case SEMI -> Relations.join(left, right, Plan.JoinKind.SEMI, on);
       case ANTI -> Relations.join(left, right, Plan.JoinKind.ANTI, on);
       case RIGHT -> fromTheRight(left, right, Plan.JoinKind.LEFT, on.getFirst());
-      case FULL -> new Plan.UnionAll(List.of(Relations.join(left, right, Plan.JoinKind.LEFT, on), fromTheRight(left, right, Plan.JoinKind.ANTI, on.getFirst())));
+      case FULL ->
+          new Plan.UnionAll(
+              List.of(
+                  Relations.join(left, right, Plan.JoinKind.LEFT, on),
+                  fromTheRight(left, right, Plan.JoinKind.ANTI, on.getFirst())));
       default -> throw new IllegalArgumentException(join.getJoinType() + " join is not supported");
     };
   }
@@ -101,9 +106,14 @@ public final class Translator {
   private static Plan fromTheRight(Plan left, Plan right, Plan.JoinKind kind, Expr on) {
     List<Expr> second = Relations.columns(right);
     List<Expr> first = Relations.shift(Relations.columns(left), second.size());
-    Plan joined = Relations.join(/* left= */ right, /* right= */ left, kind, List.of(Plans.inline(on, Relations.concat(first, second))));
-    List<Expr> nulls = first.stream().<Expr>map(each -> new Expr.Literal(null, each.type())).toList();
+    Plan joined =
+        Relations.join(
+            /* left= */ right,
+            /* right= */ left,
+            kind,
+            List.of(Plans.inline(on, Relations.concat(first, second))));
+    List<Expr> nulls =
+        first.stream().<Expr>map(each -> new Expr.Literal(null, each.type())).toList();
     return Relations.project(joined, Relations.concat(kind.yieldsRight() ? first : nulls, second));
   }
-
 }

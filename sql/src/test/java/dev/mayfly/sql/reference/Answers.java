@@ -14,7 +14,8 @@ import java.util.stream.IntStream;
 
 /** Compares Mayfly's CSV with DuckDB's rows. */
 public final class Answers {
-  private static final Pattern FIELD = Pattern.compile("(?:\"((?:[^\"]++|\"\")*+)\"|([^,\n]*+))([,\n])");
+  private static final Pattern FIELD =
+      Pattern.compile("(?:\"((?:[^\"]++|\"\")*+)\"|([^,\n]*+))([,\n])");
 
   /** Half of the last digit of a decimal quotient, which DuckDB computes as a double. */
   private static final double QUOTIENT_ERROR = 5.0001e-7;
@@ -27,9 +28,11 @@ public final class Answers {
    * @param csv without a header
    * @param ordered whether to compare as lists rather than as multisets
    */
-  public static void assertSame(String query, Schema schema, String csv, List<List<Object>> reference, boolean ordered) {
+  public static void assertSame(
+      String query, Schema schema, String csv, List<List<Object>> reference, boolean ordered) {
     List<List<Object>> actual = parse(schema, csv);
-    List<List<Object>> expected = new ArrayList<>(reference.stream().map(row -> typed(schema, row)).toList());
+    List<List<Object>> expected =
+        new ArrayList<>(reference.stream().map(row -> typed(schema, row)).toList());
     if (!ordered) {
       Comparator<List<Object>> order = order(schema, expected);
       actual.sort(order);
@@ -39,7 +42,9 @@ public final class Answers {
       List<Object> ours = row < actual.size() ? actual.get(row) : null;
       List<Object> theirs = row < expected.size() ? expected.get(row) : null;
       if (ours == null || theirs == null || !agree(ours, theirs)) {
-        throw new AssertionError("%s%nRow %d of %d is %s, but DuckDB's of %d is %s".formatted(query, row, actual.size(), ours, expected.size(), theirs));
+        throw new AssertionError(
+            "%s%nRow %d of %d is %s, but DuckDB's of %d is %s"
+                .formatted(query, row, actual.size(), ours, expected.size(), theirs));
       }
     }
   }
@@ -48,7 +53,10 @@ public final class Answers {
     List<List<Object>> rows = new ArrayList<>();
     List<Object> row = new ArrayList<>();
     for (Matcher field = FIELD.matcher(csv); field.find(); ) {
-      row.add(field.group(1) != null ? field.group(1).replace("\"\"", "\"") : field.group(2).isEmpty() ? null : field.group(2));
+      row.add(
+          field.group(1) != null
+              ? field.group(1).replace("\"\"", "\"")
+              : field.group(2).isEmpty() ? null : field.group(2));
       if (field.group(3).equals("\n")) {
         rows.add(typed(schema, row));
         row.clear();
@@ -61,7 +69,9 @@ public final class Answers {
     if (row.size() != schema.size()) {
       throw new AssertionError(row + " does not suit " + schema);
     }
-    return IntStream.range(0, row.size()).mapToObj(column -> typed(schema.type(column), row.get(column))).toList();
+    return IntStream.range(0, row.size())
+        .mapToObj(column -> typed(schema.type(column), row.get(column)))
+        .toList();
   }
 
   private static Object typed(Type type, Object value) {
@@ -72,7 +82,9 @@ public final class Answers {
     } else if (type.equals(Type.DOUBLE) || (type.isExact() && value instanceof Double)) {
       return Double.parseDouble(value.toString()) + 0.0;
     }
-    return type.isExact() ? new BigDecimal(value.toString()).stripTrailingZeros() : value.toString();
+    return type.isExact()
+        ? new BigDecimal(value.toString()).stripTrailingZeros()
+        : value.toString();
   }
 
   /** Orders by the exact columns first, so that a rounding error cannot misalign the rows. */
@@ -82,7 +94,9 @@ public final class Answers {
     for (int each = 0; each < schema.size(); each++) {
       int column = each;
       if (expected.stream().anyMatch(row -> row.get(column) instanceof Double)) {
-        inexact = inexact.thenComparing(row -> row.get(column) instanceof Number number ? number.floatValue() : Float.NaN);
+        inexact =
+            inexact.thenComparing(
+                row -> row.get(column) instanceof Number number ? number.floatValue() : Float.NaN);
       } else {
         exact = exact.thenComparing(row -> row.get(column) == null ? "" : "=" + row.get(column));
       }
@@ -91,12 +105,14 @@ public final class Answers {
   }
 
   private static boolean agree(List<Object> ours, List<Object> theirs) {
-    return IntStream.range(0, ours.size()).allMatch(column -> agree(ours.get(column), theirs.get(column)));
+    return IntStream.range(0, ours.size())
+        .allMatch(column -> agree(ours.get(column), theirs.get(column)));
   }
 
   private static boolean agree(Object ours, Object theirs) {
     if (ours instanceof Number number && theirs instanceof Double other && !ours.equals(theirs)) {
-      double allowed = 1e-11 * Math.max(1, Math.abs(other)) + (ours instanceof Double ? 0 : QUOTIENT_ERROR);
+      double allowed =
+          1e-11 * Math.max(1, Math.abs(other)) + (ours instanceof Double ? 0 : QUOTIENT_ERROR);
       return Math.abs(number.doubleValue() - other) <= allowed;
     }
     return Objects.equals(ours, theirs);

@@ -19,14 +19,25 @@ public final class DuckDb implements AutoCloseable {
 
   public DuckDb(List<TestTable> tables) throws SQLException, IOException {
     Properties settings = new Properties();
-    settings.putAll(Map.of("threads", "1", "async_threads", "0", "autoinstall_known_extensions", "false", "autoload_known_extensions", "false"));
+    settings.putAll(
+        Map.of(
+            "threads",
+            "1",
+            "async_threads",
+            "0",
+            "autoinstall_known_extensions",
+            "false",
+            "autoload_known_extensions",
+            "false"));
     connection = DriverManager.getConnection("jdbc:duckdb:", settings);
     execute("SET integer_division = true");
     for (TestTable table : tables) {
       Path file = Files.writeString(Files.createTempFile("mayfly", ".csv"), table.csv());
       try {
         execute("CREATE TABLE %s (%s)".formatted(table.name(), table.columns()));
-        execute("COPY %s FROM '%s' (auto_detect false, header false, quote '\"', escape '\"', allow_quoted_nulls false)".formatted(table.name(), file));
+        execute(
+            "COPY %s FROM '%s' (auto_detect false, header false, quote '\"', escape '\"', allow_quoted_nulls false)"
+                .formatted(table.name(), file));
       } finally {
         Files.delete(file);
       }
@@ -42,7 +53,8 @@ public final class DuckDb implements AutoCloseable {
   /** Runs a query. Numbers come as numbers, and all else as text. */
   public List<List<Object>> query(String sql) throws SQLException {
     List<List<Object>> rows = new ArrayList<>();
-    try (Statement statement = connection.createStatement(); ResultSet result = statement.executeQuery(sql)) {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
       while (result.next()) {
         List<Object> row = new ArrayList<>();
         for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {

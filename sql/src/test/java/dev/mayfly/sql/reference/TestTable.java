@@ -12,11 +12,24 @@ public record TestTable(String name, String columns, String csv) {
 
   /** The statements that go before a query of these tables. */
   public static String declare(List<TestTable> tables) {
-    return tables.stream().map(table -> "CREATE EXTERNAL TABLE %s (%s) LOCATION '%s/' OPTIONS (header false);\n".formatted(table.name, table.columns, table.name)).collect(Collectors.joining());
+    return tables.stream()
+        .map(
+            table ->
+                "CREATE EXTERNAL TABLE %s (%s) LOCATION '%s/' OPTIONS (header false);\n"
+                    .formatted(table.name, table.columns, table.name))
+        .collect(Collectors.joining());
   }
 
   /** One line of CSV. */
   static String line(Stream<?> values) {
-    return values.map(value -> value == null ? "" : value instanceof String text ? '"' + text.replace("\"", "\"\"") + '"' : value.toString()).collect(Collectors.joining(",", "", "\n"));
+    return values
+        .map(
+            value ->
+                value == null
+                    ? ""
+                    : value instanceof String text
+                        ? '"' + text.replace("\"", "\"\"") + '"'
+                        : value.toString())
+        .collect(Collectors.joining(",", "", "\n"));
   }
 }

@@ -24,7 +24,8 @@ public final class Tpch {
   /** A query, unchanged except that the view of number 15 becomes a WITH. */
   public static String query(int number) throws IOException {
     try (InputStream text = TpchTable.class.getResourceAsStream("queries/q" + number + ".sql")) {
-      return new String(text.readAllBytes(), StandardCharsets.UTF_8).replaceFirst("(?s)CREATE OR REPLACE VIEW revenue AS(.*?);", "WITH revenue AS ($1)");
+      return new String(text.readAllBytes(), StandardCharsets.UTF_8)
+          .replaceFirst("(?s)CREATE OR REPLACE VIEW revenue AS(.*?);", "WITH revenue AS ($1)");
     }
   }
 
@@ -33,7 +34,10 @@ public final class Tpch {
     for (E row : table.createGenerator(scale, 1, 1)) {
       csv.append(TestTable.line(table.getColumns().stream().map(column -> value(column, row))));
     }
-    String columns = table.getColumns().stream().map(column -> column.getColumnName() + " " + type(column)).collect(Collectors.joining(", "));
+    String columns =
+        table.getColumns().stream()
+            .map(column -> column.getColumnName() + " " + type(column))
+            .collect(Collectors.joining(", "));
     return new TestTable(table.getTableName(), columns, csv.toString());
   }
 
