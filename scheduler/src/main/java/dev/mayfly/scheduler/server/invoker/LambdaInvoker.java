@@ -60,6 +60,9 @@ public final class LambdaInvoker implements AutoCloseable {
   /** AWS's gateways drop a connection after 350 silent seconds. Linux would probe after 7,200. */
   private static final int PROBE_AFTER_SECONDS = 60;
 
+  /** A storm's calls are usually the first, and cost milliseconds each until they are compiled. */
+  private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
+
   /** Events are answered at once, and a socket for each would double a storm's descriptors. */
   private static final int EVENT_CALLS = 256;
 
@@ -71,7 +74,8 @@ public final class LambdaInvoker implements AutoCloseable {
 
   /** Signing and encoding happen on the caller's thread. The core bounds the queue by its slots. */
   private final ExecutorService callers =
-      Executors.newFixedThreadPool(2, Thread.ofPlatform().name("invoker-", 1).daemon().factory());
+      Executors.newFixedThreadPool(
+          THREADS, Thread.ofPlatform().name("invoker-", 1).daemon().factory());
 
   private final CompletableFuture<LambdaAsyncClient> client;
 
@@ -118,7 +122,7 @@ public final class LambdaInvoker implements AutoCloseable {
                     SdkAdvancedAsyncClientOption.FUTURE_COMPLETION_EXECUTOR, Runnable::run))
         .httpClientBuilder(
             NettyNioAsyncHttpClient.builder()
-                .eventLoopGroupBuilder(SdkEventLoopGroup.builder().numberOfThreads(2))
+                .eventLoopGroupBuilder(SdkEventLoopGroup.builder().numberOfThreads(THREADS))
                 // Zombies and the workers of earlier terms keep their calls, beyond the slots.
                 .maxConcurrency(platform.asEvent() ? EVENT_CALLS : 4 * settings.slots() + 64)
                 .maxPendingConnectionAcquires(settings.slots() + 64)
