@@ -76,6 +76,7 @@ final class QueryShapesTest {
     SELECT count(*) FROM t GROUP BY 'x'
     SELECT 1 FROM t HAVING count(*) > 0
     SELECT DISTINCT count(*) FROM t GROUP BY k
+        SELECT DISTINCT k FROM (SELECT k, n FROM t WHERE b INTERSECT SELECT k, n FROM u WHERE n > 0) x
     SELECT NULL, 'a' UNION ALL SELECT 1, 'long' UNION ALL SELECT 2.5, NULL
     SELECT NULL AS x FROM v UNION ALL SELECT k FROM v
     VALUES (NULL), (NULL), (1)
