@@ -61,6 +61,16 @@ class HeadStartTest {
   }
 
   @Test
+  void failoverGivesAnOldJobNoNewHeadStart() {
+    String old = rig.submit(BO, stage(7));
+    passTenths(50);
+    rig.failOver();
+    workers.forEach(worker -> worker.dial(true));
+    passTenths(3);
+    assertThat(running(old)).isEqualTo(5);
+  }
+
+  @Test
   void jobOfManyTasksGetsOnlyItsShare() {
     String wide = rig.submit(BO, stage(12));
     passTenths(1);

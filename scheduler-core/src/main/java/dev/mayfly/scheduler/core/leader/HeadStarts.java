@@ -49,9 +49,12 @@ final class HeadStarts {
 
   void offer(JobQueue queue) {
     String analyst = queue.job.analyst();
-    if (fits(queue.job, 0) && owedMs.getOrDefault(analyst, 0.0) <= (AT_ONCE - 1) * allowanceMs) {
+    // A job that an earlier leader started may have been running for long.
+    long leases = queue.job.stages().stream().mapToLong(stage -> stage.leases().size()).sum();
+    long used = leases * Math.max(0, term.wallMs() - queue.job.submittedAtMs());
+    if (fits(queue.job, used) && owedMs.getOrDefault(analyst, 0.0) <= (AT_ONCE - 1) * allowanceMs) {
       owedMs.merge(analyst, (double) allowanceMs, Double::sum);
-      usedMs.put(queue, 0L);
+      usedMs.put(queue, used);
     }
   }
 

@@ -1,0 +1,60 @@
+# Sharing slots in the midnight burst
+
+## Problem
+
+The scheduler began with max-min shares between analysts, enforced by yields. In `bench night`, 200
+jobs arrive within 5 s on 200 busy slots, and an even share drops to about two. A small job of five
+tasks then runs in three rounds: the slowest ones spent 0.8 to 4.3 s waiting for their last grant.
+
+"The p95 time is within twice idle" has two readings. Max-min passes the loose one, the ratio of the
+two p95s (1.53), since the longest small jobs set both. It fails the strict one, the p95 of each
+job's own slowdown (2.01 and 2.22 in two runs). We took the strict one, and report both.
+
+## Options
+
+A queueing model (`alternatives`, `SharingComparison`) ran the benchmark's workload, without faults
+or refusals, for 15 seeds. Median, with the worst in brackets:
+
+| Policy | p95 slowdown in the burst | Slots not working, % | Yields | Longest wait with no slot, s |
+|---|---|---|---|---|
+| Max-min | 2.07 (2.41) | 0.8 (0.9) | 1,414 | 0.1 (0.3) |
+| Max-min with no shortest turn | 2.06 (2.64) | 0.9 (0.9) | 1,457 | 0.0 (0.0) |
+| A tenth of the slots reserved | 1.57 (2.07) | 10.7 (10.7) | 1,351 | 0.1 (0.2) |
+| Least recent use first | 2.48 (2.92) | 1.7 (1.9) | 10,513 | 44.2 (50.6) |
+| A head start for jobs that may be small | 1.13 (1.19) | 0.9 (0.9) | 1,532 | 0.3 (0.7) |
+
+Recent use looked like the natural answer and came last. In a burst nearly everyone is a newcomer,
+wide jobs included, so it separates nothing, and it shuts the big jobs out. Only one setting of it
+was tried (a 60 s half-life). What does separate jobs is their number of tasks, known at submit, and
+then the time that they use. A head start goes by both.
+
+## What real processes added
+
+Two-minute nights, seed 1, one run each, on a shared machine at loads of 100 to 350. The figure is
+the p95 slowdown in the burst.
+
+| Version | Figure |
+|---|---|
+| Max-min | 2.01, 2.22 |
+| First head start | 1.46, 2.22 |
+| With the three changes below | 1.36 |
+
+The second run of the first version was no better than max-min. Part of that was the machine, but a
+breakdown of its slowest jobs, which the benchmark now prints, showed more:
+
+- Each head start cost its analyst a flat 20 s, so those who had run two tiny jobs had none left.
+  It is now charged for what it uses.
+- Jobs waited 250 to 500 ms for a grant, which is the 500 ms shortest turn: in a burst most attempts
+  are young. The turn is 100 ms while a head start waits.
+- Shares counted slots that were not in hand, and one or two of the 200 were usually missing. A head
+  start now takes from the slots that are held.
+
+Charging by use would let a stream of small jobs beat an even share, so debts are paid back only
+while an analyst holds less than half of one.
+
+On 20 slots, three small jobs waited 1.8 s just after the leader's crash. That led to one more flaw:
+a new leader gave fresh head starts to old jobs with few tasks left. It now estimates what a job has
+used from its age.
+
+Noise slows the idle run too, and once made the night look faster than idle (0.96). So the benchmark
+also compares each job with its tasks' paced length, which noise can only make worse.
