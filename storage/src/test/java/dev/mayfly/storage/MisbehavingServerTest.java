@@ -31,6 +31,8 @@ import org.junit.jupiter.api.Timeout;
 class MisbehavingServerTest {
   private record Scripted(int status, String body) {}
 
+  private static final String OBJECT = "an object";
+
   private final BlockingQueue<Scripted> script = new LinkedBlockingQueue<>();
   private final List<String> seen = new CopyOnWriteArrayList<>();
   private volatile String mark = "";
@@ -66,6 +68,20 @@ class MisbehavingServerTest {
     }
     assertThat(seen).containsExactly("POST", "PUT", "PUT", "POST", "POST", "POST", "HEAD");
     assertThat(store.requests()).isEqualTo(new RequestCounts(1, 6));
+  }
+
+  @Test
+  void anObjectIsMissingOnlyIfAMajorityOfEndpointsSaysSo() throws IOException {
+    int port = server.getAddress().getPort();
+    Scripted missing = new Scripted(404, "<Error><Code>NoSuchKey</Code></Error>");
+    try (var spread = client(Duration.ofSeconds(10), port, port, port, port)) {
+      script.addAll(List.of(missing, missing, new Scripted(200, OBJECT)));
+      assertThat(spread.get("k")).asString(UTF_8).isEqualTo(OBJECT);
+
+      script.addAll(List.of(missing, missing, missing));
+      assertThatThrownBy(() -> spread.get("k")).isInstanceOf(NoSuchObjectException.class);
+      assertThat(seen).hasSize(6);
+    }
   }
 
   @Test
@@ -145,7 +161,9 @@ class MisbehavingServerTest {
               .getFirst();
       exchange.getResponseHeaders().add("x-amz-meta-mayfly-upload", mark);
       Scripted next = script.remove();
-      exchange.sendResponseHeaders(next.status(), next.body().isEmpty() ? -1 : 0);
+      // An object must come with its length. The other replies are chunked, as S3's may be.
+      int length = next.body().equals(OBJECT) ? OBJECT.length() : 0;
+      exchange.sendResponseHeaders(next.status(), next.body().isEmpty() ? -1 : length);
       if (!next.body().isEmpty()) {
         exchange.getResponseBody().write(next.body().getBytes(UTF_8));
       }
