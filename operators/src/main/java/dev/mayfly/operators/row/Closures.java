@@ -12,6 +12,7 @@ import java.io.OutputStream;
 import java.io.Serializable;
 import java.lang.invoke.SerializedLambda;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +37,13 @@ public final class Closures {
    * @throws BadInputException naming the class that is not serializable, and what holds it
    */
   public static byte[] serialize(@Nullable Object value, String what) throws IOException {
+    return serialize(value, what, _ -> {});
+  }
+
+  /** Serializes an object, and tells {@code classes} of each class that its reader will need. */
+  public static byte[] serialize(@Nullable Object value, String what, Consumer<Class<?>> classes) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    Tracing out = new Tracing(bytes);
+    Tracing out = new Tracing(bytes, classes);
     try (out) {
       out.writeObject(value);
     } catch (NotSerializableException e) {
@@ -69,11 +76,18 @@ public final class Closures {
   /** Remembers the objects that it writes, to find the one that holds a bad one. */
   private static final class Tracing extends ObjectOutputStream {
     private final List<Object> written = new ArrayList<>();
+    private final Consumer<Class<?>> classes;
     private String holder = "it holds";
 
-    Tracing(OutputStream out) throws IOException {
+    Tracing(OutputStream out, Consumer<Class<?>> classes) throws IOException {
       super(out);
+      this.classes = classes;
       enableReplaceObject(true);
+    }
+
+    @Override
+    protected void annotateClass(Class<?> type) {
+      classes.accept(type);
     }
 
     @Override
@@ -101,6 +115,7 @@ public final class Closures {
       }
       return Stream.<Class<?>>iterate(candidate.getClass(), Objects::nonNull, Class::getSuperclass)
           .flatMap(type -> Arrays.stream(type.getDeclaredFields()))
+          .filter(field -> (field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0)
           .filter(field -> field.trySetAccessible() && wanted.contains(read(field, candidate)))
           .findFirst()
           .map(
