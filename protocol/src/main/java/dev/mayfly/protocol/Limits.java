@@ -14,6 +14,12 @@ public final class Limits {
   /** The most code, payload or segment list that travels inside a grant, for each part. */
   public static final int INLINE_BLOB = 32 << 10;
 
+  /** The most that all of a grant's inline segment lists hold together. */
+  public static final int INLINE_LISTS = 128 << 10;
+
+  /** The largest checkpoint. A grant that resumes from it still has room for every inline part. */
+  public static final int CHECKPOINT_BYTES = FRAME_BYTES - INLINE_LISTS - 4 * INLINE_BLOB;
+
   /** The most characters of a failure's message, and of its stack trace. */
   public static final int FAILURE_TEXT = 8 << 10;
 
@@ -23,7 +29,7 @@ public final class Limits {
   /** The most planned tasks in one job. */
   public static final int JOB_TASKS = 250_000;
 
-  /** The most stages in one job. */
+  /** The most stages in one job, and the most inputs of one stage. */
   public static final int JOB_STAGES = 256;
 
   private Limits() {}

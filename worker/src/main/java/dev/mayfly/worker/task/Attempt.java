@@ -35,9 +35,6 @@ import org.jspecify.annotations.Nullable;
 public final class Attempt implements AutoCloseable {
   private static final int STATE_BUFFER = 64 << 10;
 
-  /** Leaves room in a frame for the rest of a commit, or of the grant that resumes from it. */
-  private static final int CHECKPOINT_BYTES = Limits.FRAME_BYTES * 3 / 4;
-
   private final Sandbox sandbox;
   private final Grant grant;
   private final String jobFolder;
@@ -96,7 +93,7 @@ public final class Attempt implements AutoCloseable {
       return CompletableFuture.completedFuture(blob.getInline().toByteArray());
     }
     Slice slice = blob.getStored();
-    byte[] cached = sandbox.blobs().get(slice.getSha256());
+    byte[] cached = sandbox.blobs().get(slice);
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
     }
@@ -105,7 +102,7 @@ public final class Attempt implements AutoCloseable {
           try (InputStream in = reads.open(blob)) {
             byte[] bytes = new byte[Math.toIntExact(slice.getLength())];
             new DataInputStream(in).readFully(bytes);
-            sandbox.blobs().put(slice.getSha256(), bytes);
+            sandbox.blobs().put(slice, bytes);
             return bytes;
           } catch (IOException e) {
             throw new CompletionException(e);
@@ -171,7 +168,7 @@ public final class Attempt implements AutoCloseable {
     Writes.Batch batch = writes.takeBatch();
     builder.addAllSegments(batch.segments());
     Checkpoint checkpoint = builder.setPosition(position).build();
-    if (checkpoint.getSerializedSize() > CHECKPOINT_BYTES) {
+    if (checkpoint.getSerializedSize() > Limits.CHECKPOINT_BYTES) {
       throw new BadInputException(
           "%d new segments and %d kept objects do not fit in one checkpoint: write fewer"
               .formatted(checkpoint.getSegmentsCount(), checkpoint.getKeptCount()));

@@ -37,7 +37,7 @@ final class JobJars {
     if (size == 0) {
       return engine;
     }
-    ByteString identity = jar.hasStored() ? jar.getStored().getSha256() : jar.getInline();
+    ByteString identity = jar.hasStored() ? BlobCache.identity(jar.getStored()) : jar.getInline();
     JobLoader loader = loaders.get(identity);
     if (loader == null) {
       while (!loaders.isEmpty() && (loaders.size() >= MOST_JARS || bytes + size > MOST_BYTES)) {

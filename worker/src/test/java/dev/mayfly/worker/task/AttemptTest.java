@@ -110,6 +110,18 @@ class AttemptTest {
   }
 
   @Test
+  void aWrongHashDoesNotFindAnotherPayloadInTheCache() throws Exception {
+    Blob first = grants.stored(noise(50_000));
+    finish(grants.of(Scripted.once(_ -> {}), 0, 1).setPayload(first));
+
+    Slice.Builder second = grants.stored(new byte[50_000]).getStored().toBuilder();
+    second.setSha256(first.getStored().getSha256());
+    Scripted checks = Scripted.once(task -> assertThat(task.payload()).containsOnly(0));
+    Grant.Builder grant = grants.of(checks, 0, 1).setPayload(Blob.newBuilder().setStored(second));
+    assertThat(finish(grant).getPosition()).isOne();
+  }
+
+  @Test
   void aTaskThatChokesOnACorruptSegmentIsNotBlamed() throws Exception {
     store.put("segment", new byte[1000]);
     Scripted chokes =

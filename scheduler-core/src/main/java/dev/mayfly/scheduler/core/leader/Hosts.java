@@ -21,7 +21,10 @@ final class Hosts {
 
   private static final class Host {
     final Set<Task> struck = new HashSet<>();
-    long firstStrikeAtMs;
+
+    /** Only a success elsewhere since then speaks against it, so each excuses one quarantine. */
+    long suspectSinceMs;
+
     long badUntilMs;
   }
 
@@ -65,7 +68,7 @@ final class Hosts {
       return;
     }
     if (host.struck.isEmpty()) {
-      host.firstStrikeAtMs = term.nowMs();
+      host.suspectSinceMs = term.nowMs();
     }
     if (host.struck.size() < STRIKES) {
       host.struck.add(lease.task());
@@ -74,8 +77,9 @@ final class Hosts {
     if (host.struck.size() == STRIKES
         && elsewhere != null
         && !elsewhere.host().equals(lease.host())
-        && elsewhere.atMs() >= host.firstStrikeAtMs) {
+        && elsewhere.atMs() >= host.suspectSinceMs) {
       host.badUntilMs = term.nowMs() + QUARANTINE_MS;
+      host.suspectSinceMs = term.nowMs() + 1;
     }
   }
 

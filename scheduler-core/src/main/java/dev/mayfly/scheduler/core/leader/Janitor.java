@@ -47,10 +47,12 @@ final class Janitor {
   }
 
   void tick() {
-    if (!behind && term.since(roundAtMs) < ROUND_MS) {
+    if (term.since(roundAtMs) >= ROUND_MS) {
+      roundAtMs = term.nowMs();
+      expireReservations();
+    } else if (!behind) {
       return;
     }
-    roundAtMs = term.nowMs();
     behind = false;
     int excess =
         term.state.jobs().size() - term.state.activeJobs().size() - term.settings.maxHistory();
@@ -66,13 +68,21 @@ final class Janitor {
     }
   }
 
+  /** This needs no storage, so it does not wait behind sweeps that keep failing. */
+  private void expireReservations() {
+    for (Job job : term.state.activeJobs()) {
+      if (job.state() == JobState.RESERVED
+          && term.wallMs() > job.reservationExpiresAtMs()
+          && busy.add(job)) {
+        term.propose(
+            LogRecord.newBuilder().setExpire(ExpireReservation.newBuilder().setJob(job.id())));
+      }
+    }
+  }
+
   private void tend(Job job, boolean overLimit) {
     long now = term.wallMs();
-    if (job.state() == JobState.RESERVED && now > job.reservationExpiresAtMs()) {
-      busy.add(job);
-      term.propose(
-          LogRecord.newBuilder().setExpire(ExpireReservation.newBuilder().setJob(job.id())));
-    } else if (job.state() == JobState.RUNNING) {
+    if (job.state() == JobState.RUNNING) {
       if (term.since(sweptWhileRunningAtMs.computeIfAbsent(job, _ -> term.nowMs()))
           > RUNNING_SWEEP_MS) {
         sweptWhileRunningAtMs.put(job, term.nowMs());

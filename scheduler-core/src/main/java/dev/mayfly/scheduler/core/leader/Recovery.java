@@ -12,11 +12,15 @@ import dev.mayfly.scheduler.core.state.Lease;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Gatherers;
 
 /** Has lost objects computed again. */
 final class Recovery {
   /** A task whose output is lost this often fails its job. */
   private static final int MOST_ROLLBACKS = 5;
+
+  /** All of a big job's keys would not fit in a log entry. */
+  private static final int KEYS_PER_RECORD = 20_000;
 
   private final Term term;
   private final Stages stages;
@@ -38,7 +42,9 @@ final class Recovery {
   }
 
   void found(Job job, List<String> lostKeys) {
-    propose(rollBack(job, lostKeys));
+    lostKeys.stream()
+        .gather(Gatherers.windowFixed(KEYS_PER_RECORD))
+        .forEach(keys -> propose(rollBack(job, keys)));
   }
 
   /** Losses come in crowds, and consumers would find them one restart at a time. */

@@ -112,7 +112,7 @@ final class Stages {
             .addAllSegments(stage.segments())
             .build()
             .toByteString();
-    if (bytes.size() <= Limits.INLINE_BLOB) {
+    if (bytes.size() <= mostInline(stage.job())) {
       return new Listing(Blob.newBuilder().setInline(bytes).build(), null);
     }
     byte[] hash = Hashes.sha256().digest(bytes.toByteArray());
@@ -122,6 +122,13 @@ final class Stages {
             .setLength(bytes.size())
             .setSha256(ByteString.copyFrom(hash));
     return new Listing(Blob.newBuilder().setStored(slice).build(), bytes);
+  }
+
+  /** Keeps the grants of the stage with the most inputs within a frame. */
+  private static int mostInline(Job job) {
+    int inputs =
+        job.stages().stream().mapToInt(each -> each.spec().getInputsCount()).reduce(1, Math::max);
+    return Math.min(Limits.INLINE_BLOB, Limits.INLINE_LISTS / inputs);
   }
 
   /** Returns whether workers can read the stage's list, and starts to store it if not. */

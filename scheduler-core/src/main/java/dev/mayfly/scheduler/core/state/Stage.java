@@ -5,6 +5,7 @@ import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.StageSpec;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -82,8 +83,14 @@ public final class Stage {
 
   /** Whether every stage that this one reads has finished. */
   public boolean ready() {
-    for (int input : spec.getInputsList()) {
-      if (!job.stages.get(input).finished()) {
+    // An empty stage stands for its own inputs. Recursion would visit one once for each path to it.
+    BitSet awaited = new BitSet();
+    spec.getInputsList().forEach(awaited::set);
+    for (int at = awaited.length() - 1; at >= 0; at = awaited.previousSetBit(at - 1)) {
+      Stage input = job.stages.get(at);
+      if (input.taskCount == 0) {
+        input.spec.getInputsList().forEach(awaited::set);
+      } else if (!input.finished()) {
         return false;
       }
     }

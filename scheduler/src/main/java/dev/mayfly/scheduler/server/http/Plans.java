@@ -30,9 +30,6 @@ final class Plans {
   private static final int NAME_CHARACTERS = 1000;
   private static final int MAX_COLUMNS = 10_000;
 
-  /** A grant holds three parts and a segment list for each input, and has to fit one frame. */
-  private static final int MAX_INPUTS = Limits.FRAME_BYTES / Limits.INLINE_BLOB / 2;
-
   private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
   private static final Pattern UPLOAD = Pattern.compile(Layout.uploadName(SHA256.pattern()));
 
@@ -85,7 +82,7 @@ final class Plans {
             .setName(text(stage.name(), field + ".name", NAME_CHARACTERS))
             .setCode(blob(required(stage.code(), field + ".code"), field + ".code"))
             .setMinSplit(stage.minSplit());
-    limit(required(stage.inputs(), field + ".inputs").size(), MAX_INPUTS, field, "inputs");
+    limit(required(stage.inputs(), field + ".inputs").size(), Limits.JOB_STAGES, field, "inputs");
     for (Integer input : stage.inputs()) {
       check(
           input != null && input >= 0 && input < index,
