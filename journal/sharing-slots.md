@@ -58,3 +58,10 @@ used from its age.
 
 Noise slows the idle run too, and once made the night look faster than idle (0.96). So the benchmark
 also compares each job with its tasks' paced length, which noise can only make worse.
+
+## Still missed
+
+With the leader killed in the middle of the burst (`--crash-at 17s`), the figure was 3.5, and 5.4 in a
+second run that shared the machine with a build. Every job was still published once and exactly. The
+slow jobs lost time in every phase, uploading and publishing too, so no sharing policy would hide it:
+a failover of a second or two is longer than these jobs are.
