@@ -62,6 +62,11 @@ final class WorkerProcess {
    * words. It is a platform thread because reading a pipe would tie up a virtual one's carrier.
    */
   void watch(Consumer<String> lines, Consumer<String> ended) {
+    // Starting a platform thread waits until it has run, which on a busy host would stall the loop.
+    Thread.startVirtualThread(() -> startReader(lines, ended));
+  }
+
+  private void startReader(Consumer<String> lines, Consumer<String> ended) {
     Thread reader =
         Thread.ofPlatform()
             .name("output-" + pid())
