@@ -47,6 +47,17 @@ class PlannerTest {
   }
 
   @Test
+  void aChainOfUnionsCopiesEachRowOnce() throws IOException {
+    Dataflow flow = tables.random("day0/", 20, 10, 1, random);
+    for (int day = 1; day < 31; day++) {
+      flow = flow.union(tables.random("day" + day + "/", 20, 10, 1, random));
+    }
+    assertThat(stages(flow, Tuning.AUTOMATIC)).hasSize(32).endsWith("1 union, write");
+    assertThat(tables.check(tables.tester.withFaults(1), flow.plan(), Tuning.AUTOMATIC).rows())
+        .isEqualTo(31 * 20);
+  }
+
+  @Test
   void anEmptyResultHasItsHeader() throws IOException {
     Dataflow none =
         tables.random("t/", 100, 10, 3, random).filter(column("id").lessThan(0)).select("k", "s");

@@ -100,13 +100,20 @@ final class Compiler {
 
   private Flow union(Plan.UnionAll union) {
     List<Stages.Written> inputs =
-        union.inputs().stream()
+        branches(union)
             .map(
                 input ->
                     stages.writeDirectly(
                         compile(input), Stages.Shuffle.unpartitioned(sizes.bytes(input))))
             .toList();
     return stages.share(inputs, sizes.partitions(sizes.bytes(union))).named("union");
+  }
+
+  /** A union of unions is one union, or each link of a chain would copy all rows before it. */
+  private static Stream<Plan> branches(Plan plan) {
+    return plan instanceof Plan.UnionAll union
+        ? union.inputs().stream().flatMap(Compiler::branches)
+        : Stream.of(plan);
   }
 
   private Flow aggregate(Plan.Aggregate aggregate, List<Integer> preferred) {
