@@ -11,6 +11,7 @@ import dev.mayfly.examples.NightlyJob;
 import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.sql.reference.RandomTables;
 import dev.mayfly.sql.reference.TestTable;
 import dev.mayfly.sql.reference.Tpch;
 import java.io.InputStream;
@@ -77,6 +78,17 @@ final class PlanShapeTest {
           .as("query %d", number)
           .isEqualTo(withOneRow.contains(number) ? List.of(Plan.JoinKind.LEFT) : List.of());
     }
+  }
+
+  @Test
+  void tablesThatMeetOnlyInAnOuterValueAreJoinedOnIt() throws Exception {
+    String query =
+        "SELECT k FROM t WHERE EXISTS (SELECT 1 FROM u, v WHERE u.k = t.k AND v.n = t.k)";
+    Plan plan = Sql.compile(TestTable.declare(RandomTables.of(1)) + query);
+    Catalog catalog = new Sized(Map.of("t/", 1L << 30, "u/", 1L << 30, "v/", 1L << 30));
+    assertThat(joins(Planner.plan(new Output(plan, "csv"), catalog)))
+        .hasSize(2)
+        .allMatch(join -> join.nullSafe().length > 0);
   }
 
   private static Object[] operators(TaskGraph.Stage stage) {

@@ -11,7 +11,9 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.sql.scalar.Scalars;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,11 +108,27 @@ final class Decorrelation {
 
   private Lifted restrict(Lifted input, Expr condition) {
     List<Expr> all = Exprs.conjuncts(Plans.inline(condition, input.outputs()));
-    return new Lifted(
-        Relations.filter(input.plan(), all.stream().filter(each -> !outer.areIn(each)).toList()),
-        concat(input.conditions(), all.stream().filter(outer::areIn).toList()),
-        input.outputs(),
-        false);
+    List<Expr> lifted = concat(input.conditions(), all.stream().filter(outer::areIn).toList());
+    List<Expr> staying =
+        concat(all.stream().filter(each -> !outer.areIn(each)).toList(), implied(lifted));
+    return new Lifted(Relations.filter(input.plan(), staying), lifted, input.outputs(), false);
+  }
+
+  /** Two values that equal one outer value equal each other, which may be a join's only key. */
+  private List<Expr> implied(List<Expr> conditions) {
+    Map<Expr, Expr> firstEqualTo = new HashMap<>();
+    List<Expr> implied = new ArrayList<>();
+    for (Expr condition : conditions) {
+      Expr inner = innerSide(condition);
+      if (inner != null) {
+        List<Expr> sides = Exprs.children(condition);
+        Expr first = firstEqualTo.putIfAbsent(sides.get(1 - sides.indexOf(inner)), inner);
+        if (first != null) {
+          implied.add(new Expr.Compare(Expr.Comparison.NOT_DISTINCT, first, inner));
+        }
+      }
+    }
+    return implied;
   }
 
   private Lifted innerJoin(Plan.Join join) {

@@ -10,6 +10,7 @@ import dev.mayfly.sql.scalar.Coercion;
 import dev.mayfly.sql.scalar.Scalars;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A plan to which subqueries are joined, one after another. It keeps its columns and gains more.
@@ -21,6 +22,9 @@ public final class Subqueries {
 
   private final OuterColumns outer;
   private Plan plan;
+
+  /** The plan before its first subquery, or null while it has none. */
+  private @Nullable Plan bare;
 
   public Subqueries(Plan plan, OuterColumns outer) {
     this.plan = plan;
@@ -45,9 +49,7 @@ public final class Subqueries {
     if (outer.readBy(rows).isEmpty()) {
       keep(wanted ? exists(rows) : new Expr.Not(exists(rows)));
     } else {
-      join(
-          new Decorrelation(plan, outer, rows).rows(rows),
-          wanted ? Plan.JoinKind.SEMI : Plan.JoinKind.ANTI);
+      join(decorrelation(rows).rows(rows), wanted ? Plan.JoinKind.SEMI : Plan.JoinKind.ANTI);
     }
   }
 
@@ -141,7 +143,15 @@ public final class Subqueries {
 
   /** Joins a subquery that has exactly one row, and returns that row. */
   private List<Expr> attach(Plan subquery) {
-    return join(new Decorrelation(plan, outer, subquery).lift(subquery), Plan.JoinKind.LEFT);
+    return join(decorrelation(subquery).lift(subquery), Plan.JoinKind.LEFT);
+  }
+
+  /** A domain may have values to spare, so it need not repeat the subqueries before this one. */
+  private Decorrelation decorrelation(Plan subquery) {
+    bare = bare == null ? plan : bare;
+    int width = bare.schema().size();
+    boolean bareHasAll = outer.readBy(subquery).stream().allMatch(column -> column < width);
+    return new Decorrelation(bareHasAll ? bare : plan, outer, subquery);
   }
 
   private List<Expr> join(Decorrelation.Lifted subquery, Plan.JoinKind kind) {
