@@ -47,7 +47,7 @@ is read.
 
 ## What it found
 
-No run broke a promise. All four mutations were reported, each by its promise:
+No run gave a wrong or partial result, or lost a job. One failed a healthy job (below). All four mutations were reported, each by its promise:
 
 | Taken out | First report | Also |
 |---|---|---|
@@ -69,6 +69,23 @@ dialled the paused leader again, which accepts the connection and holds the othe
 In the slow case the first commit also took 3.43 s, which points at the election and not the
 workers; it was not traced. One period was not tried. It would make every worker redial after a 1 s
 pause of the leader, which often causes no election.
+
+**Stalled storage was blamed on the task.** In `everything` on four MinIO processes, three tasks of
+one job each stood still for three 15 s lifetimes, while readers of other objects had answers at
+once. The job failed as one that cannot fit into a lifetime, which has three tries; a failure of
+storage has twenty. Why those tasks stood still was not found, and three more runs did not show it
+again. A lock left by the killed node is a guess. The misplaced blame was easy to reproduce, by
+pausing the bundled store for 38 s under an 8 s lifetime:
+
+| A worker that runs out of time blames storage | Jobs failed | Endings put down to storage |
+|---|---|---|
+| Never | 3 of 13 | 0 of 13 |
+| If it has waited a second with nothing moving | 1 of 11 | 11 of 19 |
+| **If one read or small write has been open for 250 ms** | 0 of 20, in two runs | 51 of 51 |
+
+The first fix missed writes that begin at the hand-off, as little as 0.7 s before the end. Large
+writes are left out, so that state that has outgrown a slow link still fails in three tries. The
+failure now names the key, which should identify the object if the MinIO case comes back.
 
 **A wrong check.** On two busy cores `failover` reported two restarted tasks. Both leases were
 granted just as all three members were being killed, and the hosts' logs show that neither attempt

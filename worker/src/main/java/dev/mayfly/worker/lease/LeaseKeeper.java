@@ -126,6 +126,11 @@ public final class LeaseKeeper {
     ifHeld(token, held -> held.progressed(phase, position, progress));
   }
 
+  /** Notes the key for which storage is keeping the attempt waiting, or null for none. */
+  public void stalledOn(long token, @Nullable String key) {
+    ifHeld(token, held -> held.stalledOn(key));
+  }
+
   /** An attempt is about to take its first step. */
   public void restored(long token, Duration now) {
     ifHeld(token, held -> held.restored(now));

@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One lease, from its grant until the scheduler has answered the message that ends it. */
 final class Tenure {
@@ -57,6 +58,7 @@ final class Tenure {
   private long progress;
   private Duration checkAt;
   private int stalledChecks;
+  private @Nullable String stalledKey;
 
   Tenure(
       Grant grant,
@@ -121,6 +123,10 @@ final class Tenure {
     phase = newPhase;
     position = newPosition;
     progress = newProgress;
+  }
+
+  void stalledOn(@Nullable String key) {
+    stalledKey = key;
   }
 
   Heartbeat.Builder describe() {
@@ -247,8 +253,7 @@ final class Tenure {
       handOff(now);
     }
     if (Times.reached(now, lifetime.lastWordAt())) {
-      retire(
-          Failure.Cause.OUT_OF_TIME,
+      runOutOfTime(
           "the last step and the checkpoint after it were not done "
               + Times.describe(now.minus(askedAt))
               + " after the hand-off began; "
@@ -299,11 +304,23 @@ final class Tenure {
       // No successor would do better, and a step or two for each lifetime would never end.
       String problem =
           "restoring took " + Times.describe(restoring) + " and left no time to work; ";
-      retire(Failure.Cause.OUT_OF_TIME, problem + circumstances(), now);
+      runOutOfTime(problem + circumstances(), now);
     } else if (stage == Stage.STEPPING) {
       release(now);
     } else {
       retire(Failure.Cause.RETURNED, "the worker's life ended before the first step", now);
+    }
+  }
+
+  /**
+   * A task has few tries to fit into a lifetime, and storage that stands still must not use them.
+   */
+  private void runOutOfTime(String problem, Duration now) {
+    if (stalledKey != null) {
+      retire(
+          Failure.Cause.STORAGE, "storage did not answer for " + stalledKey + ": " + problem, now);
+    } else {
+      retire(Failure.Cause.OUT_OF_TIME, problem, now);
     }
   }
 

@@ -102,6 +102,7 @@ final class Session implements Connection.Listener, Reports {
       if (run != null) {
         Attempt attempt = run.attempt();
         keeper.progressed(run.token(), attempt.phase(), attempt.position(), attempt.progress());
+        keeper.stalledOn(run.token(), attempt.stalledKey());
       }
       news.accept(now());
       if (keeper.nextTick().compareTo(wakeAt) < 0) {

@@ -2,15 +2,43 @@ package dev.mayfly.worker.task;
 
 import dev.mayfly.proto.Usage;
 import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Counts what an attempt does, and refuses more once it has ended. Thread-safe. */
 final class Activity {
+  /** Far over a healthy answer, and within the shortest margin of a hand-off. */
+  private static final Duration STALL = Duration.ofMillis(250);
+
+  private record Wait(String key, long sinceNanos) {}
+
   private final AtomicLong progress = new AtomicLong();
   private final AtomicLong steps = new AtomicLong();
   private final AtomicLong reads = new AtomicLong();
   private final AtomicLong writes = new AtomicLong();
+  private final Map<Thread, Wait> awaited = new ConcurrentHashMap<>();
   private volatile boolean ended;
+
+  /** This thread waits for storage to answer about a key, until it calls {@link #answered}. */
+  void awaits(String key) {
+    awaited.put(Thread.currentThread(), new Wait(key, System.nanoTime()));
+  }
+
+  void answered() {
+    awaited.remove(Thread.currentThread());
+  }
+
+  @Nullable String stalledKey() {
+    for (Wait wait : awaited.values()) {
+      if (System.nanoTime() - wait.sinceNanos() > STALL.toNanos()) {
+        return wait.key();
+      }
+    }
+    return null;
+  }
 
   void stepped() {
     steps.incrementAndGet();

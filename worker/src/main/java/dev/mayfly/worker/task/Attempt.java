@@ -213,6 +213,11 @@ public final class Attempt implements AutoCloseable {
     return activity.progress() + sandbox.store().sentBytes();
   }
 
+  /** The key of an object for which storage is keeping it waiting, if any. */
+  public @Nullable String stalledKey() {
+    return activity.stalledKey();
+  }
+
   /** Makes every later step, read and write fail. */
   public void abandon() {
     activity.end();

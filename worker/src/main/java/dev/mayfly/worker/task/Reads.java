@@ -84,11 +84,14 @@ final class Reads {
     }
     activity.read();
     Stream stream;
+    activity.awaits(range.key());
     try {
       stream =
           new Stream(range, store.read(range.key(), range.offset(), range.length(), range.etag()));
     } catch (IOException e) {
       throw blame(range, e);
+    } finally {
+      activity.answered();
     }
     open.add(stream);
     if (!range.checksum().equals(Checksum.NONE)) {
@@ -194,6 +197,7 @@ final class Reads {
     }
 
     private int fill(byte[] buffer, int offset, int length) throws IOException {
+      activity.awaits(range.key());
       try {
         int count = in.read(buffer, offset, length);
         if (count < 0) {
@@ -202,6 +206,8 @@ final class Reads {
         return count;
       } catch (IOException e) {
         throw blame(range, e);
+      } finally {
+        activity.answered();
       }
     }
 

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * bytes are queued. Thread-safe, though each writer belongs to one thread.
  */
 final class Writes {
+  private static final int SMALL_WRITE_BYTES = 256 << 10;
+
   /** An object up to this size is one request. A larger one streams in chunks of this size. */
   private static final int CHUNK = 8 * InputFile.BLOCK_BYTES;
 
@@ -271,11 +273,17 @@ final class Writes {
       try {
         activity.checkLive();
         activity.wrote();
+        // A large write may only look stalled, while a slow link drains the socket's buffer.
+        if (length <= SMALL_WRITE_BYTES) {
+          activity.awaits(key);
+        }
         transfer.run();
         activity.moved(length + 1L);
       } catch (IOException e) {
         abort();
         throw new CompletionException(new StorageException("write", key, e));
+      } finally {
+        activity.answered();
       }
     }
 

@@ -158,6 +158,24 @@ class LeaseKeeperTest {
   }
 
   @Test
+  void aStepThatStorageHoldsUpUntilTheCapIsStoragesFault() {
+    Rig rig = Rig.working(ofSeconds(20), 1);
+    rig.keeper.stalledOn(1, "in/a.csv");
+    rig.await(End.class);
+    assertThat(rig.failure().getCause()).isEqualTo(Cause.STORAGE);
+    assertThat(rig.failure().getMessage()).contains("in/a.csv");
+  }
+
+  @Test
+  void storageThatHasAnsweredIsNotBlamed() {
+    Rig rig = Rig.working(ofSeconds(20), 1);
+    rig.keeper.stalledOn(1, "in/a.csv");
+    rig.keeper.stalledOn(1, null);
+    rig.await(End.class);
+    assertThat(rig.failure().getCause()).isEqualTo(Cause.OUT_OF_TIME);
+  }
+
+  @Test
   void aRestoreThatFillsALifetimeFailsClearly() {
     Rig rig = new Rig(ofSeconds(20), 1).welcome();
     rig.grant(withState(300_000_000), 1);
