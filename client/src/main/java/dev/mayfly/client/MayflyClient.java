@@ -1,6 +1,5 @@
 package dev.mayfly.client;
 
-import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.files.Downloads;
 import dev.mayfly.client.files.JobLogs;
@@ -66,7 +65,7 @@ public final class MayflyClient implements AutoCloseable {
   }
 
   /** The bucket as planning sees it. */
-  public Catalog catalog() throws IOException {
+  public StoreCatalog catalog() throws IOException {
     return new StoreCatalog(store, api.cluster().slots());
   }
 
@@ -77,7 +76,7 @@ public final class MayflyClient implements AutoCloseable {
 
   /** Returns once the job is durable, or with the job that an earlier submit of its key made. */
   public JobStatus submit(Submission submission) throws IOException {
-    return submitter.submit(submission, catalog());
+    return submitter.submit(submission, catalog().publishingAt(submission.output()));
   }
 
   /** Frees the output paths of submits that are still uploading, for a process that is ending. */

@@ -35,19 +35,13 @@ public final class TableFiles {
   }
 
   /**
-   * Takes the files at a table's location, less markers, hidden files and empty ones.
+   * Takes the files at a table's location, less the empty ones.
    *
-   * @throws BadInputException if a file's name gives no format, or all files are markers
+   * @throws BadInputException if a file's name gives no format
    */
   public static TableFiles of(List<InputFile> listed) {
     List<InputFile> files = new ArrayList<>();
-    int root = commonFolder(listed);
-    boolean onlyHidden = !listed.isEmpty();
     for (InputFile file : listed) {
-      if (isHidden(file.key().substring(root))) {
-        continue;
-      }
-      onlyHidden = false;
       FileKind kind = FileKind.of(file.key());
       if (file.size() > 0) {
         files.add(file);
@@ -56,40 +50,7 @@ public final class TableFiles {
             file.key() + ": has no bytes, which a complete file of its format never does.");
       }
     }
-    if (onlyHidden) {
-      throw new BadInputException(
-          "The table has only markers and hidden files, such as %s. Names that start with _ or . are not data."
-              .formatted(listed.getFirst().key()));
-    }
     return new TableFiles(files);
-  }
-
-  /** The length of the folder that holds every file. Its own name hides nothing. */
-  private static int commonFolder(List<InputFile> files) {
-    String folder = files.isEmpty() ? "" : parent(files.getFirst().key());
-    for (InputFile file : files) {
-      while (!file.key().startsWith(folder)) {
-        folder = parent(folder.substring(0, folder.length() - 1));
-      }
-    }
-    return folder.length();
-  }
-
-  private static String parent(String key) {
-    return key.substring(0, key.lastIndexOf('/') + 1);
-  }
-
-  private static boolean isHidden(String path) {
-    if (path.isEmpty() || path.endsWith("/") || path.endsWith("_$folder$")) {
-      return true;
-    }
-    for (String name : path.split("/", -1)) {
-      // A folder such as _day=3 is a partition, and holds data.
-      if (name.startsWith(".") || (name.startsWith("_") && !name.contains("="))) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** The files that hold data, in order. */

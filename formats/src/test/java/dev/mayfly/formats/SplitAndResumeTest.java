@@ -127,8 +127,7 @@ class SplitAndResumeTest {
             MemoryTable.write(
                 OutputFormat.PARQUET,
                 table.format().declared(),
-                List.of(Row.of("11", null), Row.of("12", ""))))
-        .with("t/_SUCCESS", "");
+                List.of(Row.of("11", null), Row.of("12", ""))));
   }
 
   private static final List<Row> MIXED_ROWS =

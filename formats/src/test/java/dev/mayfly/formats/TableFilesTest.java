@@ -21,23 +21,6 @@ class TableFilesTest {
   }
 
   @Test
-  void markersAndHiddenFilesAreSkipped() {
-    TableFiles table =
-        of(
-            5,
-            "_in/.a.crc",
-            "_in/A.CSV",
-            "_in/_SUCCESS",
-            "_in/_day=1/b.csv",
-            "_in/_temporary/c.csv",
-            "_in/d/");
-    assertThat(table.files())
-        .extracting(InputFile::key)
-        .containsExactly("_in/A.CSV", "_in/_day=1/b.csv");
-    assertThatThrownBy(() -> of(5, "in/_SUCCESS")).hasMessageContaining("only markers");
-  }
-
-  @Test
   void anUnknownExtensionIsNamed() {
     assertThatThrownBy(() -> of(5, "in/a.csv", "in/notes.txt"))
         .isInstanceOf(BadInputException.class)

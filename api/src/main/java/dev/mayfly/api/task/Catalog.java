@@ -8,7 +8,8 @@ import java.util.List;
 public interface Catalog {
   /**
    * Pins the files at a location, in key order: one key, a key prefix or a glob. For a published
-   * output, they are the data files of its newest manifest.
+   * output, they are the data files of its newest manifest. Markers and hidden files, such as
+   * {@code _SUCCESS}, are left out.
    *
    * @throws BadInputException if there are none
    */

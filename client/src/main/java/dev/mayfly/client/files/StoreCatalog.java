@@ -9,6 +9,7 @@ import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.ManifestKey;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectInfo;
@@ -16,8 +17,10 @@ import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -29,11 +32,22 @@ import java.util.Set;
 public final class StoreCatalog implements Catalog {
   private final ObjectStore store;
   private final int slots;
+  private final Optional<String> output;
   private final CheckedInput inputs = new CheckedInput(this::readUnchecked);
 
   public StoreCatalog(ObjectStore store, int slots) {
+    this(store, slots, Optional.empty());
+  }
+
+  private StoreCatalog(ObjectStore store, int slots, Optional<String> output) {
     this.store = store;
     this.slots = slots;
+    this.output = output;
+  }
+
+  /** The catalog for a job with this output path. It refuses a table that the result would join. */
+  public StoreCatalog publishingAt(String path) {
+    return new StoreCatalog(store, slots, Optional.of(OutputPaths.normalise(path)));
   }
 
   @Override
@@ -42,25 +56,58 @@ public final class StoreCatalog implements Catalog {
     if (name.isEmpty()) {
       throw new BadInputException("an input's location cannot be empty; '**' names every file");
     }
-    List<ObjectInfo> found = literally(name);
-    if (found.isEmpty() && Glob.isGlob(name)) {
-      Glob glob = Glob.of(name);
-      found = files(glob.prefix()).stream().filter(file -> glob.matches(file.key())).toList();
+    List<ObjectInfo> listed = literally(name);
+    boolean isGlob = listed.isEmpty() && Glob.isGlob(name);
+    Location place = isGlob ? Location.glob(name) : Location.literal(name);
+    if (isGlob) {
+      listed =
+          files(place.spelled()).stream().filter(file -> place.matches().test(file.key())).toList();
     }
-    if (found.isEmpty()) {
+    if (listed.isEmpty()) {
       throw new BadInputException("there are no input files at '" + location + "'" + hint(name));
     }
+    List<ObjectInfo> found = listed.stream().filter(file -> place.takes(file.key())).toList();
+    if (found.isEmpty()) {
+      throw new BadInputException(
+          "'%s' has only markers and hidden files, such as %s; names that start with _ or . are not data"
+              .formatted(location, listed.getFirst().key()));
+    }
+    output.ifPresent(path -> requireOutside(path, name, place, found));
+    return pinAll(found, name);
+  }
+
+  /** Otherwise each run would count the last run's rows too. Only an output may replace itself. */
+  private static void requireOutside(
+      String output, String name, Location place, List<ObjectInfo> found) {
+    boolean replacesItself =
+        (name.equals(output) || name.equals(output + "/"))
+            && found.stream().allMatch(file -> ManifestKey.parse(output, file.key()).isPresent());
+    if (!replacesItself && place.takes(new ManifestKey(output, 1, "next").toString())) {
+      throw new BadInputException(
+          "the output path '%s' is inside the input '%s', so the result would become part of that table; publish it elsewhere"
+              .formatted(output, name));
+    }
+  }
+
+  private List<InputFile> pinAll(List<ObjectInfo> found, String name) throws IOException {
     List<InputFile> pinned = new ArrayList<>();
     Set<String> outputs = new HashSet<>();
+    Map<String, String> strayByFolder = new HashMap<>();
     for (ObjectInfo object : found) {
       String folder = object.key().substring(0, Math.max(0, object.key().lastIndexOf('/')));
       Optional<ManifestKey> manifest = ManifestKey.parse(folder, object.key());
       if (manifest.isEmpty()) {
         pinned.add(pin(object));
+        strayByFolder.putIfAbsent(folder, object.key());
       } else if (object.key().equals(name)) {
         pinned.addAll(dataFiles(new Manifests(store).read(manifest.get())));
       } else if (outputs.add(folder)) {
         pinned.addAll(dataFiles(Downloads.newest(store, folder)));
+      }
+      if (outputs.contains(folder) && strayByFolder.containsKey(folder)) {
+        throw new BadInputException(
+            "'%s' holds both a published output and other files, such as %s; write '%1$s/manifest-*' for the output, or a glob such as '%1$s/*.csv' for the files"
+                .formatted(folder, strayByFolder.get(folder)));
       }
     }
     return pinned;
@@ -105,7 +152,9 @@ public final class StoreCatalog implements Catalog {
   }
 
   private String hint(String name) throws IOException {
-    return files(name).isEmpty() ? "" : "; for the names that start so, write '" + name + "*'";
+    return files(name).isEmpty()
+        ? "; a location is a key in the cluster's bucket, where 'mayfly put' stores local files"
+        : "; for the names that start so, write '" + name + "*'";
   }
 
   private List<InputFile> dataFiles(Manifest manifest) throws IOException {

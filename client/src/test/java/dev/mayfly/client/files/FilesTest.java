@@ -67,6 +67,50 @@ class FilesTest {
   }
 
   @Test
+  void namesAreHiddenOnlyBelowWhatTheLocationSpells() throws IOException {
+    put("_in/.a.crc", "_in/a_b.csv", "_in/_SUCCESS", "_in/_day=1/b.csv", "_in/d_$folder$");
+    put("_in/_temporary/0/c.csv", "unfinished/_temporary/0/c.csv");
+    for (String location : List.of("_in", "_in/", "_in/*", "_i*")) {
+      assertThat(resolve(location)).containsExactly("_in/_day=1/b.csv", "_in/a_b.csv");
+    }
+    assertThat(resolve("_in/_temporary")).containsExactly("_in/_temporary/0/c.csv");
+    assertThatThrownBy(() -> resolve("unfinished")).hasMessageContaining("only markers");
+  }
+
+  @Test
+  void aFolderIsEitherAnOutputOrFiles() throws IOException {
+    List<String> published = keys(publish(1, "a"));
+    put("results/daily/x.csv");
+    assertThatThrownBy(() -> resolve("results/daily")).hasMessageContaining("holds both");
+    assertThat(resolve("results/daily/manifest-*")).isEqualTo(published);
+    assertThat(resolve("results/daily/*.csv")).containsExactly("results/daily/x.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "logs, logs, false",
+    "logs/, /logs/clean/, false",
+    "results/*, results/total, false",
+    "results, results/daily, false",
+    "results/daily, results/daily/more, false",
+    "results/daily/, results/daily, true",
+    "logs, logs2, true",
+    "logs, logs/_clean, true",
+    "logs/*.csv, logs/clean, true"
+  })
+  void aResultMayNotJoinItsOwnInput(String location, String output, boolean allowed)
+      throws IOException {
+    publish(1, "a");
+    put("logs/a.csv");
+    StoreCatalog catalog = new StoreCatalog(store, 1).publishingAt(output);
+    if (allowed) {
+      assertThat(catalog.resolve(location)).hasSize(1);
+    } else {
+      assertThatThrownBy(() -> catalog.resolve(location)).hasMessageContaining("inside the input");
+    }
+  }
+
+  @Test
   void downloadsInOrderAndNeverMixesTwoResults() throws IOException {
     Manifest manifest = publish(1, "b", "a");
     List<Path> files = Downloads.download(store, manifest, scratch.resolve("new/out"));

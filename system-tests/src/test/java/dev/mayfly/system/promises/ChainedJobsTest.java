@@ -56,6 +56,21 @@ class ChainedJobsTest {
     }
   }
 
+  @Test
+  void aTableOfFilesAndOutputsHasTheRowsOfBoth() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      cluster.store().put("days/1/a.csv", "n\n1\n".getBytes(UTF_8));
+      sql(cluster, "(n INT) LOCATION 'days/1'; SELECT n + 1 AS n FROM t", "days/2")
+          .assertSucceeded();
+      String both = "(n INT) LOCATION 'days'; SELECT n FROM t ORDER BY n";
+
+      sql(cluster, both, "all").assertSucceeded();
+
+      assertThat(cluster.lines("all")).containsExactly("n", "1", "2");
+      sql(cluster, both, "days/all").assertFailedWith("inside the input 'days'");
+    }
+  }
+
   private Command sql(TestCluster cluster, String text, String output) throws Exception {
     Path query = Files.writeString(folder.resolve("query.sql"), "CREATE EXTERNAL TABLE t " + text);
     return Command.run(cluster.folder(), "sql", query, "--output", output);
