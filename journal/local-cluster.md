@@ -34,6 +34,14 @@ Separate processes never became ready in a folder with a space in its path, whil
 in a plain one took 6 s. My first guess, that the nodes spelled the list of folders differently, was
 a real race but not the cause. Such a path is now refused at once.
 
+## Building under a running cluster
+
+The script rebuilt whenever a source had changed, which replaced JARs that running JVMs had open. The
+manual only warned of it. One option was a copy of the programs for each cluster. That also survives
+`mvn clean`, but a newer command would then plan jobs for older workers. So the script keeps the
+last build while any node runs from it, which it reads from the processes' arguments, since a cluster
+folder can be anywhere. Only this was built. Running Maven by hand can still replace the JARs.
+
 ## A failed first start
 
 At first the folder's shape was recorded before the nodes started, so `up --faults nonsense` followed

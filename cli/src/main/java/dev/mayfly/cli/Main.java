@@ -36,6 +36,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The {@code mayfly} command. */
 @Command(
@@ -140,8 +141,21 @@ public final class Main {
 
   private static int badUsage(Terminal terminal, ParameterException failure) {
     String command = failure.getCommandLine().getCommandSpec().qualifiedName();
-    terminal.note(command + ": " + failure.getMessage() + "; see '" + command + " --help'");
+    terminal.note(command + ": " + describe(failure) + "; see '" + command + " --help'");
     return BAD_USAGE;
+  }
+
+  private static String describe(ParameterException failure) {
+    if (!(failure instanceof UnmatchedArgumentException unmatched)) {
+      return String.valueOf(failure.getMessage());
+    }
+    String word = unmatched.getUnmatched().getFirst();
+    if (unmatched.isUnknownOption()) {
+      return "there is no option '" + word + "'";
+    }
+    return failure.getCommandLine().getSubcommands().isEmpty()
+        ? "'" + word + "' is one argument too many"
+        : "there is no command '" + word + "'";
   }
 
   private static int failed(Terminal terminal, Throwable failure) {

@@ -42,7 +42,8 @@ public abstract class Subcommand implements Callable<Integer> {
     return new SchedulerApi(profile(), WaitLimits.BRIEF, terminal()::note);
   }
 
-  private Profile profile() throws IOException {
+  /** The way to reach the cluster, which must not have been shut down. */
+  protected final Profile profile() throws IOException {
     if (LocalCluster.isShutDown(folder())) {
       throw new IOException("the cluster in " + folder() + " is down; start it with 'mayfly up'");
     }

@@ -65,6 +65,10 @@ class CommandLineIT {
   @Test
   void mistakesGetOneLineThatNamesThem() throws Exception {
     assertThat(mayfly.refused("put", "absent", "x")).contains("absent does not exist");
+    assertThat(mayfly.refused("sqll", "x")).contains("no command 'sqll'");
+    assertThat(mayfly.refused("sql", "x", "--ouput", "y")).contains("no option '--ouput'");
+    assertThat(mayfly.refused("put", "a", "b", "c")).contains("'c' is one argument too many");
+    assertThat(mayfly.ok("help", "sql")).contains("--format");
     assertThat(mayfly.refused("status", "nope")).contains("nope");
     assertThat(mayfly.refused("start", "nope")).contains("scheduler-1");
     assertThat(mayfly.refused("--cluster", "none", "jobs")).contains("no cluster in none");
@@ -104,6 +108,7 @@ class CommandLineIT {
     mayfly.ok("down");
     assertThat(processesIn(mayfly.folder())).isEmpty();
     assertThat(mayfly.refused("jobs")).contains("is down");
+    assertThat(mayfly.refused("doctor")).contains("is down");
     JsonNode after = mayfly.json("up", "--workers", "2", "--json");
     assertThat(after.findValues("address")).hasSize(6).isEqualTo(before.findValues("address"));
     assertThat(mayfly.json("status", job, "--json").get("state").asString()).isEqualTo("SUCCEEDED");

@@ -44,7 +44,7 @@ public final class DoctorCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     Duration limit = Durations.parse(timeout);
-    Profile profile = Profile.read(folder());
+    Profile profile = profile();
     Optional<LocalCluster> local = LocalCluster.find(folder());
     if (local.isPresent()) {
       for (NodeStatus node : local.get().nodes()) {

@@ -1,0 +1,85 @@
+package dev.mayfly.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.cluster.Installation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When the script builds, in a checkout of empty files whose Maven and JDK only say they ran. */
+class ScriptTest {
+  private static final String BUILDS = "mayfly: building";
+
+  @TempDir Path home;
+
+  @Test
+  void aChangeIsBuiltUnlessThatWouldReplaceARunningNodesJars() throws Exception {
+    layOut();
+    edit("a-users-project", Instant.now().plusSeconds(60));
+    assertThat(run()).doesNotContain(BUILDS);
+    Process node =
+        new ProcessBuilder("bash", "-c", "read -r", "-jar", jar("scheduler") + "").start();
+    try {
+      edit("examples", Instant.now());
+      assertThat(run()).contains(BUILDS);
+      edit("scheduler", Instant.now().plusSeconds(60));
+      assertThat(run()).contains("not rebuilding").doesNotContain(BUILDS);
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+    assertThat(run()).contains(BUILDS);
+  }
+
+  private void layOut() throws IOException {
+    home = home.toRealPath();
+    Path script = Installation.find().home().resolve("mayfly");
+    Files.copy(script, home.resolve("mayfly"), StandardCopyOption.COPY_ATTRIBUTES);
+    program("scripts/java-home", "echo '" + home + "'");
+    program("bin/java", "true");
+    program("bin/mvn", "true");
+    List<String> modules = List.of("cli", "scheduler", "examples");
+    Files.write(
+        home.resolve("pom.xml"), modules.stream().map("  <module>%s</module>"::formatted).toList());
+    for (String module : modules) {
+      write(home.resolve(module).resolve("pom.xml"), "");
+      edit(module, Instant.EPOCH);
+    }
+    for (String module : modules) {
+      write(jar(module), "");
+    }
+  }
+
+  private String run() throws Exception {
+    String path = "PATH=" + home.resolve("bin") + ":" + System.getenv("PATH");
+    Shell.Result result =
+        new Shell(Path.of("env"), home).run("MAYFLY_SKIP_BUILD=", path, "./mayfly", "jobs");
+    assertThat(result.status()).as(result.err()).isZero();
+    return result.err();
+  }
+
+  private Path jar(String module) {
+    return home.resolve("%s/target/mayfly-%1$s-%s.jar".formatted(module, Installation.VERSION));
+  }
+
+  private void edit(String module, Instant time) throws IOException {
+    Path source = write(home.resolve(module).resolve("src/main/A.java"), "");
+    Files.setLastModifiedTime(source, FileTime.from(time));
+  }
+
+  private void program(String name, String body) throws IOException {
+    assertThat(write(home.resolve(name), "#!/bin/sh\n" + body).toFile().setExecutable(true))
+        .isTrue();
+  }
+
+  private static Path write(Path file, String text) throws IOException {
+    Files.createDirectories(file.getParent());
+    return Files.writeString(file, text);
+  }
+}
