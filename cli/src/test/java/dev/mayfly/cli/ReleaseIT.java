@@ -10,7 +10,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReleaseIT {
   @Test
-  void theArchiveRunsTheMainJobOutsideTheCheckoutOverTls(@TempDir Path scratch) throws Exception {
+  void theArchiveRunsTheMainJobAndAUsersOwnOutsideTheCheckoutOverTls(@TempDir Path scratch)
+      throws Exception {
     Path folder = Files.createDirectory(scratch.resolve("with space"));
     String archive =
         new Shell(Installation.find().home().resolve("scripts/release"), folder).ok(folder + "");
@@ -27,6 +28,14 @@ class ReleaseIT {
       String jar = release.jar("examples").toString();
       mayfly.ok("submit", jar, Shell.NIGHTLY, "--output=out", "data/clicks", "data/billing.csv");
       mayfly.expectNightlyResult("out");
+
+      Path built = FirstJavaJob.build(release.home(), folder);
+      Files.writeString(folder.resolve("sales.csv"), "city,amount\nOslo,1\nLima,4\n,9\nOslo,2\n");
+      mayfly.ok("put", "sales.csv", "sales");
+      mayfly.ok("submit", built.toString(), "acme.Totals", "--output", "java", "--", "sales");
+      mayfly.ok("get", "java", "got");
+      assertThat(folder.resolve("got/part-00000.csv"))
+          .hasContent("city,total\nLima,4.00\nOslo,3.00\n");
     } finally {
       mayfly.ok("down");
     }
