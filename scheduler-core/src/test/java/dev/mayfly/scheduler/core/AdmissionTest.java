@@ -7,14 +7,21 @@ import static dev.mayfly.scheduler.core.Rig.refusalOf;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
@@ -85,6 +92,22 @@ class AdmissionTest {
     rig.reserve(ANA, "fourth");
     assertThat(refusalOf(rig.reserve(ANA, "fifth")).reason()).isEqualTo(Reason.OVERLOADED);
     idOf(rig.reserve(BO, "fifth"));
+  }
+
+  @Test
+  void largePlansWaitUntilOthersHaveEnded() {
+    Blob payload =
+        Blob.newBuilder().setInline(ByteString.copyFrom(new byte[Limits.INLINE_BLOB])).build();
+    StageSpec.Builder large =
+        stage(0)
+            .addAllTasks(
+                Collections.nCopies(750, TaskSpec.newBuilder().setPayload(payload).build()));
+    List<String> running =
+        Stream.of(ANA, ANA, ANA, BO, BO).map(who -> rig.submit(who, large)).toList();
+    String sixth = idOf(rig.reserve(BO, "sixth"));
+    assertThat(refusalOf(rig.plan(BO, sixth, large)).reason()).isEqualTo(Reason.OVERLOADED);
+    rig.request(number -> new Event.Cancel(number, ANA, running.getFirst()));
+    idOf(rig.plan(BO, sixth, large));
   }
 
   @Test

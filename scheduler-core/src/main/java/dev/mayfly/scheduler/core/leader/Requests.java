@@ -23,6 +23,9 @@ import java.util.function.Function;
 final class Requests {
   private static final int JOB_ID_BYTES = 10;
 
+  /** Inline payloads live in every member's heap, and once more while a snapshot is written. */
+  private static final long MAX_PLAN_BYTES = 128L << 20;
+
   private final Term term;
   private final Function<Job, JobStatus> report;
 
@@ -66,7 +69,8 @@ final class Requests {
                     .setJob(request.job())
                     .setAnalyst(request.caller().analyst())
                     .setSpec(request.spec())
-                    .setMaxTasks(term.settings.maxTasks())));
+                    .setMaxTasks(term.settings.maxTasks())
+                    .setMaxPlanBytes(MAX_PLAN_BYTES)));
   }
 
   void cancel(Event.Cancel request) {

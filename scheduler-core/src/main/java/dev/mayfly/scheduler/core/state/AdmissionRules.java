@@ -144,6 +144,13 @@ final class AdmissionRules {
           "the cluster holds %s tasks, and %s more would pass its limit of %s"
               .formatted(held, tasks, request.getMaxTasks()));
     }
+    long heldBytes = state.activeJobs().stream().mapToLong(other -> other.planBytes).sum();
+    if (heldBytes + request.getSpec().getSerializedSize() > request.getMaxPlanBytes()) {
+      return overloaded(
+          "the plans of running jobs fill "
+              + (heldBytes >> 20)
+              + " MiB, and this one would pass the limit");
+    }
     start(job, request.getSpec(), at);
     return Verdict.done(job);
   }
@@ -151,6 +158,7 @@ final class AdmissionRules {
   private void start(Job job, JobSpec spec, long at) {
     job.state = JobState.RUNNING;
     job.submittedAtMs = at;
+    job.planBytes = spec.getSerializedSize();
     job.spec = spec.toBuilder().clearStages().build();
     for (StageSpec stageSpec : spec.getStagesList()) {
       Stage stage = new Stage(job, job.stages.size(), stageSpec);

@@ -28,6 +28,7 @@ public final class Job {
   long submittedAtMs;
   long endedAtMs;
   JobSpec spec = JobSpec.getDefaultInstance();
+  long planBytes;
   int epoch;
   Seal seal = Seal.getDefaultInstance();
   @Nullable JobFailure failure;

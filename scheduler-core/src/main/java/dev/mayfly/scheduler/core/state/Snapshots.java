@@ -86,6 +86,7 @@ public final class Snapshots {
             .setSubmittedAtMs(job.submittedAtMs)
             .setEndedAtMs(job.endedAtMs)
             .setSpec(job.spec)
+            .setPlanBytes(job.planBytes)
             .setEpoch(job.epoch)
             .setSeal(job.seal)
             .addAllFiles(job.files)
@@ -112,6 +113,7 @@ public final class Snapshots {
     job.submittedAtMs = saved.getSubmittedAtMs();
     job.endedAtMs = saved.getEndedAtMs();
     job.spec = saved.getSpec();
+    job.planBytes = saved.getPlanBytes();
     job.epoch = saved.getEpoch();
     job.seal = saved.getSeal();
     job.files = saved.getFilesList();
