@@ -59,7 +59,7 @@ machine). The command's training run therefore compiles and plans a query.
 ## Random queries
 
 16,000 seeded queries ran against DuckDB 2.0 while the code settled, and 3,000 of them on its last
-version. DuckDB had an internal error on about 1 in 700. None showed a wrong answer of ours.
+version. DuckDB had an internal error on about 1 in 900. None showed a wrong answer of ours.
 
 - Three differed because DuckDB drops fractions where a `DECIMAL(38,0)` meets a `DECIMAL(9,2)`. The
   generator now narrows sums of decimals.
