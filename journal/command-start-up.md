@@ -12,7 +12,7 @@ was 0.3 s.
 - The command has an AOT cache. It is trained by running the everyday commands against a small
   server with fixed answers, since a real cluster would take longer and need ports and secrets.
 
-All figures are wall time for `./mayfly jobs` on a 32-core machine that other builds were using, so
+All figures are wall time for `./mayfly jobs` on a busy 32-core machine, so
 they compare only roughly.
 
 | | Seconds |

@@ -19,8 +19,8 @@ heartbeats were in a queue while the deadline passed.
 The third. A tick is handled after every heartbeat that arrived before it, and the driver never
 queues a second tick, so a backlog, a pause and a long snapshot are all the same case: one tick that
 counts for 250 ms. The core needs no timestamps from other threads, which also keeps it simple to
-simulate. The design's "note the time of contact on the network thread" is met by queue order
-instead. The network thread still acknowledges heartbeats, so that workers do not redial a leader
+simulate. Queue order does the work of noting each contact's time on the network
+thread. The network thread still acknowledges heartbeats, so that workers do not redial a leader
 whose loop is merely busy.
 
 Its cost is the right one: an overloaded scheduler is slow to reissue work, which adds no load.

@@ -31,7 +31,7 @@ reconfiguration, so it works without a quorum, which is when operators need it.
 
 ## Measured
 
-Three processes on loopback, on a 32-core machine shared with other builds (load 10 to 20), 1,000
+Three processes on loopback, on a busy 32-core machine (load 10 to 20), 1,000
 bytes an entry, one run:
 
 | | |

@@ -41,6 +41,9 @@ the system does not promise:
 On two shared cores, a sixth failed in the fixture: it asked a scheduler that had just started for its
 status once, with a short timeout. It now asks until it gets an answer.
 
+The first correction, and the dial with the wrong secret, at first waited only for a count of refusals
+to rise. Both now require the log to hold that very commit as refused, by its token and kind.
+
 ## Can they fail?
 
 In a scratch copy I took out the lease check on commits, and let finished consumers keep their results
