@@ -41,7 +41,8 @@ public final class Closures {
   }
 
   /** Serializes an object, and tells {@code classes} of each class that its reader will need. */
-  public static byte[] serialize(@Nullable Object value, String what, Consumer<Class<?>> classes) throws IOException {
+  public static byte[] serialize(@Nullable Object value, String what, Consumer<Class<?>> classes)
+      throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     Tracing out = new Tracing(bytes, classes);
     try (out) {
