@@ -36,8 +36,8 @@ time of all of a worker's threads, 1.5 s after its launch, averaged over 8 worke
   it. An existing test forbids that, so the copy stayed.
 
 What is left is the dial, the job's JAR and deserializing the task. When workers have a core each,
-that is about 50 ms. When they share cores it is a ratio of 1.3, so a single machine that is short of
-CPU sits just above the goal.
+that should add about 50 ms, which was not measured. When they share cores it is a ratio, and the
+goal is missed: five storms of 1,000 on a quiet machine took 1.28 to 1.51 times their floor.
 
 ## Starting 1,000 JVMs at once starved everything else
 
@@ -46,10 +46,19 @@ took between 250 and 500 ms at p99. The host agent, the schedulers and every run
 waiting behind the starting JVMs. On Lambda none of them share a core.
 
 A host can now limit how many processes start up at once, and the benchmark sets one a core, for the
-floor too. With 1,000 workers, p99 was then between 50 and 100 ms. This spreads the dial-backs over
+floor too. With 1,000 workers on a quiet machine, p99 was then under 25 ms, against 100 to 250 ms
+without the limit. This spreads the dial-backs over
 the whole start-up, so the burst is tested elsewhere: `bench scheduler` has 18,000 dial in within
 5 s, and `--starts-at-once 0` gives the old behaviour. It is not the hosts' default, so that other
 benchmarks stay comparable with their baseline.
+
+Without the limit, the platform's times also bunched together, as if the host's loop were seconds
+behind. The memory check was the first suspect, but it already ran elsewhere. The loop did start a
+thread for each worker's output, and starting a thread waits until it has run. That now happens off
+the loop. The unlimited storm went from 2.0 to 1.7 times its floor, but the second run had a quieter
+machine, so the gain is not established. One early unlimited storm on a busy machine took three
+times its floor, and some of its tasks were never a worker's first. Its report was lost, and it did
+not recur.
 
 ## The first invocations are slow
 
