@@ -201,7 +201,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     return Optional.of(new ObjectInfo(key, reply.contentLength(), reply.header("etag")));
   }
 
-  private static S3Request listing(String prefix) {
+  static S3Request listing(String prefix) {
     return underPrefix(prefix).parameter("list-type", "2");
   }
 
@@ -217,11 +217,11 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     return Xml.required(page, "IsTruncated").equals("true");
   }
 
-  private static boolean isUrlEncoded(String page) {
+  static boolean isUrlEncoded(String page) {
     return Xml.text(page, "EncodingType").equals("url");
   }
 
-  private static String key(String xml, String element, boolean encoded) throws IOException {
+  static String key(String xml, String element, boolean encoded) throws IOException {
     String key = Xml.required(xml, element);
     return encoded ? UrlText.decode(key) : key;
   }

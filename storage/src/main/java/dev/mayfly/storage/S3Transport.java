@@ -72,9 +72,9 @@ final class S3Transport {
   }
 
   private Answer send(S3Request request, Retries retries, boolean streamed) throws IOException {
-    List<Endpoint> refusers = new ArrayList<>();
+    Endpoint refuser = null;
     while (true) {
-      Endpoint endpoint = choose(refusers);
+      Endpoint endpoint = choose(refuser);
       SSLContext context = endpoint.isSecure() ? tls() : null;
       try {
         Reply reply = exchange(endpoint, context, request, retries.stallMillis());
@@ -84,10 +84,12 @@ final class S3Transport {
       } catch (S3Exception e) {
         if (e.isPassing()) {
           retries.afterFailure(endpoint, e);
-        } else if (e.status() == 404 && refusers.size() < endpoints.size() / 2) {
-          // "Missing" makes the scheduler redo committed work, so it takes a majority. While MinIO
-          // heals, up to half of its nodes lack an object, and those may deny that it exists.
-          refusers.add(endpoint);
+        } else if (e.status() == 404 && refuser == null && endpoints.size() > 1) {
+          // "Missing" makes the scheduler redo committed work, so one node's word is not enough.
+          refuser = endpoint;
+        } else if (e.is("NoSuchKey") && endpoints.size() > 1 && isListed(request.key)) {
+          // MinIO may deny an object that half of its nodes lack until it has healed, yet lists it.
+          retries.afterFailure(endpoint, e);
         } else {
           throw e;
         }
@@ -95,6 +97,16 @@ final class S3Transport {
         retries.afterFailure(endpoint, e);
       }
     }
+  }
+
+  private boolean isListed(String key) throws IOException {
+    String page = call(S3Store.listing(key).parameter("max-keys", "1")).text();
+    for (String entry : Xml.all(page, "Contents")) {
+      if (S3Store.key(entry, "Key", S3Store.isUrlEncoded(page)).equals(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Answer interpret(S3Request request, Reply reply, boolean streamed) throws IOException {
@@ -123,14 +135,14 @@ final class S3Transport {
   }
 
   /** The next endpoint in turn that is in good standing, or else the one that will be first. */
-  private Endpoint choose(List<Endpoint> unwanted) {
+  private Endpoint choose(@Nullable Endpoint unwanted) {
     Endpoint best = endpoints.getFirst();
     long bestWait = Long.MAX_VALUE;
     int first = Math.floorMod(turn.getAndIncrement(), endpoints.size());
     for (int i = 0; i < endpoints.size() && bestWait > 0; i++) {
       Endpoint candidate = endpoints.get((first + i) % endpoints.size());
       // Asking the same node twice is better than waiting for one that is down.
-      long wait = candidate.avoidForNanos() + (unwanted.contains(candidate) ? 1 : 0);
+      long wait = candidate.avoidForNanos() + (candidate.equals(unwanted) ? 1 : 0);
       if (wait < bestWait) {
         best = candidate;
         bestWait = wait;

@@ -71,16 +71,19 @@ class MisbehavingServerTest {
   }
 
   @Test
-  void anObjectIsMissingOnlyIfAMajorityOfEndpointsSaysSo() throws IOException {
+  void anObjectThatEndpointsDenyIsMissingOnlyIfItIsNotListed() throws IOException {
     int port = server.getAddress().getPort();
     Scripted missing = new Scripted(404, "<Error><Code>NoSuchKey</Code></Error>");
+    String listing = "<ListBucketResult><Contents><Key>%s</Key></Contents></ListBucketResult>";
     try (var spread = client(Duration.ofSeconds(10), port, port, port, port)) {
-      script.addAll(List.of(missing, missing, new Scripted(200, OBJECT)));
+      script.addAll(List.of(missing, missing));
+      ok(listing.formatted("k"), OBJECT);
       assertThat(spread.get("k")).asString(UTF_8).isEqualTo(OBJECT);
 
-      script.addAll(List.of(missing, missing, missing));
+      script.addAll(List.of(missing, missing));
+      ok(listing.formatted("k2"));
       assertThatThrownBy(() -> spread.get("k")).isInstanceOf(NoSuchObjectException.class);
-      assertThat(seen).hasSize(6);
+      assertThat(seen).hasSize(7);
     }
   }
 
