@@ -156,6 +156,17 @@ class FleetTest {
   }
 
   @Test
+  void noTaskMovesWhileMuchOfTheFleetIsSlow() {
+    rig.submit(ANA, stage(30));
+    List<ScriptedWorker> workers = dial(10);
+    // Five have not got going, so the three fast ones set the median.
+    workers.subList(0, 3).forEach(worker -> worker.positionsPerBeat = 10);
+    workers.subList(3, 5).forEach(worker -> worker.positionsPerBeat = 1);
+    rig.passSeconds(6);
+    assertThat(askedToYield(workers)).isEmpty();
+  }
+
+  @Test
   void lastTaskInTheQueueIsSplitBeforeItStarts() {
     String job = rig.submit(ANA, stage(11).setMinSplit(5));
     List<ScriptedWorker> workers = dial(10);

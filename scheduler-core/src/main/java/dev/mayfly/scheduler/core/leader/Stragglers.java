@@ -72,7 +72,8 @@ final class Stragglers {
     }
     StagePace pace = pace(stage);
     pace.update(running.stream().map(Running::attempt));
-    running.forEach(each -> moveIfSlow(each, pace, spare > 0));
+    boolean fewAreSlow = slow(running, pace) <= Math.max(spare, Math.ceilDiv(running.size(), 4));
+    running.forEach(each -> moveIfSlow(each, pace, spare > 0, fewAreSlow));
     boolean splittable = stage.spec().getMinSplit() > 0;
     if (splittable && spare > 0) {
       splitter.splitRunning(running, spare);
@@ -85,7 +86,20 @@ final class Stragglers {
     }
   }
 
-  private void moveIfSlow(Running running, StagePace pace, boolean slotsAreSpare) {
+  /**
+   * How many attempts crawl or have yet to move. If many do, the fleet is short of something, and
+   * replacing their workers would only add cold starts.
+   */
+  private long slow(List<Running> running, StagePace pace) {
+    return running.stream()
+        .map(Running::attempt)
+        .filter(each -> term.since(each.startedAtMs) >= WATCH_MS)
+        .filter(each -> each.weightedSpeed() < CRAWL * pace.medianSpeed())
+        .count();
+  }
+
+  private void moveIfSlow(
+      Running running, StagePace pace, boolean slotsAreSpare, boolean fewAreSlow) {
     LiveAttempt attempt = running.attempt();
     Task task = attempt.lease.task();
     if (moves.getOrDefault(task, 0) >= MOST_MOVES) {
@@ -99,7 +113,7 @@ final class Stragglers {
           running,
           Ending.EXPIRED,
           "the worker was silent for half a lease at the end of its stage");
-    } else if (attempt.settled() && crawling(attempt, pace)) {
+    } else if (fewAreSlow && attempt.settled() && crawling(attempt, pace)) {
       moves.merge(task, 1, Integer::sum);
       running.proxy().retiring = true;
       running.proxy().requestYield();
