@@ -28,6 +28,7 @@ final class RandomQueries {
           Kind.DATE,
           Kind.TIME);
 
+  private final boolean forDuckDb;
   private final Random random;
   private final RandomExpressions expressions;
   private final List<String> tables =
@@ -37,7 +38,9 @@ final class RandomQueries {
   /** How many more subqueries and derived tables the query may have. */
   private int nestings = 4;
 
-  RandomQueries(long seed) {
+  /** Both versions of a seed's query have the same answer; DuckDB's has more casts. */
+  RandomQueries(long seed, boolean forDuckDb) {
+    this.forDuckDb = forDuckDb;
     random = new Random(new SplittableRandom(seed).nextLong());
     expressions = new RandomExpressions(random);
   }
@@ -243,7 +246,7 @@ final class RandomQueries {
     // DuckDB's sums are as wide as its types go, and it drops fractions that meet such a type.
     return switch (kind) {
       case WHOLE -> counts ? call : "CAST(" + call + " AS BIGINT)";
-      case DECIMAL -> "CAST(" + call + " AS DECIMAL(18,2))";
+      case DECIMAL -> forDuckDb ? "CAST(" + call + " AS DECIMAL(18,2))" : call;
       default -> call;
     };
   }

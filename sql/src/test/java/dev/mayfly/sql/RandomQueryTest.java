@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Seeded random queries against DuckDB. {@code -Dmayfly.queries=N} runs more of them. */
 final class RandomQueryTest {
   private static final int FIRST = Integer.getInteger("mayfly.firstQuery", 0);
-  private static final int QUERIES = Integer.getInteger("mayfly.queries", 200);
+  private static final int QUERIES = Integer.getInteger("mayfly.queries", 300);
   private static final int QUERIES_PER_DATA_SET = 100;
 
   @Test
@@ -26,11 +26,15 @@ final class RandomQueryTest {
     for (int start = FIRST; start < FIRST + QUERIES; start += QUERIES_PER_DATA_SET) {
       try (Engines engines = new Engines(RandomTables.of(start))) {
         for (int seed = start; seed < start + QUERIES_PER_DATA_SET; seed++) {
-          String query = new RandomQueries(seed).query();
+          String query = new RandomQueries(seed, false).query();
           try {
             JobOutput output =
-                engines.assertAgree(
-                    query, false, seed % 2 == 0 ? new Tuning(1000, 3) : Tuning.AUTOMATIC, seed);
+                engines.assertAnswer(
+                    query,
+                    engines.duck.query(new RandomQueries(seed, true).query()),
+                    false,
+                    seed % 2 == 0 ? new Tuning(1000, 3) : Tuning.AUTOMATIC,
+                    seed);
             withRows += output.rows() > 0 ? 1 : 0;
             resumes += output.faults().resumes();
           } catch (SQLException e) {

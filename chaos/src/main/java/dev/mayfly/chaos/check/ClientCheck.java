@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 
 import dev.mayfly.chaos.check.JobModel.Phase;
 import dev.mayfly.chaos.history.Event.Answered;
+import dev.mayfly.chaos.history.Event.Planned;
 import dev.mayfly.chaos.history.Event.Refused;
 import dev.mayfly.chaos.history.Event.Unanswered;
 import dev.mayfly.chaos.history.Event.Verb;
@@ -65,9 +66,11 @@ final class ClientCheck {
         switch (refused.verb()) {
           case SUBMIT ->
               !known
-                  && Set.of(Reason.CONFLICT, Reason.FORBIDDEN, Reason.OVERLOADED)
-                      .contains(refused.reason());
-          case CANCEL -> refused.reason() == Reason.CONFLICT;
+                  && switch (refused.reason()) {
+                    case CONFLICT, FORBIDDEN -> pathWasContested(refused.key());
+                    default -> refused.reason() == Reason.OVERLOADED;
+                  };
+          case CANCEL -> refused.reason() == Reason.CONFLICT && wasSealed(refused.key());
           case STATUS -> refused.reason() == Reason.OVERLOADED;
         };
     findings.require(
@@ -79,6 +82,20 @@ final class ClientCheck {
         refused.reason(),
         refused.message());
     findings.count(refused.verb() == Verb.CANCEL ? "cancels too late" : "submits refused");
+  }
+
+  private boolean pathWasContested(String key) {
+    return history.all(Planned.class).stream()
+        .filter(plan -> plan.key().equals(key))
+        .anyMatch(
+            plan ->
+                log.values().stream()
+                    .anyMatch(
+                        job -> !job.plan.equals(plan) && job.plan.output().equals(plan.output())));
+  }
+
+  private boolean wasSealed(String key) {
+    return log.values().stream().anyMatch(job -> job.plan.key().equals(key) && job.files != null);
   }
 
   private void job(String key, List<Answered> answers) {

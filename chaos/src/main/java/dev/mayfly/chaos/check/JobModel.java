@@ -25,6 +25,8 @@ final class JobModel {
   /** The last stage's segments at the seal. */
   @Nullable List<String> files;
 
+  long sealIndex;
+
   @Nullable Long sweptAt;
 
   enum Phase {

@@ -39,6 +39,7 @@ final class LogCheck {
   /** Returns the jobs of the history as the log leaves them, by id. */
   Map<String, JobModel> replay(List<Line> log) {
     for (Line line : log) {
+      tasks.clock(line.number("at"));
       if (line.done() && line.record().equals("reserve")) {
         reserve(line);
       } else if (line.done() && line.record().equals("grant")) {
@@ -104,6 +105,7 @@ final class LogCheck {
         line,
         job.phase);
     job.files = job.stages.getLast().stream().flatMap(t -> t.segments.stream()).sorted().toList();
+    job.sealIndex = line.number("index");
     job.end(Phase.SEALED);
   }
 

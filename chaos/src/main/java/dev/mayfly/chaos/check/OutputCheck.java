@@ -78,6 +78,7 @@ final class OutputCheck {
     seen.forEach(listing -> keys.addAll(listing.keys()));
     Set<String> versions = new HashSet<>();
     Set<String> jobs = new HashSet<>();
+    long lastSeal = 0;
     for (String key : keys) {
       Matcher name = MANIFEST.matcher(key);
       JobModel job = name.matches() ? log.get(name.group(3)) : null;
@@ -92,6 +93,12 @@ final class OutputCheck {
         findings.count("results replaced", versions.isEmpty() ? 0 : 1);
         findings.require(ALL_OR_NOTHING, versions.add(name.group(2)), "%s: version taken", key);
         findings.require(ALL_OR_NOTHING, jobs.add(name.group(3)), "%s: published twice", key);
+        findings.require(
+            ALL_OR_NOTHING,
+            job.sealIndex >= lastSeal,
+            "%s hides a result that was sealed later",
+            key);
+        lastSeal = job.sealIndex;
         contents(key, job);
       }
     }

@@ -10,6 +10,7 @@ import dev.mayfly.chaos.check.JobModel.Task;
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.History;
 import dev.mayfly.chaos.load.ScriptedWorker;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -21,15 +22,34 @@ import java.util.TreeSet;
 final class TaskCheck {
   private static final Set<String> LOSSES = Set.of("EXPIRED", "DISCONNECTED", "DIED", "STUCK");
 
+  /** An idle worker gives up after 15 s, counted from a reply that may precede the last record. */
+  private static final Duration LONG_OUTAGE = Duration.ofSeconds(12);
+
   private final Findings findings;
   private final Set<String> scripted = new HashSet<>();
   private final Set<Long> lost = new HashSet<>();
 
   private final NavigableSet<Long> begun = new TreeSet<>();
 
+  /** The leases that have sent no commit. */
+  private final Set<Long> unused = new HashSet<>();
+
+  /** Those of them that have been through a long outage. */
+  private final Set<Long> stranded = new HashSet<>();
+
+  private long lastRecordAt;
+
   TaskCheck(History history, Findings findings) {
     history.all(Event.Begun.class).forEach(attempts -> begun.addAll(attempts.tokens()));
     this.findings = findings;
+  }
+
+  /** Hears of the time of every record, whichever job it is about. */
+  void clock(long at) {
+    if (at - lastRecordAt >= LONG_OUTAGE.toMillis()) {
+      stranded.addAll(unused);
+    }
+    lastRecordAt = at;
   }
 
   void apply(JobModel job, Line line) {
@@ -58,6 +78,7 @@ final class TaskCheck {
         line);
     task.token = line.number("token");
     task.tokens.add(task.token);
+    unused.add(task.token);
     task.worker = line.text("worker");
     if (line.text("host").startsWith(ScriptedWorker.HOST)) {
       scripted.add(task.worker);
@@ -66,6 +87,7 @@ final class TaskCheck {
   }
 
   private void commit(JobModel job, Task task, Line line) {
+    unused.remove(line.number("token"));
     boolean live = holds(task, line);
     boolean repeat = job.committed.contains(line.text("checkpoint"));
     boolean follows = line.text("predecessor").equals(task.head);
@@ -177,10 +199,14 @@ final class TaskCheck {
   }
 
   /**
-   * A grant that died with its leader restarts nothing. Hosts' logs say so, while they reach back.
+   * A new leader sends a grant again, so one goes astray only if its worker gave up during an
+   * outage. Hosts' logs must agree, and reach back that far.
    */
   private boolean neverBegan(long token) {
-    return begun.lower(token) != null && !begun.contains(token);
+    return stranded.contains(token)
+        && unused.contains(token)
+        && begun.lower(token) != null
+        && !begun.contains(token);
   }
 
   private boolean isScripted(Line line) {

@@ -88,6 +88,16 @@ class CheckerTest {
             ALL_OR_NOTHING, "reported CANCELLED", s -> s.answer(6, Verb.CANCEL, "j", CANCELLED, 2)),
         breaks(
             ALL_OR_NOTHING,
+            "hides a result",
+            s -> {
+              var stages = List.of(new Event.Stage(List.of(), List.of()));
+              s.events.add(new Event.Planned("old", Story.WORK, "out", true, stages));
+              s.record(1, "reserve").put("key", "old").put("job", "x");
+              s.record(2, "seal").put("job", "x");
+              s.list(16, MANIFEST, "out/manifest-0000000002-x.json");
+            }),
+        breaks(
+            ALL_OR_NOTHING,
             "could never be read",
             s -> s.events.removeIf(Event.Read.class::isInstance)),
         breaks(
@@ -127,6 +137,17 @@ class CheckerTest {
             DURABLE_JOBS,
             "no fault damaged",
             s -> s.record(95, "roll_back").putArray("keys").add(ROUTED)),
+        breaks(
+            DURABLE_JOBS,
+            "a CANCEL of key k was refused",
+            s -> {
+              s.forget(110);
+              s.events.add(new Event.Refused(span(6), Verb.CANCEL, "k", Reason.CONFLICT, ""));
+            }),
+        breaks(
+            DURABLE_JOBS,
+            "a SUBMIT of key k was refused",
+            s -> s.events.add(new Event.Refused(span(0), Verb.SUBMIT, "k", Reason.CONFLICT, ""))),
         breaks(
             DURABLE_JOBS,
             "NOT_FOUND",
@@ -193,15 +214,22 @@ class CheckerTest {
   }
 
   @Test
-  void aLeaseIsLostUnlessTheHostsShowThatItsGrantNeverArrived() {
+  void aLeaseIsLostUnlessItsGrantWentAstrayInALongOutage() {
     story.lease(85, "grant", 1, 3, "c");
-    story.lease(86, "end_lease", 1, 3, "c").put("ending", "EXPIRED");
+    story.lease(87, "end_lease", 1, 3, "c").put("ending", "EXPIRED").put("at", 30_000);
     assertThat(story.check().findings().counts()).containsEntry("leases lost", 2L);
 
     story.events.add(new Event.Begun(List.of(1L, 2L)));
     assertThat(story.check().findings().counts())
         .containsEntry("leases lost", 1L)
         .containsEntry("grants that never arrived", 1L);
+
+    story.at(87).put("at", 19_000);
+    assertThat(story.check().findings().counts()).containsEntry("leases lost", 2L);
+
+    story.at(87).put("at", 30_000);
+    story.commit(86, 1, "c", "3.1", "0.0", 0, "PERIODIC");
+    assertThat(story.check().findings().counts()).containsEntry("leases lost", 2L);
   }
 
   @Test

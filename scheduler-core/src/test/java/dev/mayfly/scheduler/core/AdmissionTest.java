@@ -82,6 +82,21 @@ class AdmissionTest {
   }
 
   @Test
+  void aResultThatIsPublishedDuringTheLookAtItsPathTakesThePath() {
+    rig.published = PublishedVersion.newBuilder().setLookedAtMs(rig.now.toEpochMilli()).build();
+    rig.plan(ANA, idOf(rig.reserve(ANA, request("1", "hash", false))), stage(0));
+    assertThat(refusalOf(rig.reserve(ANA, request("2", "hash", false))).message())
+        .contains("--replace");
+    assertThat(refusalOf(rig.reserve(BO, request("3", "hash", true))).reason())
+        .isEqualTo(Reason.FORBIDDEN);
+
+    // A later look that finds nothing is right: the manifest was deleted by hand.
+    rig.passSeconds(1);
+    rig.published = PublishedVersion.newBuilder().setLookedAtMs(rig.now.toEpochMilli()).build();
+    idOf(rig.reserve(BO, request("4", "hash", false)));
+  }
+
+  @Test
   void overloadRefusesWithATimeToRetry() {
     rig.submit(ANA, stage(9000));
     String second = idOf(rig.reserve(ANA, "second"));

@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.state;
 import dev.mayfly.proto.CancelJob;
 import dev.mayfly.proto.ExpireReservation;
 import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.SubmitJob;
@@ -44,7 +45,7 @@ final class AdmissionRules {
     Optional<Refusal> refusal =
         timeProblem(request, at)
             .or(() -> pathProblem(request))
-            .or(() -> OutputRules.overwriteProblem(request, request.getSeen()))
+            .or(() -> OutputRules.overwriteProblem(request, newestAt(request)))
             .or(() -> loadProblem(request));
     if (refusal.isPresent()) {
       return Verdict.refused(refusal.get());
@@ -86,6 +87,24 @@ final class AdmissionRules {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * What the leader saw at the path, or what a job has published there while it looked. Of earlier
+   * jobs storage knows better, since someone may have deleted their manifests.
+   */
+  private PublishedVersion newestAt(ReserveJob request) {
+    long lookedAtMs = request.getSeen().getLookedAtMs();
+    PublishedVersion.Builder newest = request.getSeen().toBuilder();
+    for (Job other : state.jobs()) {
+      if (lookedAtMs > 0
+          && other.endedAtMs >= lookedAtMs
+          && other.seal.getVersion() > newest.getVersion()
+          && other.output().equals(request.getOutput())) {
+        newest.setVersion(other.seal.getVersion()).setOwner(other.analyst());
+      }
+    }
+    return newest.build();
   }
 
   private Optional<Refusal> loadProblem(ReserveJob request) {

@@ -46,9 +46,10 @@ final class JobRoutes {
   JobStatus reserve(Call call) {
     ReserveRequest body = checked(call.json(ReserveRequest.class));
     requireDiskSpace();
+    long lookedAtMs = driver.now().toEpochMilli();
     PublishedVersion seen;
     try {
-      seen = outputs.published(body.output());
+      seen = outputs.published(body.output()).toBuilder().setLookedAtMs(lookedAtMs).build();
     } catch (IOException e) {
       throw RefusedException.unavailable("cannot look at the output path: " + e.getMessage());
     }

@@ -13,6 +13,7 @@ import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.server.metrics.Metrics;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +96,11 @@ public final class Driver implements AutoCloseable {
   /** Whether this member leads, as of the log's last word, which the loop may not have reached. */
   public boolean leads() {
     return feed.leads();
+  }
+
+  /** The time by the clock that the core is given. */
+  public Instant now() {
+    return clock.instant();
   }
 
   /** Hands over a connection whose first frame has been checked. */
