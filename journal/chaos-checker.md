@@ -91,4 +91,4 @@ failure now names the key, which should identify the object if the MinIO case co
 granted just as all three members were being killed, and the hosts' logs show that neither attempt
 began. The restart took 17 s, and a worker without a lease gives up after 15. No work was repeated,
 and waiting longer would bill idle workers through every outage. The check now excuses a lease only if
-the hosts' logs show that no worker began it.
+the hosts' logs show that no worker began it. That was later [narrowed](promise-check.md#changed-tests).

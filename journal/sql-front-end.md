@@ -62,8 +62,9 @@ machine). The command's training run therefore compiles and plans a query.
 version. DuckDB had an internal error on about 1 in 900. None showed a wrong answer of ours.
 
 - Three differed because DuckDB drops fractions where a `DECIMAL(38,0)` meets a `DECIMAL(9,2)`. The
-  generator now narrows sums of decimals.
-- In seed 11372 DuckDB gives 31 rows and we give 7. It gives 7 for two simpler, equivalent queries.
+  generator now narrows sums of decimals in DuckDB's copy of a query.
+- In seed 11372 DuckDB gives 31 rows and we give 7. It gives 7 for two simpler, equivalent queries,
+  and so do nested loops over the same tables.
 - Seed 652 was refused: Calcite's builder, proving an aggregate's keys unique, tried to run an opaque
   operator. I had thought that no metadata was used, since the main job uses none. Aggregates are now
   built without the builder.

@@ -28,6 +28,18 @@ class LeaseTest {
   }
 
   @Test
+  void anAttemptKeepsItsStartThroughASnapshot() {
+    String job = rig.submit(ANA, stage(1));
+    rig.dial().commit(Commit.Kind.HANDOFF, 10);
+    ScriptedWorker second = rig.dial();
+    second.commit(Commit.Kind.PERIODIC, 20);
+    rig.failOver();
+    second.dial(false);
+    second.finish();
+    assertThat(rig.core.attempts(job).orElseThrow().getLast().startPosition()).isEqualTo(10);
+  }
+
+  @Test
   void stalledLogEndsNoHealthyLease() {
     String job = rig.submit(ANA, stage(1));
     ScriptedWorker worker = rig.dial();

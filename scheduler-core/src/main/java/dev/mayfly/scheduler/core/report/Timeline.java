@@ -37,7 +37,7 @@ public final class Timeline {
       this.lease = lease.ref();
       worker = lease.worker();
       host = lease.host();
-      startPosition = lease.task().position();
+      startPosition = lease.startPosition();
       startedAtMs = lease.grantedAtMs();
     }
 

@@ -14,6 +14,9 @@ public final class Lease {
   /** When the attempt began or last committed. */
   long savedAtMs;
 
+  /** The task's position at the grant. */
+  long startPosition;
+
   Lease(Task task, long token, String worker, String host, int memoryMb, long grantedAtMs) {
     this.task = task;
     this.token = token;
@@ -22,6 +25,7 @@ public final class Lease {
     this.memoryMb = memoryMb;
     this.grantedAtMs = grantedAtMs;
     this.savedAtMs = grantedAtMs;
+    this.startPosition = task.position();
   }
 
   public Task task() {
@@ -46,6 +50,10 @@ public final class Lease {
 
   public long grantedAtMs() {
     return grantedAtMs;
+  }
+
+  public long startPosition() {
+    return startPosition;
   }
 
   public LeaseRef ref() {

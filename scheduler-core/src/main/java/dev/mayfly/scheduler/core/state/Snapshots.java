@@ -159,7 +159,8 @@ public final class Snapshots {
               .setHost(lease.host())
               .setMemoryMb(lease.memoryMb())
               .setGrantedAtMs(lease.grantedAtMs())
-              .setSavedAtMs(lease.savedAtMs));
+              .setSavedAtMs(lease.savedAtMs)
+              .setStartPosition(lease.startPosition));
     }
     return saved.build();
   }
@@ -190,6 +191,7 @@ public final class Snapshots {
               held.getMemoryMb(),
               held.getGrantedAtMs());
       lease.savedAtMs = held.getSavedAtMs();
+      lease.startPosition = held.getStartPosition();
       state.add(lease);
     }
   }
