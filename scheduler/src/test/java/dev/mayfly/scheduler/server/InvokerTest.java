@@ -107,6 +107,19 @@ class InvokerTest {
   }
 
   @Test
+  void aRefusedCallDoesNotTakeTheNextOneWithIt() throws Exception {
+    start(new Credentials("a", "s"));
+    for (int i = 0; i < 600; i++) {
+      call()
+          .respond(
+              i % 2 == 0
+                  ? ScriptedPlatform.error(429, "TooManyRequestsException", "no")
+                  : ScriptedPlatform.error(502, "EC2ThrottledException", "no"));
+      assertThat(((InvocationEnded) reports.take()).result()).isEqualTo(InvocationResult.THROTTLED);
+    }
+  }
+
+  @Test
   void keysFromAFileAreRenewedWithoutARestart(@TempDir Path folder) throws Exception {
     Path file = folder.resolve("keys");
     String keys = "AWS_ACCESS_KEY_ID=a\nAWS_SECRET_ACCESS_KEY=s\nAWS_SESSION_TOKEN=";

@@ -115,6 +115,9 @@ public final class LambdaInvoker implements AutoCloseable {
             overrides ->
                 overrides
                     .retryStrategy(AwsRetryStrategy.doNotRetry())
+                    // After an error the SDK may close a connection that it has already lent to
+                    // the next call. A call that lasts a worker's life can afford its own.
+                    .putHeader("Connection", platform.asEvent() ? "keep-alive" : "close")
                     .defaultProfileFile(ProfileFile.aggregator().build()))
         .asyncConfiguration(
             async ->
