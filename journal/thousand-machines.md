@@ -55,15 +55,16 @@ I expected more hosts to close the gap. They cut the wait for a slot's first tas
 but the job took 227.0 s, no better. That run began a minute after a storage node had come back, which
 may have cost it something.
 
-The last row is the next thing to fix. Each of 64 final tasks reads an index entry and then a range
+The last row is the largest loss of ours. Each of 64 final tasks reads an index entry and then a range
 from every merged segment, and idle slots make the scheduler split the 123 merge tasks further:
 
 | Merge tasks after splits | 149 | 168 | 351 |
 |---|---|---|---|
 | The last stage, s | 8.5 | 11.0 | 18.9 |
 
-The merge took about 6 s each time, so those splits saved nothing. Not splitting a merge stage, and
-putting the index in the segment list, would each cut those requests. I had no time to try either.
+The merge took about 6 s each time, so those splits saved nothing. A merge stage is therefore no
+longer split. The machines had gone by then, so the gain at this width is not measured. Putting the
+index in the segment list would halve what remains, and has not been tried.
 
 ## With outages
 

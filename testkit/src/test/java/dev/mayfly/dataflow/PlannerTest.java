@@ -83,6 +83,20 @@ class PlannerTest {
     Tuning tuning = new Tuning(Tuning.TASK_PER_FILE, 12);
     assertThat(stages(flow, tuning))
         .containsExactly("400 scan t/, partial aggregate", "20 merge", "12 aggregate, write");
+    TaskGraph graph = Planner.plan(Tables.output(flow.plan(), tuning), tables.tester.catalog());
+    assertThat(graph.stages().get(1).minSplit()).as("the merge stays whole").isZero();
+    assertThat(tables.check(tables.tester.withFaults(1), flow.plan(), tuning).faults().resumes())
+        .isPositive();
+  }
+
+  @Test
+  void aTaskThatReadsManyProducersCanBeSplit() throws IOException {
+    Dataflow flow =
+        tables
+            .random("a/", 2000, 900, 200, random)
+            .union(tables.random("b/", 2000, 900, 200, random));
+    Tuning tuning = new Tuning(Tuning.TASK_PER_FILE, 12);
+    // The files are too small to split, so every split is of the stage that reads their segments.
     assertThat(tables.check(tables.tester.withFaults(1), flow.plan(), tuning).faults().splits())
         .isPositive();
   }

@@ -67,8 +67,9 @@ final class Stages {
     }
     Grouping grouping = shuffle.grouping();
     Written pieces = writeDirectly(flow, new Shuffle(List.of(), 1, shuffle.bytes(), grouping));
+    // Every piece of a split merge would be one more segment for each reader to fetch from.
     return writeDirectly(
-        share(List.of(pieces), mergers).named("merge"),
+        share(List.of(pieces), mergers).named("merge").unsplittable(),
         new Shuffle(
             shuffle.keys(),
             shuffle.partitions(),
