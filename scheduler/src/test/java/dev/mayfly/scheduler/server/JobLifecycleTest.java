@@ -17,10 +17,13 @@ import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -148,6 +151,8 @@ class JobLifecycleTest {
         worker.finish(rig.store, ROWS);
       }
       worker.awaitGrant();
+      // Snapshots are taken in the background, a moment after they fall due.
+      Rig.eventually("a snapshot", this::hasSnapshot);
       rig.stop(0);
       Files.writeString(rig.auditFile(0), "{\"record\":\"cut sho", StandardOpenOption.APPEND);
       rig.startAll();
@@ -158,6 +163,14 @@ class JobLifecycleTest {
       assertThat(ended.state()).isEqualTo(JobState.SUCCEEDED);
       assertThat(ended.counts().grants()).isEqualTo(5);
       assertThat(rig.audit(0, "restored")).hasSize(1);
+    }
+  }
+
+  private boolean hasSnapshot() throws IOException {
+    try (Stream<Path> files = Files.walk(dir)) {
+      return files.anyMatch(file -> file.getFileName().toString().matches("snapshot\\.\\d+_\\d+"));
+    } catch (UncheckedIOException renamedWhileListed) {
+      return false;
     }
   }
 
