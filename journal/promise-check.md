@@ -81,9 +81,28 @@ really began.
 | 200 random queries in place of 300 | Back to 300 |
 | SQL's hand-written expectations | None has changed since its first commit, and cases were only added. Edits before that left no record, so the values were read against `docs/sql.md`, and agree |
 | Seed 11372, where DuckDB has 31 rows and Mayfly 7 | Nested loops over the same tables give 7 |
+| `PlannerTest` no longer expects a merge to be split | As strict: its new case fails when readers of an exchange are made unsplittable |
+| `JobLifecycleTest` waits for a snapshot before its restart | As strict: the wait is for its precondition, and it still requires one restore |
 
 ## Can the second check fail?
 
 A build without the read barrier, without fix 2, and with cancels allowed after the seal failed it on
 each: a deposed leader denied 6 times that an acknowledged job exists, 16 starts were wrong, and
 cancelled jobs had manifests. No fencing check was taken out to try the chain.
+
+## Runs
+
+Every completed run is here; the script's first two starts were stopped for its own bugs. The
+scenarios take their seeds in the order `zombies`, `cutoffs`, `failover`, `disks`, `storage`,
+`everything`. The last row is the finished product.
+
+| Commit | Six chaos scenarios | The second check | 100,000 simulator seeds |
+|---|---|---|---|
+| `2a50860` | 7101 to 7106 passed | Seed 103 failed on (2), (3) and (4) | |
+| `f6b7aba`, with the fixes | | 104 passed: 23,441 requests, 1,412 jobs | |
+| `0f76947` | 9201 to 9206 passed | 106 passed: 16,233 requests, 906 jobs | From 500,001: none failed |
+| `7002553` | 9301 to 9306 passed | 107 passed: 15,690 requests, 861 jobs | From 700,001: none failed |
+| **`a638354`** | 9401 to 9406 passed | 108 passed: 16,788 requests, 935 jobs | From 900,001: none failed |
+
+Runs 107 and 108 each had one stray file of kind (3). The script prunes within seconds of publishing,
+and its store is set to apply writes late (`lateWrite` 0.005).
