@@ -1,0 +1,48 @@
+# Comparing the engine with its peers
+
+## Problem
+
+The goal was twice the speed of warm Spark, taken to be 7-9 s for the 3 GB join. A comparison is
+worth little if the peer is set up badly or reads other bytes. So `bench join --data` reads the files
+that the peers read, and checks the answer from those files. docs/performance.md has the results.
+
+## Spark's settings
+
+The obvious layout copies ours: 16 executors of one core and 2 GB. One executor of 16 cores and 32 GB,
+with the parallel collector, was faster. It compiles and broadcasts once, which is the likely reason.
+Seconds on CSV:
+
+| | Warm | From launch |
+|---|---|---|
+| 16 executors, one launch | 10.3, 12.1 | 39.0 |
+| One executor, three launches | 6.8-8.9 | 19.7-27.0 |
+
+We compare with the faster one, although no function platform could run it. With executors killed at
+20 s, only the 16-executor layout was tried.
+
+## Input that lasts three lifetimes
+
+Sixteen workers read over 3 GB a second, so a minute of input is over 200 GB, and the disk had 78.
+Fewer workers would have changed the comparison. Instead `--passes` lists every file 80 times, and
+Spark got 80 links to each. Both read from memory, and the number of groups does not grow, so this
+measures surviving cutoffs and not a large result. The 30 GB run has distinct rows.
+
+## Wrong guesses
+
+We expected Parquet, SQL planning or ten times the size to be the worst gap. None was: warm Parquet
+is faster than CSV, SQL is as fast as Java in a running client, and ten times the input takes under
+seven times as long. So the operators and readers were left as they were, and were not profiled.
+
+The gap is starting cold, which adds 1.8-2.5 s to the job at a tenth of the size and at full size
+alike. At a tenth, that leaves us 1.8 times as fast as Dask from launch, short of two. It is not fixed.
+
+We also suspected that the worker's `-XX:CompileThresholdScaling=4`, chosen for start-up, would slow
+a real job by compiling late. It did not. Three alternating runs on 3 GB and 16 cores, while Spark
+kept the machine's other 16 busy:
+
+| Seconds | From no workers | The next run, warm |
+|---|---|---|
+| With the option | 4.30, 4.30, 4.04 | 1.67, 1.69, 1.77 |
+| Without | 4.53, 4.50, 4.52 | 1.72, 1.79, 1.79 |
+
+The option stays.
