@@ -24,6 +24,7 @@ final class ScriptedWorker {
   boolean working;
   boolean silent;
   boolean stuck;
+  boolean awaitsStorage;
   long position;
   long positionsPerBeat;
   long timeLeftMs = 500_000;
@@ -82,13 +83,14 @@ final class ScriptedWorker {
     }
     Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setTimeLeftMs(timeLeftMs);
     if (working) {
-      position = Math.min(grant.getEnd(), position + positionsPerBeat);
-      progress += stuck ? 0 : 1;
+      position = Math.min(grant.getEnd(), position + (awaitsStorage ? 0 : positionsPerBeat));
+      progress += stuck || awaitsStorage ? 0 : 1;
       heartbeat
           .setToken(token())
           .setPhase(Heartbeat.Phase.RUNNING)
           .setPosition(position)
-          .setProgress(progress);
+          .setProgress(progress)
+          .setAwaitsStorage(awaitsStorage);
     }
     send(FromWorker.newBuilder().setHeartbeat(heartbeat));
   }

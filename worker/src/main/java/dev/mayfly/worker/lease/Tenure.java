@@ -134,7 +134,8 @@ final class Tenure {
         .setToken(token())
         .setPhase(stage.compareTo(Stage.RELEASING) >= 0 ? Heartbeat.Phase.SAVING : phase)
         .setPosition(position)
-        .setProgress(progress);
+        .setProgress(progress)
+        .setAwaitsStorage(stalledKey != null);
   }
 
   void restored(Duration now) {

@@ -98,7 +98,7 @@ final class LeaseKeeper {
   private boolean stuck(ExecutorProxy proxy, LiveAttempt attempt) {
     long limitMs =
         term.settings.stuckAfter().toMillis() << Budgets.timesStuck(attempt.lease.task());
-    return attempt.commitsInLog == 0 && proxy.heardAtMs - attempt.progressedAtMs > limitMs;
+    return attempt.commitsInLog == 0 && attempt.stillMs(proxy.heardAtMs) > limitMs;
   }
 
   private static String seconds(long millis) {

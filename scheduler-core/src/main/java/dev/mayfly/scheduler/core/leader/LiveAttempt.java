@@ -9,6 +9,9 @@ final class LiveAttempt {
   /** Speed is measured over the last one to two of these. */
   private static final long WINDOW_MS = 3000;
 
+  /** A shorter wait for storage is the ordinary cost of a busy store. */
+  private static final long HELD_UP_MS = 2000;
+
   private record Sample(long atMs, long position) {}
 
   final Lease lease;
@@ -36,6 +39,9 @@ final class LiveAttempt {
   /** How many tasks the unread range is to become once the task is given back. */
   int pieces = 1;
 
+  private boolean awaitsStorage;
+  private long excusedAtMs;
+  private long restoredAtMs = ExecutorProxy.NEVER;
   private long progress;
   private long position;
   private @Nullable Sample first;
@@ -49,6 +55,7 @@ final class LiveAttempt {
     startedAtMs = nowMs;
     grantSentAtMs = nowMs;
     progressedAtMs = nowMs;
+    excusedAtMs = nowMs;
     savedAtMs = nowMs;
     position = lease.task().position();
   }
@@ -61,10 +68,12 @@ final class LiveAttempt {
   /** Takes in a heartbeat, and returns how long the pause in progress was that it ends, if any. */
   long observe(Heartbeat heartbeat, long nowMs) {
     phase = heartbeat.getPhase();
+    awaitsStorage = heartbeat.getAwaitsStorage();
     if (phase != Heartbeat.Phase.FETCHING) {
       position = Math.max(position, heartbeat.getPosition());
       latest = new Sample(nowMs, position);
       if (newer == null) {
+        restoredAtMs = restoredAtMs == ExecutorProxy.NEVER ? nowMs : restoredAtMs;
         first = latest;
         older = latest;
         newer = latest;
@@ -76,10 +85,29 @@ final class LiveAttempt {
     if (heartbeat.getProgress() == progress) {
       return 0;
     }
-    long pauseMs = nowMs - progressedAtMs;
+    long pauseMs = stillMs(nowMs);
     progress = heartbeat.getProgress();
     progressedAtMs = nowMs;
     return pauseMs;
+  }
+
+  /** For how long it had stood still by then, leaving out a wait that was excused. */
+  long stillMs(long atMs) {
+    return atMs - Math.max(progressedAtMs, excusedAtMs);
+  }
+
+  /** Whether it had by then stood still for a while, waiting for storage. */
+  boolean heldUpByStorage(long atMs) {
+    return awaitsStorage && atMs - progressedAtMs >= HELD_UP_MS;
+  }
+
+  /** Holds its wait so far neither against its progress nor against its speed. */
+  void excuse(long nowMs) {
+    excusedAtMs = nowMs;
+    first = null;
+    older = null;
+    newer = null;
+    latest = null;
   }
 
   long position() {
@@ -88,7 +116,7 @@ final class LiveAttempt {
 
   /** How long it was seen to fetch and restore before its first step. */
   long restoreMs(long heartbeatMs) {
-    return first == null ? 0 : Math.max(0, first.atMs() - startedAtMs - heartbeatMs);
+    return Math.max(0, restoredAtMs - startedAtMs - heartbeatMs);
   }
 
   /** How long its speed has been watched. */

@@ -132,7 +132,7 @@ final class Stragglers {
     return attempt.lease.task().stage().finishedCount() >= 3
         && attempt.commitsInLog == 0
         && attempt.phase == Heartbeat.Phase.RUNNING
-        && running.proxy().heardAtMs - attempt.progressedAtMs > Math.max(WATCH_MS, 4 * usualMs);
+        && attempt.stillMs(running.proxy().heardAtMs) > Math.max(WATCH_MS, 4 * usualMs);
   }
 
   /**

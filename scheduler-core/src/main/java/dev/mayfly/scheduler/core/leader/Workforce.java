@@ -88,6 +88,7 @@ final class Workforce {
     if (term.since(reviewedAtMs) >= REVIEW_MS) {
       budgets.worked(queue.held() * term.since(reviewedAtMs));
       reviewedAtMs = term.nowMs();
+      StorageOutage.review(executors, term.nowMs());
       stragglers.review(spare());
     }
     if (queue.waiting() == 0 || queue.held() > 0) {
