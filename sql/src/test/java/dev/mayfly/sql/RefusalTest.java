@@ -59,6 +59,7 @@ final class RefusalTest {
     SELECT CAST(s AS ^TIMESTAMP WITH LOCAL TIME ZONE) FROM t => Unknown type
     SELECT CAST(s AS ^INTEGER ARRAY) FROM t => type
     SELECT ^DATE '2023-02-29' => Cannot cast '2023-02-29' to DATE
+    SELECT ^day >= '2024-01-10 12:00' FROM t => has a time of day
     SELECT ^INTERVAL '1' DAY => INTERVAL
     SELECT day + INTERVAL '1-2' ^YEAR TO MONTH FROM t => several units
     SELECT ^day + INTERVAL '1.5' DAY FROM t => Expected BIGINT

@@ -61,6 +61,13 @@ final class SemanticsTest {
     date_diff('hour', TIMESTAMP '2024-01-31 01:59:00', TIMESTAMP '2024-01-31 02:00:00') => 1 BIGINT
     to_timestamp(-0.5) => 1969-12-31 23:59:59.500000 TIMESTAMP
     epoch_ms(TIMESTAMP '1970-01-01 00:00:01') => 1000 BIGINT
+    TRY_CAST('2024-01-31 23:30:00' AS DATE) => 2024-01-31 DATE
+    TRY_CAST(' 2024-1-5 ' AS DATE) => 2024-01-05 DATE
+    TRY_CAST('2024-01-31T12:00:00Z' AS TIMESTAMP) => 2024-01-31 12:00:00 TIMESTAMP
+    TRY_CAST('2024-01-31 9:00+05:30' AS TIMESTAMP) => 2024-01-31 03:30:00 TIMESTAMP
+    CAST('2024-01-31T12:00:00.123456789' AS TIMESTAMP) => 2024-01-31 12:00:00.123456 TIMESTAMP
+    TRY_CAST('yes' AS BOOLEAN) AND NOT TRY_CAST('0' AS BOOLEAN) => true BOOLEAN
+    TRY_CAST('31/01/2024' AS DATE) IS NULL => true BOOLEAN
     date('2024-01-31') => 2024-01-31 DATE
     """
         .lines();
@@ -84,6 +91,7 @@ final class SemanticsTest {
     sum(x) FROM (VALUES (9223372036854775807), (1)) AS v (x) => does not fit in BIGINT
     CAST(100 AS DECIMAL(3,1)) => does not fit in DECIMAL(3,1)
     CAST('x' AS INTEGER) => Cannot cast 'x' to INTEGER
+    CAST(' ' AS DATE) => Cannot cast ' ' to DATE
     sqrt(-1) => Cannot take the sqrt
     substring('a', 1, -1) => length of a SUBSTRING
     repeat('a', 1000000000) => more text than fits

@@ -1,13 +1,16 @@
 package dev.mayfly.operators.expression;
 
+import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.value.BadValueException;
+import dev.mayfly.formats.value.ValueParser;
 import java.math.BigDecimal;
-import java.time.DateTimeException;
-import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.Map;
 
 /** Conversions between types. */
 public final class Casts {
@@ -30,7 +33,9 @@ public final class Casts {
     } else if (to.equals(Type.VARCHAR)) {
       return (in, row, out) -> out.appendString(format(in[0], row));
     } else if (from.equals(Type.VARCHAR)) {
-      return (in, row, out) -> parse(in[0].getString(row), out);
+      return to.isNumeric()
+          ? (in, row, out) -> parseNumber(in[0].getString(row), out)
+          : asInFiles(to);
     } else if ((from.isExact() || from.equals(Type.BOOLEAN)) && to.isNumeric()) {
       return (in, row, out) -> fromExact(in[0], row, out);
     } else if (from.equals(Type.DOUBLE) && to.isExact()) {
@@ -76,24 +81,45 @@ public final class Casts {
         : String.valueOf(value);
   }
 
-  private static void parse(String original, Vector out) {
+  /** Reads a flag or a time as a file's column would. A date is that of the timestamp. */
+  private static ScalarFunction.OfRow asInFiles(Type to) {
+    Vector read = new Vector(to.equals(Type.DATE) ? Type.TIMESTAMP : to);
+    ValueParser parser =
+        ValueParser.of(
+            new Schema.Column("value", read.type()),
+            TableOptions.parse(Map.of("excess_digits", "round")),
+            true);
+    ScalarFunction.OfRow finish = ofRow(read.type(), to);
+    Vector[] argument = {read};
+    return (in, row, out) -> {
+      read.clear();
+      try {
+        parser.append(in[0].bytes(), in[0].offsets()[row], in[0].offsets()[row + 1], read);
+      } catch (BadValueException e) {
+        throw unreadable(in[0].getString(row), to);
+      }
+      if (read.isNull(0)) {
+        throw unreadable(in[0].getString(row), to);
+      }
+      finish.apply(argument, 0, out);
+    };
+  }
+
+  private static void parseNumber(String original, Vector out) {
     String text = original.strip();
     try {
-      switch (out.type().kind()) {
-        case BOOLEAN -> out.append(parseBoolean(text));
-        case INTEGER, BIGINT, DECIMAL -> Numbers.append(out, parseExact(text));
-        case DOUBLE -> out.appendDouble(parseDouble(text));
-        case VARCHAR -> out.appendString(original);
-        case DATE -> out.append(LocalDate.parse(text));
-        case TIMESTAMP ->
-            out.append(
-                text.contains(":")
-                    ? LocalDateTime.parse(text.replace(' ', 'T'))
-                    : LocalDate.parse(text).atStartOfDay());
+      if (out.type().isExact()) {
+        Numbers.append(out, parseExact(text));
+      } else {
+        out.appendDouble(parseDouble(text));
       }
-    } catch (IllegalArgumentException | DateTimeException e) {
-      throw new ArithmeticException("Cannot cast '" + original + "' to " + out.type());
+    } catch (NumberFormatException e) {
+      throw unreadable(original, out.type());
     }
+  }
+
+  private static ArithmeticException unreadable(String text, Type type) {
+    return new ArithmeticException("Cannot cast '" + text + "' to " + type);
   }
 
   private static BigDecimal parseExact(String text) {
@@ -112,12 +138,5 @@ public final class Casts {
       case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
       default -> new BigDecimal(text).doubleValue();
     };
-  }
-
-  private static boolean parseBoolean(String text) {
-    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
-      throw new IllegalArgumentException(text);
-    }
-    return text.equalsIgnoreCase("true");
   }
 }

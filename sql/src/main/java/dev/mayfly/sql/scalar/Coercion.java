@@ -54,6 +54,14 @@ public final class Coercion {
 
   /** Converts a constant now, or throws {@link IllegalArgumentException}. */
   public static Expr constant(Expr literal, Type type) {
+    if (type.equals(Type.DATE)
+        && literal instanceof Expr.Literal given
+        && given.value() instanceof String text
+        && text.contains(":")) {
+      // A cast would drop the time, and so change what a comparison means.
+      throw new IllegalArgumentException(
+          "'" + text + "' has a time of day, so write TIMESTAMP before it");
+    }
     try {
       return evaluate(Exprs.cast(literal, type));
     } catch (ArithmeticException e) {
