@@ -41,10 +41,12 @@ final class Expressions {
     this.subqueries = new Subqueries(input, new OuterColumns(depth));
   }
 
-  /** Computes the expressions. */
-  Plan project(List<RexNode> nodes) {
+  /** Computes the expressions, and keeps this many of the input's last columns after them. */
+  Plan project(List<RexNode> nodes, int kept) {
     List<Expr> exprs = nodes.stream().map(this::translate).toList();
-    return Relations.project(subqueries.plan(), exprs);
+    return Relations.project(
+        subqueries.plan(),
+        Relations.concat(exprs, columns.subList(columns.size() - kept, columns.size())));
   }
 
   /** Filters, by the conjuncts with subqueries last, so that the others can become join keys. */

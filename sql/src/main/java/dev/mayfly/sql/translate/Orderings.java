@@ -6,10 +6,12 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.sql.subquery.Relations;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import org.apache.calcite.rel.RelFieldCollation;
 import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rex.RexLiteral;
@@ -52,6 +54,35 @@ final class Orderings {
             count(sort.offset, 0),
             count(sort.fetch, Plan.Sort.NO_LIMIT)),
         ordered.outputs());
+  }
+
+  /**
+   * Applies a filter or a projection that has subqueries, whose joins lose the order, and sorts
+   * again.
+   *
+   * @param step takes the input with some more columns at its end, and their number, and keeps them
+   *     at the end
+   */
+  static Plan through(Plan input, BiFunction<Plan, Integer, Plan> step) {
+    Ordered ordered = takeApart(input);
+    List<SortKey> keys = ordered.keys();
+    if (keys.isEmpty()) {
+      return step.apply(input, 0);
+    }
+    List<Expr> carried =
+        keys.stream().map(key -> Exprs.column(ordered.rows().schema(), key.column())).toList();
+    Plan result =
+        step.apply(
+            Relations.project(ordered.rows(), Relations.concat(ordered.outputs(), carried)),
+            keys.size());
+    int width = result.schema().size() - keys.size();
+    List<SortKey> moved = new ArrayList<>();
+    for (SortKey key : keys) {
+      moved.add(new SortKey(width + moved.size(), key.descending(), key.nullsFirst()));
+    }
+    return Relations.project(
+        new Plan.Sort(result, moved, 0, Plan.Sort.NO_LIMIT),
+        Relations.columns(result).subList(0, width));
   }
 
   /** The same rows, without a last sort that only orders them. */

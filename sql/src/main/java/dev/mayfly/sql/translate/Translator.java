@@ -11,6 +11,7 @@ import dev.mayfly.sql.calcite.Refusals;
 import dev.mayfly.sql.subquery.Relations;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.core.Aggregate;
@@ -22,6 +23,7 @@ import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.core.TableScan;
 import org.apache.calcite.rel.core.Values;
+import org.apache.calcite.rex.RexNode;
 
 /** Translates the operators of one query or subquery. */
 public final class Translator {
@@ -62,14 +64,29 @@ public final class Translator {
       case Values values
           when values.getTuples().size() == 1 && values.getRowType().getFieldCount() == 1 ->
           ONE_ROW;
-      case Filter filter -> over(inputs.getFirst()).filter(filter.getCondition());
-      case Project project -> over(inputs.getFirst()).project(project.getProjects());
+      case Filter filter ->
+          inOrder(
+              inputs.getFirst(),
+              List.of(filter.getCondition()),
+              (input, _) -> over(input).filter(filter.getCondition()));
+      case Project project ->
+          inOrder(
+              inputs.getFirst(),
+              project.getProjects(),
+              (input, kept) -> over(input).project(project.getProjects(), kept));
       case Join join -> join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate -> Groupings.translate(aggregate, inputs.getFirst());
       case SetOp set -> SetOperations.translate(set, inputs);
       case Sort sort -> Orderings.translate(sort, inputs.getFirst());
       default -> throw new IllegalArgumentException(node.getRelTypeName() + " is not supported");
     };
+  }
+
+  private static Plan inOrder(
+      Plan input, List<RexNode> nodes, BiFunction<Plan, Integer, Plan> step) {
+    return nodes.stream().anyMatch(each -> Expressions.findSubquery(each) != null)
+        ? Orderings.through(input, step)
+        : step.apply(input, 0);
   }
 
   private Expressions over(Plan input) {
