@@ -41,6 +41,14 @@ final class QueryShapesTest {
     SELECT * FROM (SELECT k, n FROM t) a NATURAL JOIN (SELECT k, s FROM u) b
     SELECT k FROM t JOIN u USING (k) WHERE EXISTS (SELECT 1 FROM v WHERE v.n = t.k)
     SELECT k, (SELECT count(*) FROM v WHERE v.n = t.k) FROM t JOIN u USING (k)
+    SELECT y.s, * FROM (SELECT k, n FROM v) a JOIN (SELECT k, s FROM t) y USING (k)
+    SELECT 1 AS one, n, * FROM (SELECT k, n FROM v) a NATURAL JOIN (SELECT k, s FROM t) y
+    SELECT a.*, * FROM (SELECT k, n FROM v) a LEFT JOIN (SELECT k, s FROM t) y USING (k)
+    SELECT k FROM t LEFT JOIN (v JOIN u USING (k)) USING (k)
+    SELECT count(*) FROM (SELECT d FROM v) x, u JOIN t USING (k)
+    WITH "T" AS (SELECT k FROM v) SELECT count(*) FROM t
+    WITH Sales AS (SELECT k FROM v) SELECT SALES.k, x.k FROM sales, SALES x
+    SELECT (n + 1) || '0', n * 2 || '0', k IS NULL AS isnull FROM t
     SELECT T.K, "u"."S" FROM T, U WHERE t.K = u.k
     SELECT t.k, u.n, v.s FROM t, u, v WHERE t.k = v.k AND v.n = u.n
     SELECT t.k, u.n, v.s FROM t, u, v WHERE t.k + u.k = v.n
@@ -134,6 +142,11 @@ final class QueryShapesTest {
     SELECT * FROM (SELECT n FROM t ORDER BY n DESC) x LIMIT 5
     WITH w AS (SELECT n FROM t ORDER BY k DESC, n) SELECT n + 1 FROM w WHERE n > 0
     (SELECT k FROM t ORDER BY k LIMIT 9) ORDER BY k DESC LIMIT 4
+    SELECT v.k FROM t LEFT JOIN v USING (k) ORDER BY k
+    SELECT y.* FROM t LEFT JOIN (SELECT k FROM v) y USING (k) ORDER BY k
+    SELECT k, -k AS n FROM t GROUP BY k ORDER BY sum(n), k
+    SELECT k, sum(n) AS n FROM t GROUP BY k ORDER BY max(n), k
+    SELECT k AS z FROM t GROUP BY k ORDER BY max(z)
     SELECT k FROM t LIMIT 0
     SELECT * FROM (SELECT n FROM t ORDER BY n DESC) x WHERE n IN (SELECT n FROM t) LIMIT 3
     SELECT n, (SELECT count(*) FROM u) FROM (SELECT n FROM t ORDER BY n DESC) x LIMIT 3

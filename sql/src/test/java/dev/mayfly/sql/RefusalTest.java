@@ -43,6 +43,11 @@ final class RefusalTest {
     SELECT 1 FROM t ^SEMI JOIN u ON u.k = 1 => LEFT SEMI JOIN
     SELECT 1 FROM t FULL ^JOIN u USING (k) => FULL JOIN without ON
     SELECT 1 FROM t, u RIGHT ^JOIN t x ON x.k = u.k => after a comma
+    SELECT 1 FROM t, u ^JOIN t x USING (k) => before the comma
+    SELECT 1 FROM (SELECT k FROM t) a, (SELECT n FROM u) b NATURAL ^JOIN t => before the comma
+    SELECT 1 FROM t LEFT JOIN u ON t.n = u.n ^JOIN t x USING (k) => several columns named k
+    SELECT ^n + 1 || '0' FROM t => in parentheses
+    SELECT k ^ISNULL FROM t => IS [NOT] NULL
     SELECT 1 FROM t LEFT JOIN u ON ^t.k IN (SELECT 1) => subquery in the ON
     SELECT (^SELECT n FROM u WHERE u.k = t.k ORDER BY n LIMIT 1) FROM t => LIMIT or OFFSET in a correlated
     SELECT (SELECT ^sum(t.n) FROM u) FROM t => only the outer query's columns

@@ -33,7 +33,6 @@ import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
 import org.apache.calcite.sql.util.SqlOperatorTables;
 import org.apache.calcite.sql.validate.SqlAbstractConformance;
 import org.apache.calcite.sql.validate.SqlValidator;
-import org.apache.calcite.sql.validate.SqlValidatorUtil;
 
 /** Takes a script's query through Calcite. */
 public final class Analyzer {
@@ -123,7 +122,7 @@ public final class Analyzer {
             types,
             CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false"));
     SqlValidator validator =
-        SqlValidatorUtil.newValidator(
+        new Validator(
             operators(),
             catalog,
             types,

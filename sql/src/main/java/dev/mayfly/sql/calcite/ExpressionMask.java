@@ -145,6 +145,11 @@ final class ExpressionMask {
         (named && !name.matches("\\w+")) || !Scalars.exists(name),
         call,
         (named ? "The function " : "") + name.toUpperCase(Locale.ROOT));
+    if (call.isA(SqlKind.BINARY_ARITHMETIC)
+        && call.getOperandList().stream().anyMatch(ExpressionMask::isConcatenation)) {
+      // Calcite reads n + 1 || '0' as n + '10', and PostgreSQL as (n + 1) || '0'.
+      throw Refusals.at(call.getParserPosition(), "Put arithmetic beside || in parentheses");
+    }
     refuseIf(call.getFunctionQuantifier() != null, call, "DISTINCT or ALL in a scalar function");
     return apply(name, call, mask(call.getOperandList()));
   }
@@ -194,6 +199,10 @@ final class ExpressionMask {
 
   SqlNode row(SqlCall row) {
     return row.getOperator().createCall(row.getParserPosition(), mask(row.getOperandList()));
+  }
+
+  private static boolean isConcatenation(SqlNode node) {
+    return node instanceof SqlCall call && call.getOperator().getName().equals("||");
   }
 
   private static boolean isInterval(SqlNode node) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.JoinConditionType;
@@ -25,6 +26,7 @@ import org.apache.calcite.sql.parser.SqlParserPos;
 final class FromMask {
   private final ExpressionMask expressions;
   private final UnaryOperator<SqlNode> queries;
+  private final UnaryOperator<SqlIdentifier> tableNames;
 
   /**
    * For each column in a USING, a table that has its value. Calcite finds most uses of it
@@ -34,7 +36,11 @@ final class FromMask {
 
   private final List<SqlNode> conditions = new ArrayList<>();
 
-  FromMask(ExpressionMask expressions, UnaryOperator<SqlNode> queries) {
+  FromMask(
+      ExpressionMask expressions,
+      UnaryOperator<SqlNode> queries,
+      UnaryOperator<SqlIdentifier> tableNames) {
+    this.tableNames = tableNames;
     this.expressions = expressions;
     this.queries = queries;
   }
@@ -67,6 +73,25 @@ final class FromMask {
     }
   }
 
+  /**
+   * In ORDER BY, so does a name that the select list takes from another table, as in {@code u.k} or
+   * {@code u.*}.
+   */
+  void yieldToColumns(SqlNodeList items) {
+    shared.entrySet().removeIf(column -> selectsAnother(items, column.getKey(), column.getValue()));
+  }
+
+  private static boolean selectsAnother(SqlNodeList items, String column, SqlIdentifier table) {
+    for (SqlNode item : items) {
+      if (item instanceof SqlIdentifier name
+          && (name.isStar() || name.names.getLast().equalsIgnoreCase(column))) {
+        return name.names.size() > 1
+            && !name.names.getFirst().equalsIgnoreCase(table.names.getLast());
+      }
+    }
+    return false;
+  }
+
   SqlNode condition(SqlNode node) {
     return ExpressionMask.asCondition(qualify(expressions.mask(node)));
   }
@@ -91,7 +116,7 @@ final class FromMask {
   /** Masks a table or a join. It is preserved if no outer join above can replace it with nulls. */
   private SqlNode from(SqlNode node, boolean preserved) {
     return switch (node.getKind()) {
-      case IDENTIFIER -> node;
+      case IDENTIFIER -> tableNames.apply((SqlIdentifier) node);
       case AS -> {
         // "a SEMI JOIN b" would parse as an inner join of a table with the alias SEMI.
         SqlIdentifier alias = ((SqlCall) node).operand(1);
@@ -126,10 +151,16 @@ final class FromMask {
       refuseIf(earlier.getJoinType() == JoinType.COMMA, join, type + " JOIN after a comma");
     }
     join.setLeft(from(join.getLeft(), preserved && !keepsRight));
+    Set<String> sharedOnTheLeft = Set.copyOf(shared.keySet());
     join.setRight(from(join.getRight(), false));
     if (hasOn) {
       join.setOperand(5, condition(Objects.requireNonNull(join.getCondition())));
     } else if (join.getCondition() instanceof SqlNodeList using) {
+      // The right side may have shared the same name, and a left join can make that column null.
+      using.stream()
+          .map(column -> ((SqlIdentifier) column).getSimple())
+          .filter(name -> sharedOnTheLeft.stream().noneMatch(name::equalsIgnoreCase))
+          .forEach(shared::remove);
       share(using, join);
     }
     if (filters) {

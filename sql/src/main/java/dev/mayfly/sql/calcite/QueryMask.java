@@ -3,7 +3,10 @@ package dev.mayfly.sql.calcite;
 import static dev.mayfly.sql.calcite.Refusals.refuseIf;
 import static dev.mayfly.sql.calcite.Refusals.unsupported;
 
+import dev.mayfly.sql.script.QueryText;
 import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -26,6 +29,9 @@ final class QueryMask {
 
   private final IdentityHashMap<SqlNode, FromMask> sources = new IdentityHashMap<>();
 
+  /** Calcite matches the name of a WITH query only in the same letter case. */
+  private final Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
   SqlNode query(SqlNode node) {
     switch (node) {
       case SqlSelect select -> select(select);
@@ -47,6 +53,7 @@ final class QueryMask {
         for (SqlNode each : with.withList) {
           SqlWithItem item = (SqlWithItem) each;
           refuseIf(item.recursive.booleanValue(), item, "WITH RECURSIVE");
+          item.name = respell(item.name);
           item.query = query(item.query);
         }
         with.body = query(with.body);
@@ -61,6 +68,11 @@ final class QueryMask {
       default -> throw unsupported(node, name(node));
     }
     return node;
+  }
+
+  /** Spells a table's name as it was first spelled. */
+  private SqlIdentifier respell(SqlIdentifier table) {
+    return table.setName(0, spellings.computeIfAbsent(table.names.getFirst(), name -> name));
   }
 
   static SqlNode selectAll(SqlNode from, @Nullable SqlNode where) {
@@ -111,7 +123,8 @@ final class QueryMask {
     // Calcite parses a plain ORDER BY into a node of its own, and SELECT ... BY into this one.
     refuseIf(select.hasOrderBy(), select, "SELECT ... BY");
     requireCounts(select.getOffset(), select.getFetch());
-    FromMask from = new FromMask(expressions, this::query);
+    select.getSelectList().forEach(QueryMask::refuseNullTestAsAlias);
+    FromMask from = new FromMask(expressions, this::query, this::respell);
     from.apply(select);
     select.setSelectList(
         map(
@@ -128,7 +141,19 @@ final class QueryMask {
     if (select.getHaving() != null) {
       select.setHaving(from.condition(select.getHaving()));
     }
+    from.yieldToColumns(select.getSelectList());
     sources.put(select, from);
+  }
+
+  /** PostgreSQL's {@code x ISNULL} would parse as x with an alias. */
+  private static void refuseNullTestAsAlias(SqlNode item) {
+    if (item instanceof SqlCall as && as.getKind() == SqlKind.AS) {
+      SqlIdentifier alias = as.operand(1);
+      refuseIf(
+          QueryText.isNullTest(alias.getSimple()) && !alias.getParserPosition().isQuoted(),
+          alias,
+          alias + " in place of IS [NOT] NULL");
+    }
   }
 
   private static void requireCounts(@Nullable SqlNode... counts) {

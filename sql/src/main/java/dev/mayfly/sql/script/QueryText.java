@@ -31,6 +31,7 @@ public final class QueryText {
     this.file = file;
     this.tokens = tokens;
     this.start = tokens.peek().offset();
+    boolean afterAs = false;
     while (!tokens.atEnd() && !tokens.peek().is(";")) {
       Tokens.Token token = tokens.take();
       if (token.is("::")) {
@@ -38,9 +39,16 @@ public final class QueryText {
       } else if (token.is("[")) {
         throw tokens.error(token.offset(), "Arrays are not supported");
       } else {
-        write(token, needsQuotes(token) ? '"' + token.text() + '"' : token.text());
+        boolean quoted = needsQuotes(token) || (afterAs && isNullTest(token.text()));
+        write(token, quoted ? '"' + token.text() + '"' : token.text());
       }
+      afterAs = token.is("AS");
     }
+  }
+
+  /** Whether a word is an operator in other dialects. After AS it is a name, and is quoted. */
+  public static boolean isNullTest(String word) {
+    return word.equalsIgnoreCase("isnull") || word.equalsIgnoreCase("notnull");
   }
 
   private boolean needsQuotes(Tokens.Token token) {
