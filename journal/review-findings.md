@@ -38,3 +38,51 @@ These were settled by reading alone.
   `MayflyClient.await` would give up on a healthy cluster. No command pairs the two.
 - The CRC in a cache's key stops accidents only. Job code shares its worker's process and storage
   credentials, so it could do worse than poison a cache.
+
+# A second reading: SQL, the planner, formats and manifests
+
+This one looked only for wrong answers and lost data. The engine, the decorrelation and the readers
+held. Nearly every fault was in how names and spellings pass through Calcite, which the random
+queries cannot see: they spell each name one way, and never write `USING`. About 270 written queries
+against DuckDB found them, several after a look at Calcite's validator. The tests are lines in
+`QueryShapesTest`, `RefusalTest` and `SemanticsTest`.
+
+| Fault | Cause | What came out | Fix |
+|---|---|---|---|
+| `WITH "T" AS (...) SELECT count(*) FROM t` read the table | Calcite matches `WITH` names in one letter case, whatever it is told | 40 instead of 5 | Every table name takes its first spelling |
+| `SELECT s, * FROM a JOIN b USING (k)` lost and repeated columns | Calcite takes the first plain column for the start of the star | `s, k, k0` for `s, k, n, s` | A later star is expanded by itself |
+| `k` in `a LEFT JOIN (b JOIN c USING (k)) USING (k)` was `b.k` | Our map of shared columns kept the first entry, which was the inner join's | Nulls for unmatched rows | The outer join replaces what its right side shared |
+| `a, b JOIN c USING (k)` joined on `a.k`, and `NATURAL` likewise | Calcite binds a comma as tightly as `JOIN`, and takes the first column of a name | 136 rows instead of 120 | Refused, as is a name that one side has twice |
+| `SELECT b.k ... USING (k) ORDER BY k` sorted by `a.k` | Only aliases displaced a shared column | Nulls first | A selected column does too |
+| `ORDER BY sum(n)` summed an alias `n` | Calcite expands aliases inside aggregates | Another order, or a puzzling refusal | Columns there are qualified first |
+| An outer `LIMIT` ignored a subquery's order past `WHERE n IN (...)` | The subquery's join hid the sort | The smallest rows for the largest | The keys are carried through, and sorted again |
+| `2027 - 1 \|\| '01'` was 1926 | In Calcite `\|\|` binds tighter than `-`, and a folded constant takes the type that it meets | Not `202601` | Refused without parentheses |
+| `SELECT k ISNULL` gave `k` | It parsed as an alias | Numbers for flags | Refused |
+| `TRY_CAST` gave null for `2024-01-10T12:00:00Z`, `yes`, or a timestamp's text as a `DATE` | Casts had a narrower parser than files | Silent nulls | They share the files' parser |
+
+Turning the comma's tree the right way round was considered. Calcite resolves a shared column only
+down the left side of a tree, so queries that work would have been refused instead.
+
+## Suspicions that were wrong
+
+| Suspicion | What was run |
+|---|---|
+| A split inside quoted CSV loses or repeats a record | 3,000 files made of quotes, separators and all three line ends, some spaced or in UTF-16, at 267,291 cuts and under resumes |
+| A cut-off later gzip member or zstd frame looks like the end | Every prefix of a file of three: only cuts exactly between members pass |
+| A Parquet encoding, unsigned type, wide decimal or time unit is misread, or changes on a resume | 52 files of 30,000 rows from Arrow, DuckDB, Polars and fastparquet, written again and read back by Arrow |
+| A file as people save it is misread | 122 rewritten CSV and JSON Lines files. Only a line of separators differed silently, as documented |
+| Grouping below a join miscounts with outer, semi or anti joins, or with nulls. The random tables are too small to cause it | Nine queries on 700,000 rows, six of which were planned that way |
+| `COUNT`, `HAVING`, `ALL` or `EXCEPT` goes wrong in a correlated subquery | Written queries, and 3,000 random ones after the fixes, of which DuckDB could not run five |
+| An alias that hides a column misleads `GROUP BY` or `HAVING` | 543 generated queries agreed, and both engines refused 76 |
+| More is wrong with `USING` | After the fixes, of 900 generated joins 728 agreed, both refused 84, and only Mayfly refused 88, mostly a bare shared name as ambiguous |
+
+Pruning was only read. Two prunes at once can leave a file behind, but not delete a kept one.
+
+## Left as it is
+
+- `ORDER BY -k` means an alias `k`, where DuckDB and PostgreSQL mean the column. The manual says so.
+- `*` lists shared columns first, as the standard does, and even before the tables ahead of a comma.
+- `epoch_ms` of a timestamp rounds down, where DuckDB rounds to the nearest. `CAST('-0.0' AS DOUBLE)`
+  loses its sign.
+- `SELECT u.* ... USING (k) ORDER BY k` is now refused as ambiguous if `u` is a further table with
+  no `k`. Columns are not known yet when that name is settled.
