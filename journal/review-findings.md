@@ -43,7 +43,7 @@ These were settled by reading alone.
 
 This one looked only for wrong answers and lost data. The engine, the decorrelation and the readers
 held. Nearly every fault was in how names and spellings pass through Calcite, which the random
-queries cannot see: they spell each name one way, and never write `USING`. About 270 written queries
+queries cannot see: they spell each name one way, and never write `USING`. About 300 written queries
 against DuckDB found them, several after a look at Calcite's validator. The tests are lines in
 `QueryShapesTest`, `RefusalTest` and `SemanticsTest`.
 
@@ -76,7 +76,7 @@ down the left side of a tree, so queries that work would have been refused inste
 | An alias that hides a column misleads `GROUP BY` or `HAVING` | 543 generated queries agreed, and both engines refused 76 |
 | More is wrong with `USING` | After the fixes, of 900 generated joins 728 agreed, both refused 84, and only Mayfly refused 88, mostly a bare shared name as ambiguous |
 
-Pruning was only read. Two prunes at once can leave a file behind, but not delete a kept one.
+Pruning was only read. Two prunes at once can leave a file behind, but cannot delete the newest version.
 
 ## Left as it is
 
