@@ -63,6 +63,9 @@ against DuckDB found them, several after a look at Calcite's validator. The test
 Turning the comma's tree the right way round was considered. Calcite resolves a shared column only
 down the left side of a tree, so queries that work would have been refused instead.
 
+The first fix for `ORDER BY k` judged by the select list's text, and so refused `SELECT w.*` for a
+table with no `k`. It now waits until the validator knows the output's columns.
+
 ## Suspicions that were wrong
 
 | Suspicion | What was run |
@@ -84,5 +87,3 @@ Pruning was only read. Two prunes at once can leave a file behind, but cannot de
 - `*` lists shared columns first, as the standard does, and even before the tables ahead of a comma.
 - `epoch_ms` of a timestamp rounds down, where DuckDB rounds to the nearest. `CAST('-0.0' AS DOUBLE)`
   loses its sign.
-- `SELECT u.* ... USING (k) ORDER BY k` is now refused as ambiguous if `u` is a further table with
-  no `k`. Columns are not known yet when that name is settled.

@@ -144,6 +144,8 @@ final class QueryShapesTest {
     (SELECT k FROM t ORDER BY k LIMIT 9) ORDER BY k DESC LIMIT 4
     SELECT v.k FROM t LEFT JOIN v USING (k) ORDER BY k
     SELECT y.* FROM t LEFT JOIN (SELECT k FROM v) y USING (k) ORDER BY k
+    SELECT w.* FROM t JOIN u USING (k) JOIN (SELECT n AS m FROM v) w ON m = t.n ORDER BY k, m
+    SELECT v.k FROM t LEFT JOIN v USING (k) GROUP BY v.k ORDER BY sum(k), k
     SELECT k, -k AS n FROM t GROUP BY k ORDER BY sum(n), k
     SELECT k, sum(n) AS n FROM t GROUP BY k ORDER BY max(n), k
     SELECT k AS z FROM t GROUP BY k ORDER BY max(z)

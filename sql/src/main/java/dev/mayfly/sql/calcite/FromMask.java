@@ -73,23 +73,11 @@ final class FromMask {
     }
   }
 
-  /**
-   * In ORDER BY, so does a name that the select list takes from another table, as in {@code u.k} or
-   * {@code u.*}.
-   */
-  void yieldToColumns(SqlNodeList items) {
-    shared.entrySet().removeIf(column -> selectsAnother(items, column.getKey(), column.getValue()));
-  }
-
-  private static boolean selectsAnother(SqlNodeList items, String column, SqlIdentifier table) {
-    for (SqlNode item : items) {
-      if (item instanceof SqlIdentifier name
-          && (name.isStar() || name.names.getLast().equalsIgnoreCase(column))) {
-        return name.names.size() > 1
-            && !name.names.getFirst().equalsIgnoreCase(table.names.getLast());
-      }
+  /** A column of a USING that the query did not qualify itself. */
+  static final class SharedColumn extends SqlIdentifier {
+    SharedColumn(List<String> names, SqlParserPos place) {
+      super(names, place);
     }
-    return false;
   }
 
   SqlNode condition(SqlNode node) {
@@ -105,7 +93,7 @@ final class FromMask {
         && name.isSimple()
         && shared.containsKey(name.getSimple())) {
       SqlIdentifier table = shared.get(name.getSimple());
-      return new SqlIdentifier(
+      return new SharedColumn(
           List.of(table.names.getLast(), name.getSimple()), name.getParserPosition());
     }
     return node instanceof SqlBasicCall call && !call.isA(SqlKind.QUERY)

@@ -141,7 +141,6 @@ final class QueryMask {
     if (select.getHaving() != null) {
       select.setHaving(from.condition(select.getHaving()));
     }
-    from.yieldToColumns(select.getSelectList());
     sources.put(select, from);
   }
 

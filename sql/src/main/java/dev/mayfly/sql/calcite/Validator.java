@@ -98,6 +98,39 @@ final class Validator extends SqlValidatorImpl {
             || sharesColumns(join.getRight()));
   }
 
+  /** An output column hides a shared one of its name. Only now are a star's columns known. */
+  @Override
+  protected void validateOrderList(SqlSelect select) {
+    SqlNodeList keys = select.getOrderList();
+    if (keys != null) {
+      List<String> outputs =
+          Objects.requireNonNull(getNamespace(select)).getRowType().getFieldNames();
+      select.setOrderBy((SqlNodeList) keys.accept(new OutputsFirst(outputs)));
+    }
+    super.validateOrderList(select);
+  }
+
+  private final class OutputsFirst extends SqlShuttle {
+    private final List<String> outputs;
+
+    OutputsFirst(List<String> outputs) {
+      this.outputs = outputs;
+    }
+
+    @Override
+    public @Nullable SqlNode visit(SqlCall call) {
+      boolean readsInput = call.isA(SqlKind.QUERY) || call.getOperator() instanceof OpaqueAggregate;
+      return readsInput ? call : super.visit(call);
+    }
+
+    @Override
+    public SqlNode visit(SqlIdentifier name) {
+      return name instanceof FromMask.SharedColumn && frequency(outputs, name.names.getLast()) == 1
+          ? name.getComponent(1)
+          : name;
+    }
+  }
+
   /** Inside an aggregate, a name is the input's column even if it is also an alias. */
   @Override
   public SqlNode expandOrderExpr(SqlSelect select, SqlNode key) {
