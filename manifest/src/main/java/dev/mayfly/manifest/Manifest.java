@@ -1,6 +1,7 @@
 package dev.mayfly.manifest;
 
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import dev.mayfly.protocol.ManifestKey;
 import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;

@@ -1,6 +1,7 @@
 package dev.mayfly.manifest;
 
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;

@@ -1,8 +1,8 @@
 package dev.mayfly.simulation.check;
 
-import dev.mayfly.manifest.ManifestKey;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.StageSpec;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.world.World;

@@ -1,9 +1,9 @@
 package dev.mayfly.simulation.check;
 
 import com.google.protobuf.ByteString;
-import dev.mayfly.manifest.ManifestKey;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.simulation.job.Row;
 import dev.mayfly.simulation.storage.Bucket;

@@ -1,6 +1,6 @@
 package dev.mayfly.simulation.client;
 
-import dev.mayfly.manifest.ManifestKey;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.simulation.check.OutputChecks;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.storage.Listing;

@@ -1,8 +1,8 @@
 package dev.mayfly.simulation.scheduler;
 
 import com.google.protobuf.ByteString;
-import dev.mayfly.manifest.ManifestKey;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.simulation.storage.Bucket;

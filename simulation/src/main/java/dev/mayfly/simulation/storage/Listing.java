@@ -1,8 +1,8 @@
 package dev.mayfly.simulation.storage;
 
 import com.google.protobuf.ByteString;
-import dev.mayfly.manifest.ManifestKey;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.ManifestKey;
 import java.util.List;
 import java.util.Optional;
 

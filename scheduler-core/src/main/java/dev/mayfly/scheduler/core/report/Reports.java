@@ -1,13 +1,13 @@
 package dev.mayfly.scheduler.core.report;
 
 import dev.mayfly.proto.JobFailure;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Tally;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a job's status. */
@@ -29,12 +29,7 @@ public final class Reports {
         live.waitingFor(job),
         failure(job),
         job.state() == JobState.SUCCEEDED
-            ? String.format(
-                Locale.ROOT,
-                "%s/manifest-%010d-%s.json",
-                job.output(),
-                job.seal().getVersion(),
-                job.id())
+            ? new ManifestKey(job.output(), job.seal().getVersion(), job.id()).toString()
             : null,
         counts(job),
         cost(job, nowMs));

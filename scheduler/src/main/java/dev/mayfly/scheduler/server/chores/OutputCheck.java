@@ -3,11 +3,11 @@ package dev.mayfly.scheduler.server.chores;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
-import dev.mayfly.manifest.ManifestKey;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.manifest.NotAManifestException;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;

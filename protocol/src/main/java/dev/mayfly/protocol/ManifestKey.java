@@ -1,4 +1,4 @@
-package dev.mayfly.manifest;
+package dev.mayfly.protocol;
 
 import java.util.Locale;
 import java.util.Optional;
@@ -36,7 +36,7 @@ public record ManifestKey(String path, long version, String job) {
   }
 
   /** What every manifest key of a path starts with. */
-  static String prefix(String path) {
+  public static String prefix(String path) {
     return path + "/manifest-";
   }
 
