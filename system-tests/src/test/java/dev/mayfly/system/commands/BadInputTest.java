@@ -3,7 +3,10 @@ package dev.mayfly.system.commands;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.examples.NightlyJob;
+import dev.mayfly.scheduler.api.Attempt;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Counting;
@@ -11,10 +14,12 @@ import dev.mayfly.system.fixture.Nightly;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.TestJar;
+import dev.mayfly.system.jobs.PrintingTask;
 import dev.mayfly.system.jobs.SlowNightlyJob;
 import dev.mayfly.system.jobs.SocketCapturingJob;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -97,6 +102,23 @@ class BadInputTest {
   }
 
   @Test
+  void logsShowsWhatEachAttemptPrintedWithEscapesSpelledOut() throws Exception {
+    RunningJob job = submitPrinting(false, new TaskGraph.Task(7, 8), new TaskGraph.Task(8, 9));
+    job.await("it succeeds", status -> status.state() == JobState.SUCCEEDED);
+
+    assertThat(logs(job)).isEqualTo(printedBy(job));
+    assertThat(job.attempts()).hasSize(2);
+  }
+
+  @Test
+  void logsShowsWhatAJobPrintedBeforeItFailed() throws Exception {
+    RunningJob job = submitPrinting(true, new TaskGraph.Task(7, 8));
+    assertThat(job.awaitFailure().message()).contains("no rates");
+
+    assertThat(logs(job)).isNotEmpty().isEqualTo(printedBy(job));
+  }
+
+  @Test
   void aBusyPort() throws Exception {
     Path other = folder.resolve("other");
     int busy = cluster.nodes().url("platform").getPort();
@@ -106,6 +128,28 @@ class BadInputTest {
         .assertFailedWith(Integer.toString(busy));
 
     assertThat(other.resolve("logs")).as("what a started node would leave").doesNotExist();
+  }
+
+  private static RunningJob submitPrinting(boolean fails, TaskGraph.Task... tasks)
+      throws IOException {
+    return cluster.submit(
+        Counting.oneStage(new PrintingTask(fails), List.of(tasks), "out/printing-" + fails));
+  }
+
+  private static List<String> logs(RunningJob job) throws Exception {
+    return Command.run(cluster.folder(), "logs", job.id()).assertSucceeded().lines().toList();
+  }
+
+  private static List<String> printedBy(RunningJob job) throws IOException {
+    return job.attempts().stream()
+        .sorted(Comparator.comparingLong(Attempt::token))
+        .flatMap(
+            attempt ->
+                Stream.of(
+                    "--- attempt " + attempt.token() + " ---",
+                    "café " + (7 + attempt.task()),
+                    "\\u001b[2Jwarning " + (7 + attempt.task())))
+        .toList();
   }
 
   private static Command submitNightly(String clicks, String output) throws Exception {
