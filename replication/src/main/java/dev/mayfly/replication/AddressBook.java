@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Where the members are. Raft's configuration holds only their names, so a move needs no
- * reconfiguration. A stored move stands until the settings give that member another address.
+ * reconfiguration. A stored move stands until the settings give that member a third address.
  * Thread-safe.
  */
 final class AddressBook {
@@ -24,10 +24,11 @@ final class AddressBook {
     this.file = settings.dir().resolve("moved-members.v1");
     List<String> lines = Files.exists(file) ? Files.readAllLines(file) : List.of();
     for (Member member : settings.members()) {
-      String prefix = member.address() + " ";
       for (String line : lines) {
-        if (line.startsWith(prefix + member.name() + " ")) {
-          moved.put(member.name(), parse(line.substring(prefix.length())));
+        // Settings that have caught up with a move must not let the replaced member back in.
+        if (line.startsWith(member.address() + " " + member.name() + " ")
+            || line.endsWith(" " + format(member))) {
+          moved.put(member.name(), parse(line.substring(line.indexOf(' ') + 1)));
         }
       }
     }

@@ -53,15 +53,27 @@ class OperatorTest {
       members.stopAll();
       members.start(before.get(0));
       members.start(before.get(1));
-      ReplicatedLog old = members.start(before.get(2)).log();
-      Members.await("a refusal", () -> old.status().gatedBecause().contains("has been replaced"));
-      members.stop("c");
+      assertKeptOut(members, before.get(2));
 
       members.wipe("c");
       members.addresses.set(2, replacement);
       members.start("c");
       members.commit(10);
       members.awaitAgreement();
+
+      // They also remember it once their settings name the new address.
+      members.stopAll();
+      members.start("a");
+      members.start("b");
+      assertKeptOut(members, before.get(2));
     }
+  }
+
+  private static void assertKeptOut(Members members, LogSettings replaced) throws IOException {
+    ReplicatedLog old = members.start(replaced).log();
+    Members.await(
+        "a refusal",
+        () -> String.valueOf(old.status().gatedBecause()).contains("has been replaced"));
+    members.stop(replaced.name());
   }
 }
