@@ -14,6 +14,7 @@ import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import javax.net.ssl.X509TrustManager;
 
@@ -24,6 +25,7 @@ final class Certificates {
   static final String TRUSTSTORE = FOLDER + "/trust.p12";
 
   private static final String ALIAS = "mayfly";
+  private static final String SUBJECT = "CN=mayfly";
 
   private Certificates() {}
 
@@ -48,6 +50,35 @@ final class Certificates {
       write(trust, folder.resolve(TRUSTSTORE), password);
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot store the cluster's certificate: " + e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Gives a member a key of its own if the shared certificate does not name its host, and adds that
+   * to the truststore. No other server's certificate changes, so nothing that works stops working.
+   */
+  static Optional<Path> addMember(Path folder, String name, String host, String password)
+      throws IOException {
+    try {
+      KeyStore shared =
+          KeyStore.getInstance(folder.resolve(KEYSTORE).toFile(), password.toCharArray());
+      // An operator may have put a store of their own under the same file name.
+      if (!(shared.getCertificate(ALIAS) instanceof X509Certificate certificate)
+          || !certificate.getIssuerX500Principal().getName().equals(SUBJECT)
+          || certificate.getSubjectAlternativeNames().stream()
+              .anyMatch(covered -> covered.get(1).equals(host))) {
+        return Optional.empty();
+      }
+      KeyStore keys = newKey(List.of(host), password);
+      KeyStore trust =
+          KeyStore.getInstance(folder.resolve(TRUSTSTORE).toFile(), password.toCharArray());
+      trust.setCertificateEntry("member-" + trust.size(), keys.getCertificate(ALIAS));
+      Path file = folder.resolve(FOLDER).resolve("member-" + name + ".p12");
+      write(keys, file, password);
+      write(trust, folder.resolve(TRUSTSTORE), password);
+      return Optional.of(file);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot make a certificate for " + host + ": " + e.getMessage(), e);
     }
   }
 
@@ -76,7 +107,7 @@ final class Certificates {
               "-startdate",
               "-1d",
               "-dname",
-              "CN=mayfly",
+              SUBJECT,
               "-ext",
               "san=" + names,
               "-keystore",

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The variables that a cluster's processes share, as a file in its folder. */
 public final class Secrets {
@@ -53,6 +54,17 @@ public final class Secrets {
     new Profile(schedulers, Users.add(folder, "admin", true), client).write(folder);
     // Last, because its presence says that the rest is there.
     PrivateFiles.writeSettings(folder.resolve(FILE), secrets);
+  }
+
+  /**
+   * Returns a new keystore for a member, if the certificate that {@link #generate} wrote is in use
+   * and does not cover the member's host. The folder's truststore then accepts both.
+   */
+  public static Optional<Path> certify(Path folder, String member, String host) throws IOException {
+    Tls tls = existIn(folder) ? Tls.fromEnvironment(read(folder)) : Tls.NONE;
+    return folder.toAbsolutePath().resolve(Certificates.KEYSTORE).toString().equals(tls.keystore())
+        ? Certificates.addMember(folder, member, host, tls.password())
+        : Optional.empty();
   }
 
   /** Settings with fresh keys, for a store that has yet to start. */

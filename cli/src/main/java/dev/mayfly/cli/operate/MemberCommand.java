@@ -3,6 +3,8 @@ package dev.mayfly.cli.operate;
 import dev.mayfly.cli.Subcommand;
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.cluster.Secrets;
+import dev.mayfly.storage.Tls;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -36,9 +38,23 @@ public final class MemberCommand {
       int port = Integer.parseInt(address.substring(colon + 1));
       SchedulerApi api = api();
       URI survivor = find(api, folder(), "other than " + name, member -> !member.equals(name));
-      api.replaceMember(survivor, name, address.substring(0, colon), port);
+      String host = address.substring(0, colon).replaceAll("^\\[(.*)]$", "$1");
+      api.replaceMember(survivor, name, host, port);
       terminal().print(name + " is now expected at " + address + "; start it there");
+      Secrets.certify(folder(), name, host).ifPresent(keystore -> explain(host, keystore));
       return true;
+    }
+
+    private void explain(String host, Path keystore) {
+      terminal()
+          .printLines(
+              """
+              The cluster's certificate does not cover %s, so %s has one of its own:
+                1. Copy %s to each scheduler and host, and its trust.p12 to each analyst.
+                2. Start %2$s with %s=%s
+                3. Restart the other schedulers, one at a time, and the hosts.
+              """
+                  .formatted(host, name, keystore.getParent(), Tls.KEYSTORE, keystore));
     }
   }
 
