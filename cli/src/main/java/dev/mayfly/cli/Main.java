@@ -25,6 +25,7 @@ import dev.mayfly.cli.operate.UserCommand;
 import dev.mayfly.cli.operate.WebCommand;
 import dev.mayfly.cli.text.Errors;
 import dev.mayfly.cli.text.Terminal;
+import dev.mayfly.client.Threads;
 import dev.mayfly.cluster.Installation;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -79,8 +80,9 @@ public final class Main {
   }
 
   public static void main(String[] arguments) throws Exception {
-    if (List.of(arguments).equals(List.of(Training.OPTION))) {
-      Training.run();
+    Threads.forOneCommand();
+    if (arguments.length == 1 && arguments[0].startsWith(Training.OPTION)) {
+      Training.run(arguments[0].equals(Training.OPTION + "sql"));
       System.exit(0);
     }
     System.exit(run(Terminal.ofProcess(), arguments));

@@ -22,11 +22,12 @@ import java.util.List;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The run that the JVM records for this command's ahead-of-time cache. It takes the everyday
- * commands down their usual paths, against a server with fixed answers, to load their classes.
+ * The run that the JVM records for one of this command's ahead-of-time caches. It takes the
+ * everyday commands down their usual paths, against a server with fixed answers, to load their
+ * classes.
  */
 final class Training {
-  static final String OPTION = "--train";
+  static final String OPTION = "--train=";
 
   private static final String QUERY_FILE = "query.sql";
 
@@ -53,8 +54,8 @@ final class Training {
 
   private Training() {}
 
-  static void run() throws IOException {
-    QueryTraining.run();
+  static void run(boolean sql) throws IOException {
+    PlanTraining.run(sql);
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/", Training::answer);
@@ -62,11 +63,11 @@ final class Training {
     List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
     Path folder = Files.createTempDirectory("mayfly");
     try {
-      Files.writeString(folder.resolve(QUERY_FILE), QueryTraining.QUERY);
+      Files.writeString(folder.resolve(QUERY_FILE), PlanTraining.QUERY);
       new Profile(urls, "token", Secrets.newStore(urls).toEnvironment()).write(folder);
       Terminal silent =
           new Terminal(OutputStream.nullOutputStream(), OutputStream.nullOutputStream(), 0);
-      for (List<String> line : commandLines(folder)) {
+      for (List<String> line : sql ? queryLines(folder) : commandLines(folder)) {
         List<String> words = new ArrayList<>(line);
         words.add("--cluster=" + folder);
         Main.run(silent, words.toArray(String[]::new));
@@ -79,8 +80,19 @@ final class Training {
     }
   }
 
-  private static List<List<String>> commandLines(Path folder) throws IOException {
+  private static List<List<String>> queryLines(Path folder) throws IOException {
+    return List.of(
+        List.of("sql", folder.resolve(QUERY_FILE).toString(), "--output=output"),
+        probe(),
+        List.of("wait", "job"));
+  }
+
+  private static List<String> probe() throws IOException {
     String jar = Installation.find().jar("cli").toString();
+    return List.of("submit", jar, "dev.mayfly.cli.operate.ProbeTask", "--output=output");
+  }
+
+  private static List<List<String>> commandLines(Path folder) throws IOException {
     return List.of(
         List.of("--help"),
         List.of("jobs"),
@@ -92,8 +104,7 @@ final class Training {
         List.of("nodes"),
         List.of("put", folder.toString(), "prefix"),
         List.of("get", "output", folder.toString()),
-        List.of("sql", folder.resolve(QUERY_FILE).toString(), "--output=output"),
-        List.of("submit", jar, "dev.mayfly.cli.operate.ProbeTask", "--output=output"));
+        probe());
   }
 
   private static void answer(HttpExchange exchange) throws IOException {

@@ -28,7 +28,7 @@ public final class Parallel {
    * once they have stopped.
    */
   public static <T, R> List<R> map(List<T> items, int width, Work<T, R> work) throws IOException {
-    try (ExecutorService pool = Executors.newFixedThreadPool(width, Thread.ofVirtual().factory())) {
+    try (ExecutorService pool = Executors.newFixedThreadPool(width, Threads.factory())) {
       try {
         CompletionService<R> finished = new ExecutorCompletionService<>(pool);
         List<Future<R>> results = new ArrayList<>();

@@ -34,33 +34,35 @@ public final class AotCache {
   /**
    * Returns the cache, after one process of all that ask has trained it. There is none in a
    * read-only installation, where the program just starts slower.
+   *
+   * @param name tells the caches of one JAR apart, and starts the file's name
    */
-  public static Optional<Path> ensure(List<String> jvm, Path jar, String training)
+  public static Optional<Path> ensure(List<String> jvm, Path jar, String name, String training)
       throws IOException {
-    Path cache = jar.resolveSibling("cache-" + fingerprint(jvm, jar) + ".aot");
+    Path cache = jar.resolveSibling(name + "-" + fingerprint(jvm, jar) + ".aot");
     if (!Files.exists(cache) && Files.isWritable(jar.resolveSibling(""))) {
-      synchronized (TRAINERS.computeIfAbsent(jar, _ -> new Object())) {
-        train(jvm, jar, training, cache);
+      synchronized (TRAINERS.computeIfAbsent(jar.resolveSibling(name), _ -> new Object())) {
+        train(jvm, jar, name, training, cache);
       }
     }
     return Optional.of(cache).filter(Files::exists);
   }
 
-  private static void train(List<String> jvm, Path jar, String training, Path cache)
+  private static void train(List<String> jvm, Path jar, String name, String training, Path cache)
       throws IOException {
-    try (FileChannel file = FileChannel.open(jar.resolveSibling("cache.lock"), CREATE, WRITE);
+    try (FileChannel file = FileChannel.open(jar.resolveSibling(name + ".lock"), CREATE, WRITE);
         FileLock _ = file.lock()) {
       if (Files.exists(cache)) {
         return;
       }
       try (DirectoryStream<Path> stale =
-          Files.newDirectoryStream(jar.resolveSibling(""), "cache-*.aot")) {
+          Files.newDirectoryStream(jar.resolveSibling(""), name + "-*.aot")) {
         for (Path old : stale) {
           Files.delete(old);
         }
       }
-      Path draft = jar.resolveSibling("cache.draft");
-      Path recording = jar.resolveSibling("cache.recording");
+      Path draft = jar.resolveSibling(name + ".draft");
+      Path recording = jar.resolveSibling(name + ".recording");
       List<String> program =
           List.of("-XX:AOTConfiguration=" + recording, "-jar", jar + "", training);
       run(jvm, List.of("-XX:AOTMode=record"), program);

@@ -76,7 +76,8 @@ public record Installation(Path home) {
     Path jar = jar("worker");
     List<String> jvm = List.of(jdkTool("java"), "@" + jar.resolveSibling("worker.args"));
     List<String> command = new ArrayList<>(jvm);
-    AotCache.ensure(jvm, jar, "--train").ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
+    AotCache.ensure(jvm, jar, "cache", "--train")
+        .ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
     command.addAll(List.of("-Djava.io.tmpdir={tmp}", "-jar", jar.toString()));
     return command;
   }

@@ -8,7 +8,6 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 
 /** Starts and stops groups of a cluster's nodes, all at once. */
 final class Nodes {
@@ -59,11 +58,8 @@ final class Nodes {
   /** Starts all of the nodes or none. */
   void start(List<Node> nodes, Check afterwards) throws IOException {
     requireFreePorts(nodes);
-    // A host that found no platform would only back off, and join later than this.
-    var platform =
-        new CountDownLatch(nodes.stream().anyMatch(node -> node.role() == Role.PLATFORM) ? 1 : 0);
     try {
-      Parallel.map(nodes, Math.max(1, nodes.size()), node -> start(node, platform));
+      Parallel.map(nodes, Math.max(1, nodes.size()), this::start);
       afterwards.run();
     } catch (IOException | RuntimeException e) {
       boolean interrupted = Thread.interrupted();
@@ -79,16 +75,9 @@ final class Nodes {
     }
   }
 
-  private Node start(Node node, CountDownLatch platform) throws IOException, InterruptedException {
-    List<String> command = lines.command(node);
-    if (node.role() == Role.HOST) {
-      platform.await();
-    }
-    NodeProcess.Starting starting = spawn(node, command);
+  private Node start(Node node) throws IOException {
+    NodeProcess.Starting starting = spawn(node, lines.command(node));
     starting.await(lines.topology().runsMinio(node) ? () -> listens(node) : starting::saidReady);
-    if (node.role() == Role.PLATFORM) {
-      platform.countDown();
-    }
     return node;
   }
 

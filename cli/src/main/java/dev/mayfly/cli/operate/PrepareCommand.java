@@ -18,15 +18,20 @@ public final class PrepareCommand extends Subcommand {
     Parallel.map(
         List.of(true, false),
         2,
-        worker -> worker ? Installation.find().workerCommand() : cacheCommand());
+        worker -> worker ? Installation.find().workerCommand() : cacheCommands());
     return true;
   }
 
-  /** The script uses whichever cache it finds beside the JAR, with these same JVM options. */
-  static Optional<Path> cacheCommand() throws IOException {
+  /**
+   * The script uses whichever caches it finds beside the JAR, with these same JVM options. A JVM
+   * loads every class in its cache, so {@code sql} has one of its own for Calcite's.
+   */
+  static List<Optional<Path>> cacheCommands() throws IOException {
     List<String> jvm =
         List.of(
             Installation.jdkTool("java"), "-XX:+UseSerialGC", "--enable-native-access=ALL-UNNAMED");
-    return AotCache.ensure(jvm, Installation.find().jar("cli"), "--train");
+    Path jar = Installation.find().jar("cli");
+    return Parallel.map(
+        List.of("cache", "sql"), 2, name -> AotCache.ensure(jvm, jar, name, "--train=" + name));
   }
 }

@@ -149,7 +149,7 @@ public final class UpCommand extends ReportingCommand {
 
   private void cacheThisCommand() {
     try {
-      PrepareCommand.cacheCommand();
+      PrepareCommand.cacheCommands();
     } catch (IOException e) {
       terminal().note("commands will start slowly: " + Errors.describe(e));
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.Threads;
 import dev.mayfly.client.UnavailableException;
 import dev.mayfly.client.http.Transport.Reply;
 import dev.mayfly.client.http.Transport.Request;
@@ -95,8 +96,11 @@ final class LeaderCalls {
     int absent = 0;
     boolean announced = false;
     URI target = presumedLeader;
+    int turn = -1;
     for (int tries = 1; ; tries++) {
-      URI next = members.get((members.indexOf(target) + 1) % members.size());
+      // A hint to an address outside the profile must not start the round again.
+      turn = members.contains(target) ? members.indexOf(target) : turn;
+      URI next = members.get((turn + 1) % members.size());
       try {
         Reply reply = sendUnlessDeposed(target, request, deadline);
         everAnswered = true;
@@ -149,7 +153,7 @@ final class LeaderCalls {
   private Reply sendUnlessDeposed(URI target, Request request, long deadline)
       throws IOException, InterruptedException, Deposed {
     FutureTask<Reply> call = new FutureTask<>(() -> transport.send(target, request, LONGEST_CALL));
-    Thread.startVirtualThread(call);
+    Threads.start(call);
     try {
       while (true) {
         try {
@@ -170,7 +174,6 @@ final class LeaderCalls {
         }
       }
     } finally {
-      // Interrupting a virtual thread closes the socket that it is blocked on.
       call.cancel(true);
     }
   }
@@ -183,7 +186,7 @@ final class LeaderCalls {
         others.stream()
             .map(member -> new FutureTask<>(() -> leadsInstead(member, target)))
             .toList();
-    probes.forEach(Thread::startVirtualThread);
+    probes.forEach(Threads::start);
     while (!call.isDone()) {
       boolean allAnswered = probes.stream().allMatch(FutureTask::isDone);
       for (int i = 0; i < probes.size(); i++) {

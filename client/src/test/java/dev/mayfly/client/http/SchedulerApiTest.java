@@ -42,6 +42,20 @@ class SchedulerApiTest {
   }
 
   @Test
+  void findsALeaderThatTheOthersKnowByItsOldPort() throws IOException {
+    URI old = closedPort();
+    try (var leader = new FakeMember(_ -> JOB);
+        var first = new FakeMember(_ -> old);
+        var second = new FakeMember(_ -> old)) {
+      first.leads = false;
+      second.leads = false;
+      SchedulerApi api =
+          FakeMember.api(WaitLimits.BRIEF, notices::add, first.url(), second.url(), leader.url());
+      assertThat(api.status("j1")).isEqualTo(JOB);
+    }
+  }
+
+  @Test
   void leavesAPausedMemberEvenWhileBlockedSendingToIt() throws IOException {
     var large = new SubmitRequest.Part(new byte[16 << 20], null);
     try (ServerSocket paused = silentPort();
@@ -107,10 +121,7 @@ class SchedulerApiTest {
 
   @Test
   void reportsAClusterThatIsNotThereWithoutWaiting() throws IOException {
-    URI closed;
-    try (ServerSocket port = silentPort()) {
-      closed = url(port);
-    }
+    URI closed = closedPort();
     assertThatThrownBy(() -> api(closed).jobs())
         .isInstanceOf(UnavailableException.class)
         .hasMessageContainingAll("no scheduler can be reached", closed.getAuthority());
@@ -136,6 +147,12 @@ class SchedulerApiTest {
   /** As for a stopped process, the kernel accepts connections and nobody reads them. */
   private static ServerSocket silentPort() throws IOException {
     return new ServerSocket(0, 50, InetAddress.ofLiteral("127.0.0.1"));
+  }
+
+  private static URI closedPort() throws IOException {
+    try (ServerSocket port = silentPort()) {
+      return url(port);
+    }
   }
 
   private static URI url(ServerSocket port) {

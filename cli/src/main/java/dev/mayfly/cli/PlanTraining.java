@@ -1,16 +1,27 @@
 package dev.mayfly.cli;
 
+import static dev.mayfly.api.dataflow.Measure.count;
+import static dev.mayfly.api.dataflow.Measure.sum;
+import static dev.mayfly.api.dataflow.Term.column;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.dataflow.Dataflow;
+import dev.mayfly.api.dataflow.On;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.sql.Sql;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.ObjectOutputStream;
+import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
 
-/** Compiles and plans a typical query, so that the ahead-of-time cache holds those classes. */
-final class QueryTraining implements Catalog {
+/** Plans a typical query or Java job, so that an ahead-of-time cache holds those classes. */
+final class PlanTraining implements Catalog {
   static final String QUERY =
       """
       CREATE EXTERNAL TABLE a (k BIGINT, t TIMESTAMP, s VARCHAR) LOCATION 'a' OPTIONS (header true);
@@ -27,10 +38,24 @@ final class QueryTraining implements Catalog {
       ORDER BY 3 DESC LIMIT 10
       """;
 
-  private QueryTraining() {}
+  private PlanTraining() {}
 
-  static void run() throws IOException {
-    Planner.plan(new Output(Sql.compile(QUERY), "csv"), new QueryTraining());
+  static void run(boolean sql) throws IOException {
+    Output output = sql ? new Output(Sql.compile(QUERY), "csv") : dataflow();
+    try (var serialized = new ObjectOutputStream(OutputStream.nullOutputStream())) {
+      for (TaskGraph.Stage stage : Planner.plan(output, new PlanTraining()).stages()) {
+        serialized.writeObject(stage.code());
+      }
+    }
+  }
+
+  private static Output dataflow() {
+    return Dataflow.read("a", Schema.parse("k BIGINT, s VARCHAR"), Map.of())
+        .join(
+            Dataflow.read("b", Schema.parse("k BIGINT, d DECIMAL(8,4)"), Map.of()), On.columns("k"))
+        .groupBy(column("s"), column("k").dividedBy(2).as("half"))
+        .aggregate(count().as("n"), sum(column("k").times(column("d"))).as("total"))
+        .write("csv", Map.of());
   }
 
   @Override
