@@ -27,10 +27,55 @@ turning that off as well took `jobs` from 1.3 to 0.65 CPU-seconds (three runs ea
 flags that were not kept). That matters on two cores, so the script does both, except for `put`,
 `get`, `submit` and `sql`, which hash gigabytes or plan queries.
 
-The aim is missed. A class-load log shows that picocli is not in the cache at all, and takes about
+That missed the aim. A class-load log shows that picocli is not in the cache at all, and takes about
 0.2 s of a 0.64 s run. The likely reason is its old class-file version. Much of the rest is method
-handles that are spun at first use. The next steps would be a parser that can be cached, and reading
-JSON without data binding.
+handles that are spun at first use.
+
+## The second pass
+
+A class-load log of `jobs` ended at 0.44 s, in a run of 0.78 s. The rest was the JVM's exit, which
+waits 300 ms for any thread in native code. The first virtual thread to wait on a socket starts a
+poller that never leaves it.
+
+Figures here are medians of 3 to 11 alternating runs on a shared machine, at a load of 3 to 11.
+
+| Option | Measured | |
+|---|---|---|
+| Platform threads in the command; the client library keeps virtual ones | `jobs` 0.90 to 0.54 s | Kept. A call that is given up then lasts until its timeout, which one command can afford |
+| Call `_exit` through the foreign linker | 0.15 s to link it, once and with no cache | No. It would also skip the shutdown hooks |
+| A cache without Calcite, and another for `sql`. The JVM loads every cached class at start | `jobs` 0.60 to 0.50 s, with a cache of `jobs` alone | Kept. `prepare` took 12.4 s instead of 10.9 s, once each |
+| picocli rewritten to a newer class-file version, so that it can be cached | `jobs` 0.60 to 0.53 s | No: it means shipping a patched library |
+| picocli's switches that skip converters and closures | 0.86 and 0.87 s | No gain |
+| C1 alone for `submit` | 0.80 to 0.74 s | No: within the spread, and it hashes large JARs |
+| A cache for the scheduler | One member ready in 0.85 s instead of 1.55 s; 10 s to train | No: it takes 14 starts of one build to repay |
+| Start hosts beside the platform, not after it | `up` 3.42 to 3.14 s, with the other changes | Kept, and it is less code |
+
+Hosts had waited for the platform on the guess that they would otherwise back off and join later.
+But their first pauses are short, and waiting put two JVM starts in a row. The guess that caching
+picocli was worth 0.2 s was also wrong: it is worth a third of that.
+
+The result, in seconds, on an idle 32-core machine: the median of five alternating runs, and the
+worst. Each run starts a new cluster with `up --workers 4`, after `prepare`, so `doctor` meets a cold
+worker. `sql` has `--detach`.
+
+| Command | `1983858` | `62381cc` |
+|---|---|---|
+| `up` | 3.60 (3.88) | 3.22 (3.35) |
+| `nodes` | 0.87 (0.91) | 0.47 (0.50) |
+| `put` | 0.90 (0.95) | 0.49 (0.53) |
+| `doctor` | 1.93 (2.04) | 1.61 (1.64) |
+| `submit` | 1.45 (1.52) | 1.09 (1.19) |
+| `sql` | 1.29 (1.38) | 0.97 (1.05) |
+| `wait` | 0.85 (0.86) | 0.55 (0.64) |
+| `status` | 0.83 (0.88) | 0.50 (0.55) |
+| `logs` | 0.88 (0.95) | 0.47 (0.59) |
+| `jobs` | 0.87 (0.98) | 0.46 (0.53) |
+| `get` | 1.03 (1.06) | 0.60 (0.65) |
+| `prune` | 0.54 (0.58) | 0.48 (0.55) |
+| `down` | 0.95 (1.03) | 0.90 (0.92) |
+
+The aim is still missed. About 0.13 s goes before `main`, and picocli and Jackson's method handles
+take most of the rest. `up` probably still pays the 300 ms, for the threads that wait on its children.
 
 ## Two mistakes
 
