@@ -38,11 +38,16 @@ final class Endpoint {
   }
 
   synchronized @Nullable HttpConnection takeIdle() {
+    return hasIdle() ? idle.removeFirst() : null;
+  }
+
+  /** Whether a connection is at hand, once those that have been idle for too long are closed. */
+  synchronized boolean hasIdle() {
     long now = System.nanoTime();
     while (!idle.isEmpty() && now - idle.getLast().idleSinceNanos > MAX_IDLE_NANOS) {
       idle.removeLast().close();
     }
-    return idle.pollFirst();
+    return !idle.isEmpty();
   }
 
   synchronized void release(HttpConnection connection) {

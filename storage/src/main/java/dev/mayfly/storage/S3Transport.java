@@ -134,11 +134,27 @@ final class S3Transport {
     }
   }
 
-  /** The next endpoint in turn that is in good standing, or else the one that will be first. */
+  /**
+   * Prefers an endpoint that is already connected, other than the one whose turn it just was. So
+   * requests that come one at a time alternate between two connections, however large the store is,
+   * and concurrent ones spread over it.
+   */
   private Endpoint choose(@Nullable Endpoint unwanted) {
+    int first = Math.floorMod(turn.getAndIncrement(), endpoints.size());
+    for (int i = 0; i < endpoints.size() - 1; i++) {
+      Endpoint candidate = endpoints.get((first + i) % endpoints.size());
+      if (candidate.hasIdle() && candidate.avoidForNanos() == 0 && !candidate.equals(unwanted)) {
+        turn.addAndGet(i);
+        return candidate;
+      }
+    }
+    return nextInTurn(first, unwanted);
+  }
+
+  /** The next endpoint that is in good standing, or else the one that will be first. */
+  private Endpoint nextInTurn(int first, @Nullable Endpoint unwanted) {
     Endpoint best = endpoints.getFirst();
     long bestWait = Long.MAX_VALUE;
-    int first = Math.floorMod(turn.getAndIncrement(), endpoints.size());
     for (int i = 0; i < endpoints.size() && bestWait > 0; i++) {
       Endpoint candidate = endpoints.get((first + i) % endpoints.size());
       // Asking the same node twice is better than waiting for one that is down.

@@ -15,7 +15,9 @@ import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -35,6 +37,7 @@ class MisbehavingServerTest {
 
   private final BlockingQueue<Scripted> script = new LinkedBlockingQueue<>();
   private final List<String> seen = new CopyOnWriteArrayList<>();
+  private final Set<InetSocketAddress> connections = ConcurrentHashMap.newKeySet();
   private volatile String mark = "";
   private HttpServer server;
   private S3Store store;
@@ -85,6 +88,19 @@ class MisbehavingServerTest {
       assertThatThrownBy(() -> spread.get("k")).isInstanceOf(NoSuchObjectException.class);
       assertThat(seen).hasSize(7);
     }
+  }
+
+  @Test
+  void requestsThatComeOneAtATimeShareTwoConnections() throws IOException {
+    int port = server.getAddress().getPort();
+    try (var wide = client(Duration.ofSeconds(10), port, port, port, port, port, port)) {
+      for (int i = 0; i < 12; i++) {
+        ok("");
+        wide.put("k", new byte[1]);
+      }
+    }
+    assertThat(seen).hasSize(12);
+    assertThat(connections).hasSize(2);
   }
 
   @Test
@@ -156,6 +172,7 @@ class MisbehavingServerTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+      connections.add(exchange.getRemoteAddress());
       seen.add(exchange.getRequestMethod());
       mark =
           exchange
