@@ -19,8 +19,8 @@ final class CheckpointPacer {
   private static final double ASSUMED_BYTES_PER_SECOND = 40e6;
 
   /**
-   * A stage ends with its unluckiest task, which the mean loss in Young's formula ignores. So
-   * checkpoints may always take one part in this many of the time.
+   * A stage ends with its unluckiest task, which the mean loss in Young's formula ignores. So in
+   * its last wave, checkpoints may always take one part in this many of the time.
    */
   private static final int AFFORDABLE_PARTS = 100;
 
@@ -31,6 +31,7 @@ final class CheckpointPacer {
   private static final int WRITE_TO_READ_TIME = 4;
 
   private final Duration timeToLoss;
+  private final boolean hasSlack;
   private final Duration floor;
   private final Duration ceiling;
   private final RandomGenerator random;
@@ -41,6 +42,7 @@ final class CheckpointPacer {
 
   CheckpointPacer(Grant grant, Duration lifetime, RandomGenerator random) {
     this.random = random;
+    hasSlack = grant.getHasSlack();
     long told = grant.getMeanTimeToLossMs();
     timeToLoss = told > 0 ? Duration.ofMillis(told) : ASSUMED_TIME_TO_LOSS;
     // A few checkpoints in each life keep the estimate for its hand-off current.
@@ -101,7 +103,7 @@ final class CheckpointPacer {
   private Duration interval() {
     Duration young =
         Times.ofSeconds(Math.sqrt(2 * Times.seconds(cost) * Times.seconds(timeToLoss)));
-    Duration best = Times.min(young, cost.multipliedBy(AFFORDABLE_PARTS));
+    Duration best = hasSlack ? young : Times.min(young, cost.multipliedBy(AFFORDABLE_PARTS));
     return Times.scale(Times.clamp(best, floor, ceiling), 1 + 0.25 * random.nextDouble());
   }
 }

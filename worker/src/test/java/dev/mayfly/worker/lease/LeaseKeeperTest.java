@@ -141,6 +141,15 @@ class LeaseKeeperTest {
     assertThat(dear.commits()).hasSizeBetween(2, 6);
   }
 
+  @Test
+  void cheapCheckpointsComeLessOftenWhileTheStageHasSlack() {
+    Rig rig = new Rig(LIFE, 1).welcome();
+    rig.grant(Grant.newBuilder().setHasSlack(true).setMeanTimeToLossMs(5_000_000), 1);
+    rig.keeper.restored(1, rig.now);
+    workUntilHandOff(rig, Duration.ZERO);
+    assertThat(rig.commits()).hasSizeBetween(600 / 40, 600 / 15);
+  }
+
   private static void workUntilHandOff(Rig rig, Duration saveTime) {
     while (!rig.await(Save.class).last()) {
       rig.pass(saveTime);

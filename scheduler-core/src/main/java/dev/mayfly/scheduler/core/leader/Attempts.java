@@ -9,6 +9,7 @@ import dev.mayfly.proto.GrantLease;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.scheduler.core.state.Change;
 import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import dev.mayfly.scheduler.core.state.Verdict;
 import java.time.Duration;
@@ -49,11 +50,16 @@ final class Attempts {
             .setStart(task.start())
             .setEnd(task.end())
             .setIntermediate(!task.stage().equals(task.job().stages().getLast()))
+            .setHasSlack(waiting(task.stage()) >= term.settings.slots())
             .setMeanTimeToLossMs(workforce.budgets.meanTimeToLossMs());
     if (task.head() != null) {
       grant.setHead(task.head());
     }
     proxy.send(ToWorker.newBuilder().setGrant(grant));
+  }
+
+  private static int waiting(Stage stage) {
+    return stage.taskCount() - stage.finishedCount() - stage.leases().size();
   }
 
   void grantDecided(GrantLease grant) {
