@@ -104,11 +104,9 @@ public final class ExchangeWriter implements Sink {
       partitionBytes[Blocks.partition(block)] += block.length;
       rows += Blocks.rows(block);
     }
-    ObjectWriter out = setup.context().createSegment("rows");
-    out.write(SegmentIndex.encode(partitionBytes));
-    for (byte[] block : blocks) {
-      out.write(block);
-    }
+    SegmentLayout layout = SegmentLayout.choose(partitionBytes);
+    ObjectWriter out = setup.context().createSegment(layout.extension);
+    layout.write(out, blocks, partitionBytes);
     out.finish(rows);
     blocks.clear();
     bytes = 0;

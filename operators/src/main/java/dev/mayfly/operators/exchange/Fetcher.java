@@ -3,6 +3,7 @@ package dev.mayfly.operators.exchange;
 import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.operators.exchange.SegmentIndex.Range;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.Blocks;
@@ -140,21 +141,27 @@ public final class Fetcher implements Closeable {
 
   /** Runs on a fetching thread. */
   private Fetched fetch(StoredObject object, long skip) throws IOException {
-    int entry = partition * SegmentIndex.ENTRY_BYTES;
-    if (object.size() <= Math.min(WHOLE_SEGMENT_BYTES, 4 * prefetchBytes)) {
-      byte[] whole = read(object, 0, object.size());
-      SegmentIndex.Range range = SegmentIndex.decode(whole, entry, object.key());
-      long start = range.start() + skip;
-      return new Fetched(
-          start, range.end(), Arrays.copyOfRange(whole, (int) start, (int) range.end()));
+    Range head = SegmentLayout.of(object).head(object, partition, partitions);
+    boolean whole = object.size() <= Math.min(WHOLE_SEGMENT_BYTES, 4 * prefetchBytes);
+    if (!whole && partitions == 1) {
+      return fetchRange(object, SegmentIndex.ENTRY_BYTES + skip, object.size());
     }
-    SegmentIndex.Range range =
-        partitions == 1
-            ? new SegmentIndex.Range(SegmentIndex.ENTRY_BYTES, object.size())
-            : SegmentIndex.decode(read(object, entry, SegmentIndex.ENTRY_BYTES), 0, object.key());
+    Range held = whole ? new Range(0, object.size()) : head;
+    byte[] bytes = read(object, held.start(), held.end() - held.start());
+    Range range = SegmentIndex.decode(bytes, (int) (head.start() - held.start()), object.key());
     long start = range.start() + skip;
+    if (range.end() > held.end()) {
+      return fetchRange(object, start, range.end());
+    }
     return new Fetched(
-        start, range.end(), read(object, start, Math.min(range.end() - start, prefetchBytes)));
+        start,
+        range.end(),
+        Arrays.copyOfRange(
+            bytes, (int) (start - held.start()), (int) (range.end() - held.start())));
+  }
+
+  private Fetched fetchRange(StoredObject object, long start, long end) throws IOException {
+    return new Fetched(start, end, read(object, start, Math.min(end - start, prefetchBytes)));
   }
 
   private byte[] read(StoredObject object, long start, long length) throws IOException {

@@ -5,8 +5,8 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * The head of a segment: for each partition, the range that its blocks take, with a checksum. The
- * entries have a fixed size, so a consumer can fetch its own alone.
+ * For each partition of a segment, the range that its blocks take, with a checksum. The entries
+ * have a fixed size, so a consumer can fetch its own alone.
  */
 final class SegmentIndex {
   static final int ENTRY_BYTES = 20;
@@ -17,16 +17,20 @@ final class SegmentIndex {
 
   private SegmentIndex() {}
 
+  /** The entries of partitions that follow them without gaps. */
   static byte[] encode(long[] partitionBytes) {
     ByteBuffer index = ByteBuffer.allocate(partitionBytes.length * ENTRY_BYTES);
     long at = index.capacity();
     for (long bytes : partitionBytes) {
-      int entry = index.position();
-      index.putLong(at).putLong(at + bytes);
-      index.putInt(checksum(index.array(), entry));
+      index.put(encode(new Range(at, at + bytes)));
       at += bytes;
     }
     return index.array();
+  }
+
+  static byte[] encode(Range range) {
+    ByteBuffer entry = ByteBuffer.allocate(ENTRY_BYTES).putLong(range.start()).putLong(range.end());
+    return entry.putInt(checksum(entry.array(), 0)).array();
   }
 
   static Range decode(byte[] bytes, int entry, String key) throws LostObjectException {
