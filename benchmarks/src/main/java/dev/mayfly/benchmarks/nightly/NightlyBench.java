@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -97,12 +98,15 @@ public final class NightlyBench implements Callable<Integer> {
       report.figure("tasks", workload.tasks());
       report.figure("input bytes (reads are paced, with no catching up)", workload.data().bytes());
       report.figure("faults fired mid-task", fired.midTask() - before.midTask());
-      report.figure("faults by kind", fired.byKind());
+      var byKind = new TreeMap<>(fired.byKind());
+      before.byKind().forEach((kind, earlier) -> byKind.merge(kind, earlier, (a, b) -> a - b));
+      report.figure("faults by kind", byKind);
       report.figure("leases by ending", phases.endings());
       report.figure(
           "seconds to plan and submit",
           run.seconds() - (double) (run.status().endedAt() - run.status().submittedAt()) / 1000);
       report.figure("seconds until a slot's first task, mean", phases.meanStart(slots));
+      report.figure("seconds until a slot's first task, p99", phases.nearlyAllStarted(slots));
       report.figure(
           "seconds until the last planned task started", phases.queueEmpty(workload.tasks()));
       report.figure("seconds until each stage ended", phases.stageEnds());

@@ -19,6 +19,11 @@ record Phases(JobStatus job, List<Attempt> attempts) {
         .orElse(0);
   }
 
+  /** The time until 99% of the slots had their first task. */
+  double nearlyAllStarted(int slots) {
+    return seconds(attempts.get(Math.min(attempts.size() - 1, slots * 99 / 100)).startedAt());
+  }
+
   /** When the first stage's last planned task was granted, after which slots fall idle. */
   double queueEmpty(int plannedTasks) {
     return attempts.stream()
