@@ -11,6 +11,7 @@ final class Retries {
   /** A worker that was frozen past the whole budget has not yet given the store a fair chance. */
   private static final int MIN_TRIES = 4;
 
+  private static final int FIRST_CONNECT_MILLIS = 500;
   private static final long MAX_PAUSE_MILLIS = 2_000;
   private static final int MAX_DOUBLINGS = 3;
 
@@ -25,6 +26,16 @@ final class Retries {
 
   int stallMillis() {
     return (int) patience.stall().toMillis() << Math.min(stalls, MAX_DOUBLINGS);
+  }
+
+  /**
+   * How long a connection may take. Each new worker must find out for itself that a machine has
+   * gone silent, so a first try does not wait long if there is somewhere else to go.
+   */
+  int connectMillis(boolean othersExist) {
+    return othersExist && failures == 0
+        ? Math.min(FIRST_CONNECT_MILLIS, stallMillis())
+        : stallMillis();
   }
 
   /** Returns after a pause if the request should be sent again, and throws otherwise. */

@@ -77,7 +77,7 @@ final class S3Transport {
       Endpoint endpoint = choose(refuser);
       SSLContext context = endpoint.isSecure() ? tls() : null;
       try {
-        Reply reply = exchange(endpoint, context, request, retries.stallMillis());
+        Reply reply = exchange(endpoint, context, request, retries);
         Answer answer = interpret(request, reply, streamed);
         endpoint.succeeded();
         return answer;
@@ -169,8 +169,9 @@ final class S3Transport {
   }
 
   private Reply exchange(
-      Endpoint endpoint, @Nullable SSLContext context, S3Request request, int stallMillis)
+      Endpoint endpoint, @Nullable SSLContext context, S3Request request, Retries retries)
       throws IOException {
+    int stallMillis = retries.stallMillis();
     HttpConnection idle = endpoint.takeIdle();
     if (idle != null) {
       try {
@@ -181,7 +182,7 @@ final class S3Transport {
         // Most likely the server closed it while it was idle, which is no fault of the endpoint.
       }
     }
-    return exchangeOn(connect(endpoint, context, stallMillis), endpoint, request, stallMillis);
+    return exchangeOn(connect(endpoint, context, retries), endpoint, request, stallMillis);
   }
 
   private Reply exchangeOn(
@@ -254,13 +255,15 @@ final class S3Transport {
     return keys.file() == null ? signer : new SigV4(keys.current(), settings.region(), "s3");
   }
 
-  private HttpConnection connect(Endpoint endpoint, @Nullable SSLContext context, int stallMillis)
+  private HttpConnection connect(Endpoint endpoint, @Nullable SSLContext context, Retries retries)
       throws IOException {
     String host = endpoint.uri.getHost();
     Socket socket = new Socket(proxy);
     try {
-      socket.setSoTimeout(stallMillis);
-      socket.connect(new InetSocketAddress(host, endpoint.port()), stallMillis);
+      socket.setSoTimeout(retries.stallMillis());
+      socket.connect(
+          new InetSocketAddress(host, endpoint.port()),
+          retries.connectMillis(endpoints.size() > 1));
       socket.setTcpNoDelay(true);
       return new HttpConnection(
           socket, context == null ? socket : Tls.secure(context, socket, host, endpoint.port()));

@@ -12,8 +12,10 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -137,6 +139,33 @@ class MisbehavingServerTest {
         spread.put("k", new byte[32 << 20]);
       }
       assertThat(spread.requests().writes()).isEqualTo(5);
+    }
+  }
+
+  /** The stall deadline is longer than the test may take. */
+  @Test
+  void anEndpointThatTakesNoConnectionIsLeftLongBeforeTheStallDeadline() throws IOException {
+    List<Socket> backlog = new ArrayList<>();
+    try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var both =
+            client(Duration.ofMinutes(5), silent.getLocalPort(), server.getAddress().getPort())) {
+      // Once its queue is full, the kernel ignores further attempts, as a lost machine would.
+      assertThatThrownBy(
+              () -> {
+                while (backlog.size() < 100) {
+                  backlog.add(new Socket());
+                  backlog.getLast().connect(silent.getLocalSocketAddress(), 500);
+                }
+              })
+          .isInstanceOf(SocketTimeoutException.class);
+      ok("", "");
+      both.put("k", new byte[1]);
+      both.put("k", new byte[1]);
+      assertThat(seen).containsExactly("PUT", "PUT");
+    } finally {
+      for (Socket socket : backlog) {
+        socket.close();
+      }
     }
   }
 
