@@ -188,4 +188,22 @@ class FleetTest {
     rig.passSeconds(1);
     assertThat(rig.status(job).counts().lost()).isEqualTo(1);
   }
+
+  @Test
+  void silentWorkerWithLittleToLoseIsGivenUpSoonerAtTheEndOfAStage() {
+    String job = rig.submit(ANA, stage(20));
+    List<ScriptedWorker> workers = dial(20);
+    rig.passSeconds(6);
+    workers.get(0).commit(Commit.Kind.PERIODIC, 10);
+    workers.get(0).silent = true;
+    workers.get(1).silent = true;
+    workers.stream().skip(2).forEach(ScriptedWorker::finish);
+    rig.passSeconds(2);
+    assertThat(rig.status(job).counts().lost()).isZero();
+    rig.passSeconds(1);
+    assertThat(workers.get(0).working).isFalse();
+    assertThat(workers.get(1).working).isTrue();
+    rig.passSeconds(3);
+    assertThat(workers.get(1).working).isFalse();
+  }
 }

@@ -109,10 +109,7 @@ final class Stragglers {
       moves.put(task, MOST_MOVES);
       revoke(running, Ending.STUCK, "it stalled while others moved");
     } else if (slotsAreSpare && holdsUpTheEnd(running)) {
-      revoke(
-          running,
-          Ending.EXPIRED,
-          "the worker was silent for half a lease at the end of its stage");
+      revoke(running, Ending.EXPIRED, "the worker was silent at the end of its stage");
     } else if (fewAreSlow && attempt.settled() && crawling(attempt, pace)) {
       moves.merge(task, 1, Integer::sum);
       running.proxy().retiring = true;
@@ -136,16 +133,20 @@ final class Stragglers {
   }
 
   /**
-   * Whether a whole stage waits out the lease of a worker that has had time to redial. A lease that
-   * this leader inherited always gets its full term.
+   * Whether a whole stage has waited for a silent worker for as long as it would take to redo that
+   * worker's unsaved work. The wait is at most half a lease, which leaves time to redial, and at
+   * least half of that. A lease that this leader inherited always gets its full term.
    */
   private boolean holdsUpTheEnd(Running running) {
+    ExecutorProxy proxy = running.proxy();
     Stage stage = running.attempt().lease.task().stage();
-    long silenceMs =
+    long longestMs =
         Math.max(term.settings.lease().toMillis() / 2, 5 * term.settings.heartbeat().toMillis());
-    return running.proxy().invocation != 0
+    long unsavedMs = proxy.heardAtMs - running.attempt().savedAtMs;
+    long waitMs = proxy.connected() ? Math.clamp(unsavedMs, longestMs / 2, longestMs) : longestMs;
+    return proxy.invocation != 0
         && 10L * stage.finishedCount() >= 9L * stage.taskCount()
-        && term.since(running.proxy().heardAtMs) > silenceMs;
+        && term.since(proxy.heardAtMs) > waitMs;
   }
 
   private boolean crawling(LiveAttempt attempt, StagePace pace) {
