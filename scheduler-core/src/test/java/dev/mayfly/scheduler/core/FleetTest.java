@@ -192,7 +192,8 @@ class FleetTest {
   @Test
   void silentWorkerWithLittleToLoseIsGivenUpSoonerAtTheEndOfAStage() {
     String job = rig.submit(ANA, stage(20));
-    List<ScriptedWorker> workers = dial(20);
+    List<ScriptedWorker> workers = dial(10);
+    workers.forEach(ScriptedWorker::finish);
     rig.passSeconds(6);
     workers.get(0).commit(Commit.Kind.PERIODIC, 10);
     workers.get(0).silent = true;
