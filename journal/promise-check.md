@@ -94,7 +94,7 @@ cancelled jobs had manifests. No fencing check was taken out to try the chain.
 
 Every completed run is here; the script's first two starts were stopped for its own bugs. The
 scenarios take their seeds in the order `zombies`, `cutoffs`, `failover`, `disks`, `storage`,
-`everything`. The last row is the finished product.
+`everything`.
 
 | Commit | Six chaos scenarios | The second check | 100,000 simulator seeds |
 |---|---|---|---|
@@ -102,7 +102,66 @@ scenarios take their seeds in the order `zombies`, `cutoffs`, `failover`, `disks
 | `f6b7aba`, with the fixes | | 104 passed: 23,441 requests, 1,412 jobs | |
 | `0f76947` | 9201 to 9206 passed | 106 passed: 16,233 requests, 906 jobs | From 500,001: none failed |
 | `7002553` | 9301 to 9306 passed | 107 passed: 15,690 requests, 861 jobs | From 700,001: none failed |
-| **`a638354`** | 9401 to 9406 passed | 108 passed: 16,788 requests, 935 jobs | From 900,001: none failed |
+| `a638354` | 9401 to 9406 passed | 108 passed: 16,788 requests, 935 jobs | From 900,001: none failed |
+| `f50f31e` | 61201 to 61206 passed | 611 passed: 17,710 requests, 1,078 jobs. 612 passed: 19,224 and 1,127 | From 6,100,001: none failed |
 
-Runs 107 and 108 each had one stray file of kind (3). The script prunes within seconds of publishing,
+Runs 107, 108 and 611 each had one stray file of kind (3). The script prunes within seconds of publishing,
 and its store is set to apply writes late (`lateWrite` 0.005).
+
+## The changes since the release
+
+Commit `f50f31e` had the runs above, and further scripts aimed at what changed since `1983858`. They
+used the command line, the HTTP API and S3, with a relay before each storage endpoint that could
+refuse, ignore connections, go silent or hold only writes. Unlike the second check, they also read
+the audit trails. Rows were compared with a plain loop, or checked by the chain of random numbers.
+
+| Aim | What was done | Result |
+|---|---|---|
+| Damaged `.slots` segments | 16 kinds of damage, each to a segment of 1 MB and one of 130 KB: bits of the entry, a block's length and its data; padding; a zeroed slot; shortened, shifted, lengthened, deleted; a neighbour's entry or slot | 27 recomputed. 3 exact with no rollback, since the damage was in bytes that nobody uses. **2 wrong answers** (5) |
+| `.slots` under kills | A worker killed every 0.7 to 2 s, with 20 s lifetimes: 8 jobs of two exchanges, and 10 slow joins whose readers checkpoint and split. 241 kills, 43 splits | 17 exact. One join failed (8) |
+| A store that stalls and returns | Silent for 60 s; writes of 8 MB held for 80 s. 12 tasks | Exact, and no waiting attempt was called stuck |
+| Spinning tasks | One during that silence; 12 with a write open when it began | The one was caught 3 times during it. Both jobs failed as stuck |
+| A store that never returns | Small writes held; large writes held; wholly silent | **A false cause** (6); failed in 287 s, naming storage; **not ended in 900 s** (7) |
+| Checkpoints with slack | 16 tasks on 4 slots, 6 kills | Exact, and all 21 attempts began at the last checkpoint. The first came after 10 to 12 s with slack, and 5 to 7 s once workers had been lost |
+| A silent worker at a stage's end | The last task's worker frozen 9 times, from 1.5 s until after the job | 8 leases ended, 1.6 to 4.4 s after the freeze. No zombie's row or state counted |
+| Endpoints | One or two of three bad for 12 s at a time, under 30 jobs | All exact, with no rollback |
+| The first connection | `get` with one endpoint of three refusing, ignoring connections, or silent | 1.0, 1.3 and 5.8 s, against 0.8 to 1.5 s |
+| `member replace` | The manual's steps under load, with and without TLS, twice each. The old member was paused (twice as leader), woken and restarted | It stayed out, and made no majority. 123 acknowledged jobs exact in three runs. The fourth was cut short (9) |
+| Upgrade | `1983858` published 4 outputs and stopped with 3 jobs half done and 3 queries queued. `f50f31e` started on its folders | History, snapshots and keys opened. 8 tasks resumed at their checkpoints, and none of 42 finished ones began again. One stage read both layouts. The jobs were exact, and old outputs served `get` and SQL (10) |
+| The manual's new lines on SQL | 16 queries | All as written |
+
+These were open at `f50f31e`:
+
+5. **A valid index entry in the wrong place gives a wrong answer.** With one partition's entry or slot
+   overwritten by the next one's, in a segment over 256 KiB, the job succeeds without the first
+   partition's rows. An entry's checksum does not cover its place, and the reader does not compare
+   a block's partition with its own. A smaller segment is read whole, and was caught. The released
+   `.rows` layout fails in the same way.
+6. **A store that holds writes can be reported as a slow task.** With 20 s lifetimes and
+   `--stuck-after 5s`, the first 39 attempts blamed storage. Then 8 were called stuck and 17 out of
+   time, and the job failed after 109 s without a word of storage. Going by the code, uploads of
+   ended attempts hold all 8 of a warm worker's transfer threads, and a write that is queued behind
+   them does not count as waiting for storage.
+7. **A store that stays silent takes long to fail a job.** At default settings each try ended after
+   about 124 s and named storage. The check's limit came after 7 of the 20, so the end would take
+   about 41 minutes. It was not seen.
+
+The manual also lagged. The changelog had none of the changes to segments, leases, checkpoints or
+storage. `scheduling.md` gave the wait for a silent worker in parts of `--lease`, though the code
+takes ten heartbeats if that is more, and did not say that a write over 256 KiB is never excused.
+
+These failed a script, and are not faults of the product:
+
+8. Once the join's last task ran alone, every kill hit it. It lost 76 workers in a row, none older
+   than 3.3 s, and failed by its documented budget with the true cause.
+9. Two members acknowledged nothing for 30 s, which I first reported as a hang. The paused one had
+   woken 0.8 s early, just as the shell that launched the script ended, and logged nothing more. A
+   stopped `sleep` dies of a hang-up in the same setting, so most likely only one member was alive.
+   352 further pauses of a leader, with a follower dead, all recovered within 3.3 s.
+10. The script took a yield for a finish, and so reported a committed task run again; the record has
+    81 finishes of 81 tasks and no later start. One queued query differed from the release's answer
+    in one column, by the fix to `TRY_CAST`. A job that spans the upgrade can thus mix both meanings.
+
+Not covered: MinIO and the loss of one of its nodes, power cuts, more than 16 workers outside the
+chaos scenarios (so the "twentieth of all" in an outage), a connection that really takes over 0.5 s,
+a cluster of mixed versions, and going back to the release.
