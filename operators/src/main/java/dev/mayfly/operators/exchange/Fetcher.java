@@ -107,6 +107,9 @@ public final class Fetcher implements Closeable {
     }
     byte[] block = remaining == 0 ? null : Blocks.read(stream, remaining, object.key());
     if (block != null) {
+      if (Blocks.partition(block) != partition) {
+        throw new LostObjectException(object.key(), "has a block in the wrong partition");
+      }
       remaining -= block.length;
       offset += block.length;
     }
@@ -141,23 +144,25 @@ public final class Fetcher implements Closeable {
 
   /** Runs on a fetching thread. */
   private Fetched fetch(StoredObject object, long skip) throws IOException {
-    Range head = SegmentLayout.of(object).head(object, partition, partitions);
     boolean whole = object.size() <= Math.min(WHOLE_SEGMENT_BYTES, 4 * prefetchBytes);
     if (!whole && partitions == 1) {
       return fetchRange(object, SegmentIndex.ENTRY_BYTES + skip, object.size());
     }
+    SegmentLayout layout = SegmentLayout.of(object);
+    Range head = layout.head(object, partition, partitions);
     Range held = whole ? new Range(0, object.size()) : head;
     byte[] bytes = read(object, held.start(), held.end() - held.start());
-    Range range = SegmentIndex.decode(bytes, (int) (head.start() - held.start()), object.key());
+    Range range =
+        layout.locate(object, part(bytes, held, head.start(), head.end()), partition, partitions);
     long start = range.start() + skip;
-    if (range.end() > held.end()) {
-      return fetchRange(object, start, range.end());
-    }
-    return new Fetched(
-        start,
-        range.end(),
-        Arrays.copyOfRange(
-            bytes, (int) (start - held.start()), (int) (range.end() - held.start())));
+    return range.end() > held.end()
+        ? fetchRange(object, start, range.end())
+        : new Fetched(start, range.end(), part(bytes, held, start, range.end()));
+  }
+
+  /** A segment's bytes {@code [start, end)}, out of those that are held. */
+  private static byte[] part(byte[] bytes, Range held, long start, long end) {
+    return Arrays.copyOfRange(bytes, (int) (start - held.start()), (int) (end - held.start()));
   }
 
   private Fetched fetchRange(StoredObject object, long start, long end) throws IOException {
