@@ -19,7 +19,7 @@ public final class Sandbox implements AutoCloseable {
   private final long heap;
   private final BlobCache blobs;
   private final JobJars jars;
-  private final ThreadPoolExecutor transfers;
+  private volatile ThreadPoolExecutor transfers = newTransfers();
   private @Nullable WarmStage stage;
 
   /**
@@ -34,8 +34,11 @@ public final class Sandbox implements AutoCloseable {
     this.heap = heap;
     blobs = new BlobCache(heap / 24);
     jars = new JobJars(engine, scratch);
-    // Each attempt's upload window bounds the queue.
-    transfers =
+  }
+
+  /** Each attempt's upload window bounds the queue. */
+  private static ThreadPoolExecutor newTransfers() {
+    ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             TRANSFER_THREADS,
             TRANSFER_THREADS,
@@ -47,7 +50,19 @@ public final class Sandbox implements AutoCloseable {
                 .daemon()
                 .inheritInheritableThreadLocals(false)
                 .factory());
-    transfers.allowCoreThreadTimeOut(true);
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  /**
+   * Leaves behind the threads that earlier attempts' transfers still hold. A new attempt that
+   * queued behind them would stand still with no request of its own to blame.
+   */
+  void freeTransfers() {
+    if (transfers.getActiveCount() > 0) {
+      transfers.setKeepAliveTime(1, TimeUnit.MILLISECONDS);
+      transfers = newTransfers();
+    }
   }
 
   /** The bucket. */

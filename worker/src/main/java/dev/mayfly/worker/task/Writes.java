@@ -67,6 +67,7 @@ final class Writes {
     this.sandbox = sandbox;
     this.folder = folder;
     this.activity = activity;
+    sandbox.freeTransfers();
     window = new Semaphore(Math.clamp(sandbox.uploadWindow(), CHUNK, Integer.MAX_VALUE));
   }
 
