@@ -4,16 +4,25 @@ import static dev.mayfly.api.dataflow.Measure.count;
 import static dev.mayfly.api.dataflow.Measure.sum;
 import static dev.mayfly.api.dataflow.Term.column;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.dataflow.On;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.proto.Failure.Cause;
+import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.testkit.JobOutput;
+import dev.mayfly.testkit.TaskFailedException;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 /** Both layouts of a segment, each too large to be fetched whole. */
@@ -25,12 +34,7 @@ class ExchangeTest {
 
   @Test
   void evenPartitionsAreSlotted() throws IOException {
-    check(
-        tables
-            .random("t/", 40_000, 900, 1, random)
-            .groupBy("id", "s")
-            .aggregate(count(), sum(column("wide"))),
-        ".slots");
+    check(evenGroups(tables), ".slots");
   }
 
   @Test
@@ -38,6 +42,47 @@ class ExchangeTest {
     Dataflow facts = tables.random("facts/", 20_000, 5000, 1, random);
     Dataflow others = tables.random("others/", 20, 5000, 1, random).select("k");
     check(facts.leftJoin(others, On.columns("k").partitioned()), ".rows");
+  }
+
+  @Test
+  void aValidBlockOfAnotherPartitionIsALostObject() throws IOException {
+    MemoryStore memory = new MemoryStore();
+    InvocationHandler misplaces =
+        (_, method, arguments) -> {
+          if (method.getName().equals("put") && arguments[0].toString().endsWith(".slots")) {
+            giveFirstBlockToNextPartition((byte[]) arguments[1]);
+          }
+          return method.invoke(memory, arguments);
+        };
+    Class<?>[] types = {ObjectStore.class};
+    Tables faulty =
+        new Tables(
+            (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(), types, misplaces));
+    Dataflow flow = evenGroups(faulty);
+    assertThatThrownBy(() -> faulty.tester.run(Tables.output(flow.plan(), TUNING)))
+        .isInstanceOfSatisfying(
+            TaskFailedException.class,
+            failure -> assertThat(failure.kind()).isEqualTo(Cause.LOST_OBJECT))
+        .hasMessageContaining("has a block in the wrong partition");
+  }
+
+  /** Leaves the index alone and mends the block's checksum, so only its tag gives it away. */
+  private static void giveFirstBlockToNextPartition(byte[] segment) {
+    ByteBuffer bytes = ByteBuffer.wrap(segment);
+    int start = (int) bytes.getLong(0);
+    int length = bytes.getInt(start);
+    int tag = start + length - 8;
+    bytes.putInt(tag, bytes.getInt(tag) + 1);
+    CRC32C checksum = new CRC32C();
+    checksum.update(segment, start + 8, length - 8);
+    bytes.putInt(start + 4, (int) checksum.getValue());
+  }
+
+  private Dataflow evenGroups(Tables source) throws IOException {
+    return source
+        .random("t/", 40_000, 900, 1, random)
+        .groupBy("id", "s")
+        .aggregate(count(), sum(column("wide")));
   }
 
   private void check(Dataflow flow, String extension) throws IOException {

@@ -12,6 +12,8 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.formats.BatchWriter;
 import dev.mayfly.formats.OutputFormat;
+import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.testkit.JobOutput;
 import dev.mayfly.testkit.JobTester;
 import java.io.ByteArrayOutputStream;
@@ -38,8 +40,16 @@ final class Tables {
 
   private static final Map<String, String> NO_HEADER = Map.of("header", "false");
 
-  final JobTester tester = new JobTester();
+  final JobTester tester;
   private final Map<String, List<Row>> rows = new HashMap<>();
+
+  Tables() {
+    this(new MemoryStore());
+  }
+
+  Tables(ObjectStore store) {
+    tester = new JobTester(store);
+  }
 
   /** Adds a table of {@link #SCHEMA} with nulls, a hot {@code k} and awkward values. */
   Dataflow random(String location, int count, int keys, int files, Random random)
