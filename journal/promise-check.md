@@ -104,8 +104,9 @@ scenarios take their seeds in the order `zombies`, `cutoffs`, `failover`, `disks
 | `7002553` | 9301 to 9306 passed | 107 passed: 15,690 requests, 861 jobs | From 700,001: none failed |
 | `a638354` | 9401 to 9406 passed | 108 passed: 16,788 requests, 935 jobs | From 900,001: none failed |
 | `f50f31e` | 61201 to 61206 passed | 611 passed: 17,710 requests, 1,078 jobs. 612 passed: 19,224 and 1,127 | From 6,100,001: none failed |
+| `7c4aea0` | 72201 to 72206 passed. `storage` on MinIO: 72301 and 72302 passed | 721 passed: 8,352 requests, 279 jobs. **722 failed on (13)**: 8,598 and 301. 723 passed: 22,822 and 1,394 | From 7,200,001: none failed |
 
-Runs 107, 108 and 611 each had one stray file of kind (3). The script prunes within seconds of publishing,
+Runs 107, 108 and 611 each had one stray file of kind (3), and 723 had two. The script prunes within seconds of publishing,
 and its store is set to apply writes late (`lateWrite` 0.005).
 
 ## The changes since the release
@@ -130,7 +131,7 @@ the audit trails. Rows were compared with a plain loop, or checked by the chain 
 | Upgrade | `1983858` published 4 outputs and stopped with 3 jobs half done and 3 queries queued. `f50f31e` started on its folders | History, snapshots and keys opened. 8 tasks resumed at their checkpoints, and none of 42 finished ones began again. One stage read both layouts. The jobs were exact, and old outputs served `get` and SQL (10) |
 | The manual's new lines on SQL | 16 queries | All as written |
 
-These were open at `f50f31e`:
+These were open at `f50f31e`. Since then 5 and 6 are **fixed**, as the next section shows:
 
 5. **A valid index entry in the wrong place gives a wrong answer.** With one partition's entry or slot
    overwritten by the next one's, in a segment over 256 KiB, the job succeeds without the first
@@ -165,3 +166,48 @@ These failed a script, and are not faults of the product:
 Not covered: MinIO and the loss of one of its nodes, power cuts, more than 16 workers outside the
 chaos scenarios (so the "twentieth of all" in an outage), a connection that really takes over 0.5 s,
 a cluster of mixed versions, and going back to the release.
+
+## After the fixes to 5 and 6
+
+Commit `7c4aea0` was checked by a model that wrote neither fix, with the same scripts, limits and
+seeds. Most runs shared 32 cores at a load average of up to 125, and 721 and 722 ran few
+jobs. Seed 723 was added on a quieter machine for that reason; it does not undo the failure of 722.
+
+| Aim | What was done | Result |
+|---|---|---|
+| (5) in `.slots` | The 32 cases again | **Fixed.** 29 recomputed; the same 3 were exact with no rollback |
+| (5) in `.rows` | The 2 cases again. They stopped before any damage, since that data is now written as `.slots`. So `1983858` wrote the segments, and `7c4aea0` took over and read them | **Fixed.** Both recomputed |
+| (6) | Small writes held for good; large ones too | **Fixed.** In each, all 229 attempts named storage, as did the job's failure, after 358 and 361 s |
+| Past the fix, within a segment | Segments of about 600 KB, even, with a hot key, or with 13 of 16 partitions empty. At the first, a middle and the last partition: another's entry or block, swapped entries or slots, runs of empty entries, a shifted index. One block repeated | 40 recomputed, and 3 changed no byte. **1 wrong answer** (11) |
+| Past the fix, between segments | The same partition's entry, slot or block from another task's segment, or that whole segment | 15 recomputed. **8 wrong answers** (11) |
+| A read from the wrong place | One read of index entries answered from another offset, in `JobTester` | **A wrong answer** (12) |
+| Upgrade | As before, from `1983858` | Held, with the two false alarms of (10). An added check found that none of the 42 finished tasks began again, and the query again differs only in its `TRY_CAST` column |
+| MinIO | `chaos storage --storage-nodes 4` twice: one process over four drives, killed, paused, and a drive emptied | Both passed |
+| New tests | `HeldUploadsTest`; a block of another partition in `ExchangeTest` | Each fails with its fix taken out. The first asks which thread ran an upload, so it needs no clock |
+
+The upgrade's first start was refused for a busy port, before anything ran, and it was given others.
+Every shape of data was also run with no damage, and was exact.
+
+These were open at `7c4aea0`:
+
+11. **Valid bytes of the right partition, from the wrong place, give a wrong answer.** Nothing in an
+    entry or a block names its object or the block's offset, and a ranged read skips the object's
+    checksum. In a segment over 256 KiB the job then succeeds with wrong rows and no rollback. With
+    random data it took the first slot of another segment, which starts at the same offset in all of
+    them. With rows of one width, and so segments of one size, any slot or the whole object did it,
+    the latter in both layouts. With one partition, so did a block of equal length from either segment.
+12. **Three empty entries pass anywhere inside a packed index.** They join each other, and no block is
+    read that could give them away. Lasting damage of this kind was caught by the neighbours' readers.
+    One misdirected read was not, and the job succeeded with 14,236 of 20,000 rows.
+13. **A reservation can appear after its key was refused.** While storage was down, a request timed
+    out twice, and its third try got a 409, which the manual calls final. A second later one of the
+    earlier tries was logged, by when the path was free. A job whose id no client had been given then
+    held the path, as a reservation does for 30 minutes. No data was harmed. Delaying one look at
+    storage by 2 s reproduces it. The script's timeout is 3 s; Mayfly's own client waits far longer.
+
+A checksum seeded with the object's key and the offset should close 11 and 12. That was not tried.
+
+The changelog still has none of the changes to segments, leases, checkpoints or storage.
+
+Not covered: (7) again, MinIO as separate processes, and the memory that the threads left behind by
+the fix to 6 hold under large writes. With small ones, workers had 15 to 18 transfer threads when sampled once.
