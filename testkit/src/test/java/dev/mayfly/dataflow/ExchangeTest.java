@@ -72,10 +72,15 @@ class ExchangeTest {
     int start = (int) bytes.getLong(0);
     int length = bytes.getInt(start);
     int tag = start + length - 8;
+    int salt = bytes.getInt(start + 4) ^ checksum(segment, start, length);
     bytes.putInt(tag, bytes.getInt(tag) + 1);
+    bytes.putInt(start + 4, salt ^ checksum(segment, start, length));
+  }
+
+  private static int checksum(byte[] segment, int start, int length) {
     CRC32C checksum = new CRC32C();
     checksum.update(segment, start + 8, length - 8);
-    bytes.putInt(start + 4, (int) checksum.getValue());
+    return (int) checksum.getValue();
   }
 
   private Dataflow evenGroups(Tables source) throws IOException {

@@ -8,6 +8,9 @@ import java.io.OutputStream;
  * before the next checkpoint is sent.
  */
 public abstract class ObjectWriter extends OutputStream {
+  /** The key that the object will have. No other object ever has it. */
+  public abstract String key();
+
   /**
    * Ends the object. The task may read it back at once.
    *

@@ -7,6 +7,7 @@ import dev.mayfly.operators.exchange.SegmentIndex.Range;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.Blocks;
+import dev.mayfly.operators.state.Place;
 import dev.mayfly.operators.state.StateReader;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.ByteArrayInputStream;
@@ -67,6 +68,7 @@ public final class Fetcher implements Closeable {
   private int segment;
   private long offset;
   private int requested;
+  private long rangeEnd;
   private long remaining;
   private @Nullable InputStream stream;
 
@@ -98,14 +100,16 @@ public final class Fetcher implements Closeable {
       if (fetched == null) {
         return null;
       }
-      remaining = fetched.end() - fetched.start();
+      rangeEnd = fetched.end();
+      remaining = rangeEnd - fetched.start();
       stream = new ByteArrayInputStream(fetched.head());
       long rest = remaining - fetched.head().length;
       if (rest > 0) {
         stream = new SequenceInputStream(stream, context.read(object, fetched.end() - rest, rest));
       }
     }
-    byte[] block = remaining == 0 ? null : Blocks.read(stream, remaining, object.key());
+    Place place = new Place(object.key(), rangeEnd - remaining);
+    byte[] block = remaining == 0 ? null : Blocks.read(stream, remaining, place);
     if (block != null) {
       if (Blocks.partition(block) != partition) {
         throw new LostObjectException(object.key(), "has a block in the wrong partition");
@@ -148,21 +152,19 @@ public final class Fetcher implements Closeable {
     if (!whole && partitions == 1) {
       return fetchRange(object, SegmentIndex.ENTRY_BYTES + skip, object.size());
     }
-    SegmentLayout layout = SegmentLayout.of(object);
-    Range head = layout.head(object, partition, partitions);
+    Range head = SegmentLayout.of(object).head(object, partition, partitions);
     Range held = whole ? new Range(0, object.size()) : head;
     byte[] bytes = read(object, held.start(), held.end() - held.start());
     Range range =
-        layout.locate(object, part(bytes, held, head.start(), head.end()), partition, partitions);
+        SegmentIndex.decode(
+            bytes, (int) (head.start() - held.start()), new Place(object.key(), head.start()));
     long start = range.start() + skip;
-    return range.end() > held.end()
-        ? fetchRange(object, start, range.end())
-        : new Fetched(start, range.end(), part(bytes, held, start, range.end()));
-  }
-
-  /** A segment's bytes {@code [start, end)}, out of those that are held. */
-  private static byte[] part(byte[] bytes, Range held, long start, long end) {
-    return Arrays.copyOfRange(bytes, (int) (start - held.start()), (int) (end - held.start()));
+    if (start < held.start() || range.end() > held.end()) {
+      return fetchRange(object, start, range.end());
+    }
+    int from = (int) (start - held.start());
+    return new Fetched(
+        start, range.end(), Arrays.copyOfRange(bytes, from, (int) (range.end() - held.start())));
   }
 
   private Fetched fetchRange(StoredObject object, long start, long end) throws IOException {

@@ -1,12 +1,13 @@
 package dev.mayfly.operators.exchange;
 
 import dev.mayfly.api.task.LostObjectException;
+import dev.mayfly.operators.state.Place;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * For each partition of a segment, the range that its blocks take, with a checksum. The entries
- * have a fixed size, so a consumer can fetch its own alone.
+ * For each partition of a segment, the range that its blocks take, with a checksum of that and of
+ * the entry's place. The entries have a fixed size, so a consumer can fetch its own alone.
  */
 final class SegmentIndex {
   static final int ENTRY_BYTES = 20;
@@ -17,29 +18,22 @@ final class SegmentIndex {
 
   private SegmentIndex() {}
 
-  /** The entries of partitions that follow them without gaps. */
-  static byte[] encode(long[] partitionBytes) {
-    ByteBuffer index = ByteBuffer.allocate(partitionBytes.length * ENTRY_BYTES);
-    long at = index.capacity();
-    for (long bytes : partitionBytes) {
-      index.put(encode(new Range(at, at + bytes)));
-      at += bytes;
-    }
-    return index.array();
-  }
-
-  static byte[] encode(Range range) {
+  static byte[] encode(Range range, Place place) {
     ByteBuffer entry = ByteBuffer.allocate(ENTRY_BYTES).putLong(range.start()).putLong(range.end());
-    return entry.putInt(checksum(entry.array(), 0)).array();
+    return entry.putInt(checksum(entry.array(), 0) ^ place.salt()).array();
   }
 
-  static Range decode(byte[] bytes, int entry, String key) throws LostObjectException {
+  /** Reads the entry that starts at {@code bytes[entry]}. */
+  static Range decode(byte[] bytes, int entry, Place place) throws LostObjectException {
     ByteBuffer index = ByteBuffer.wrap(bytes);
-    if (bytes.length < entry + ENTRY_BYTES
-        || index.getInt(entry + CHECKED_BYTES) != checksum(bytes, entry)) {
-      throw new LostObjectException(key, "has an index entry that fails its checksum");
+    if (bytes.length >= entry + ENTRY_BYTES) {
+      int salt = index.getInt(entry + CHECKED_BYTES) ^ checksum(bytes, entry);
+      // Segments of format 1 have no salt.
+      if (salt == place.salt() || salt == 0) {
+        return new Range(index.getLong(entry), index.getLong(entry + Long.BYTES));
+      }
     }
-    return new Range(index.getLong(entry), index.getLong(entry + Long.BYTES));
+    throw new LostObjectException(place.key(), "has an index entry that fails its checksum");
   }
 
   private static int checksum(byte[] bytes, int entry) {

@@ -1,10 +1,10 @@
 package dev.mayfly.operators.exchange;
 
-import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.operators.exchange.SegmentIndex.Range;
 import dev.mayfly.operators.state.Blocks;
+import dev.mayfly.operators.state.Place;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -15,35 +15,21 @@ enum SegmentLayout {
   PACKED("rows") {
     @Override
     void write(ObjectWriter out, List<byte[]> blocks, long[] partitionBytes) throws IOException {
-      out.write(SegmentIndex.encode(partitionBytes));
-      for (byte[] block : blocks) {
-        out.write(block);
+      long indexBytes = (long) partitionBytes.length * SegmentIndex.ENTRY_BYTES;
+      long start = indexBytes;
+      for (int partition = 0; partition < partitionBytes.length; partition++) {
+        Range range = new Range(start, start + partitionBytes[partition]);
+        Place entry = new Place(out.key(), (long) partition * SegmentIndex.ENTRY_BYTES);
+        out.write(SegmentIndex.encode(range, entry));
+        start = range.end();
       }
+      Blocks.write(out, indexBytes, blocks);
     }
 
     @Override
     Range head(StoredObject segment, int partition, int partitions) {
-      return new Range(
-          entry(Math.max(0, partition - 1)), entry(Math.min(partitions, partition + 2)));
-    }
-
-    // An entry is in its place if its range joins those of both its neighbours.
-    @Override
-    Range locate(StoredObject segment, byte[] head, int partition, int partitions)
-        throws LostObjectException {
-      String key = segment.key();
-      int own = entry(Math.min(1, partition));
-      Range range = SegmentIndex.decode(head, own, key);
-      long start = partition == 0 ? entry(partitions) : SegmentIndex.decode(head, 0, key).end();
-      long end =
-          partition == partitions - 1
-              ? segment.size()
-              : SegmentIndex.decode(head, own + SegmentIndex.ENTRY_BYTES, key).start();
-      return placed(range, range.equals(new Range(start, end)), segment);
-    }
-
-    private static int entry(int partition) {
-      return partition * SegmentIndex.ENTRY_BYTES;
+      long entry = (long) partition * SegmentIndex.ENTRY_BYTES;
+      return new Range(entry, entry + SegmentIndex.ENTRY_BYTES);
     }
   },
 
@@ -55,12 +41,14 @@ enum SegmentLayout {
       int next = 0;
       for (int partition = 0; partition < partitionBytes.length; partition++) {
         long start = partition * slot + SegmentIndex.ENTRY_BYTES;
-        long end = start + partitionBytes[partition];
-        out.write(SegmentIndex.encode(new Range(start, end)));
-        for (; next < blocks.size() && Blocks.partition(blocks.get(next)) == partition; next++) {
-          out.write(blocks.get(next));
+        Range range = new Range(start, start + partitionBytes[partition]);
+        out.write(SegmentIndex.encode(range, new Place(out.key(), partition * slot)));
+        int first = next;
+        while (next < blocks.size() && Blocks.partition(blocks.get(next)) == partition) {
+          next++;
         }
-        out.write(new byte[(int) ((partition + 1) * slot - end)]);
+        Blocks.write(out, start, blocks.subList(first, next));
+        out.write(new byte[(int) ((partition + 1) * slot - range.end())]);
       }
     }
 
@@ -68,17 +56,6 @@ enum SegmentLayout {
     Range head(StoredObject segment, int partition, int partitions) {
       long slot = segment.size() / partitions;
       return new Range(partition * slot, (partition + 1) * slot);
-    }
-
-    @Override
-    Range locate(StoredObject segment, byte[] head, int partition, int partitions)
-        throws LostObjectException {
-      Range range = SegmentIndex.decode(head, 0, segment.key());
-      Range slot = head(segment, partition, partitions);
-      return placed(
-          range,
-          range.start() == slot.start() + SegmentIndex.ENTRY_BYTES && range.end() <= slot.end(),
-          segment);
     }
   };
 
@@ -113,23 +90,10 @@ enum SegmentLayout {
     return SegmentIndex.ENTRY_BYTES + Arrays.stream(partitionBytes).max().orElseThrow();
   }
 
-  /** An entry's checksum does not cover its place, so a copy of another would pass it. */
-  private static Range placed(Range range, boolean inPlace, StoredObject segment)
-      throws LostObjectException {
-    if (!inPlace) {
-      throw new LostObjectException(segment.key(), "has an index entry in the wrong place");
-    }
-    return range;
-  }
-
   /** Writes blocks that are sorted by partition. */
   abstract void write(ObjectWriter out, List<byte[]> blocks, long[] partitionBytes)
       throws IOException;
 
-  /** What a consumer reads first. It holds the partition's entry. */
+  /** What a consumer reads first. It begins with the partition's entry. */
   abstract Range head(StoredObject segment, int partition, int partitions);
-
-  /** Finds a partition's blocks, given the bytes of its {@link #head}. */
-  abstract Range locate(StoredObject segment, byte[] head, int partition, int partitions)
-      throws LostObjectException;
 }

@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.LostObjectException;
+import dev.mayfly.api.task.ObjectWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
@@ -15,10 +16,15 @@ import java.util.zip.CRC32C;
 
 /**
  * The one stored form of rows. A block is its length, a checksum of the rest, the columns, a tag
- * and the row count. The tag holds the format's version and the block's partition.
+ * and the row count. The tag holds the format's version and the block's partition. In an object,
+ * the checksum also covers the block's {@link Place}.
  */
 public final class Blocks {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** The same, but for a checksum that does not cover the place. */
+  private static final int UNPLACED_VERSION = 1;
+
   private static final int HEADER = 8;
   private static final int TRAILER = 8;
   private static final int PARTITION_BITS = 24;
@@ -165,29 +171,50 @@ public final class Blocks {
     return tag(block) & ((1 << PARTITION_BITS) - 1);
   }
 
+  /** Writes blocks one after another, the first at this offset of the object. */
+  public static void write(ObjectWriter out, long offset, Iterable<byte[]> blocks)
+      throws IOException {
+    long at = offset;
+    for (byte[] block : blocks) {
+      int placed = ByteBuffer.wrap(block).getInt(4) ^ salt(block, new Place(out.key(), at));
+      out.write(ByteBuffer.allocate(HEADER).putInt(block.length).putInt(placed).array());
+      out.write(block, HEADER, block.length - HEADER);
+      at += block.length;
+    }
+  }
+
   /**
    * Reads and checks the next block.
    *
    * @param remaining the bytes left in the stream
-   * @param key the object to blame if the block is corrupt
    */
-  public static byte[] read(InputStream in, long remaining, String key) throws IOException {
+  public static byte[] read(InputStream in, long remaining, Place place) throws IOException {
+    String key = place.key();
     byte[] header = in.readNBytes(HEADER);
     int length = header.length == HEADER ? ByteBuffer.wrap(header).getInt() : 0;
     if (length < HEADER + TRAILER || length > remaining) {
       throw new LostObjectException(key, "has a block of a wrong length");
     }
     byte[] block = Arrays.copyOf(header, length);
-    if (in.readNBytes(block, HEADER, length - HEADER) != length - HEADER
-        || ByteBuffer.wrap(block).getInt(4) != checksum(block)) {
+    boolean whole = in.readNBytes(block, HEADER, length - HEADER) == length - HEADER;
+    int checksum = ByteBuffer.wrap(block).getInt(4) ^ salt(block, place);
+    if (!whole || checksum != checksum(block)) {
       throw new LostObjectException(key, "has a block that fails its checksum");
     }
-    int version = tag(block) >>> PARTITION_BITS;
-    if (version != VERSION) {
+    if (version(block) > VERSION) {
       throw new BadInputException(
-          key + " has format " + version + "; this worker reads " + VERSION);
+          key + " has format " + version(block) + "; this worker reads up to " + VERSION);
     }
+    ByteBuffer.wrap(block).putInt(4, checksum);
     return block;
+  }
+
+  private static int salt(byte[] block, Place place) {
+    return version(block) == UNPLACED_VERSION ? 0 : place.salt();
+  }
+
+  private static int version(byte[] block) {
+    return tag(block) >>> PARTITION_BITS;
   }
 
   private static int tag(byte[] block) {

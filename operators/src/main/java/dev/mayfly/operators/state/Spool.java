@@ -94,9 +94,7 @@ public final class Spool implements Closeable {
   public void flushOver(long bytes) throws IOException {
     if (tailBytes > bytes) {
       ObjectWriter out = context.createState();
-      for (byte[] block : tail) {
-        out.write(block);
-      }
+      Blocks.write(out, 0, tail);
       pieces.add(out.finish(0));
       tail.clear();
       tailBytes = 0;
@@ -128,7 +126,8 @@ public final class Spool implements Closeable {
     if (reading == null) {
       reading = context.read(piece, readOffset, piece.size() - readOffset);
     }
-    byte[] block = Blocks.read(reading, piece.size() - readOffset, piece.key());
+    byte[] block =
+        Blocks.read(reading, piece.size() - readOffset, new Place(piece.key(), readOffset));
     readOffset += block.length;
     if (readOffset == piece.size()) {
       close();

@@ -7,15 +7,21 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.task.LostObjectException;
+import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.api.task.StoredObject;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class BlocksTest {
+  private static final Place HERE = new Place("key", 20);
   private static final Schema SCHEMA = Schema.parse("n BIGINT, s VARCHAR, d DECIMAL(38,0)");
   private static final List<Row> ROWS =
       List.of(
@@ -29,9 +35,39 @@ class BlocksTest {
     return new Blocks().encode(batch, 7);
   }
 
-  @Test
-  void extremeValuesSurvive() throws IOException {
-    byte[] block = Blocks.read(new ByteArrayInputStream(block()), block().length, "key");
+  private static byte[] stored(byte[] block, Place place) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    ObjectWriter out =
+        new ObjectWriter() {
+          @Override
+          public String key() {
+            return place.key();
+          }
+
+          @Override
+          public void write(int value) {
+            bytes.write(value);
+          }
+
+          @Override
+          public void write(byte[] more, int offset, int length) {
+            bytes.write(more, offset, length);
+          }
+
+          @Override
+          public StoredObject finish(long rows) {
+            return new StoredObject(key(), bytes.size(), 0, rows);
+          }
+        };
+    Blocks.write(out, place.offset(), List.of(block));
+    return bytes.toByteArray();
+  }
+
+  private static byte[] read(byte[] stored, Place place) throws IOException {
+    return Blocks.read(new ByteArrayInputStream(stored), stored.length, place);
+  }
+
+  private static void checkRows(byte[] block) {
     Batch decoded = new Batch(SCHEMA.types());
     new Blocks().decode(block, decoded);
     assertThat(IntStream.range(0, decoded.size()).mapToObj(row -> decoded.row(SCHEMA, row)))
@@ -40,13 +76,40 @@ class BlocksTest {
   }
 
   @Test
-  void everyFlippedBitLosesTheObject() {
+  void extremeValuesSurvive() throws IOException {
+    byte[] block = read(stored(block(), HERE), HERE);
+    checkRows(block);
+    assertThat(block).isEqualTo(block());
+  }
+
+  @Test
+  void everyFlippedBitLosesTheObject() throws IOException {
     for (int bit = 0; bit < 8 * block().length; bit++) {
-      byte[] damaged = block();
+      byte[] damaged = stored(block(), HERE);
       damaged[bit / 8] ^= (byte) (1 << (bit % 8));
-      assertThatThrownBy(
-              () -> Blocks.read(new ByteArrayInputStream(damaged), damaged.length, "key"))
-          .isInstanceOf(LostObjectException.class);
+      assertThatThrownBy(() -> read(damaged, HERE)).isInstanceOf(LostObjectException.class);
     }
+  }
+
+  @Test
+  void aBlockFromAnotherPlaceLosesTheObject() throws IOException {
+    for (byte[] stray :
+        List.of(
+            stored(block(), new Place("other", HERE.offset())),
+            stored(block(), new Place(HERE.key(), 0)),
+            block())) {
+      assertThatThrownBy(() -> read(stray, HERE)).isInstanceOf(LostObjectException.class);
+    }
+  }
+
+  @Test
+  void aBlockOfFormatOneIsReadAndCanBeStoredAgain() throws IOException {
+    byte[] old = block();
+    old[old.length - 8] = 1;
+    CRC32C checksum = new CRC32C();
+    checksum.update(old, 8, old.length - 8);
+    ByteBuffer.wrap(old).putInt(4, (int) checksum.getValue());
+    Place next = new Place("next", 0);
+    checkRows(read(stored(read(old, HERE), next), next));
   }
 }

@@ -176,6 +176,11 @@ final class Writes {
     }
 
     @Override
+    public String key() {
+      return key;
+    }
+
+    @Override
     public void write(int value) throws IOException {
       if (count == buffer.length) {
         makeRoom(1);
