@@ -36,6 +36,7 @@ final class JobRoutes {
   private final Driver driver;
   private final ReplicatedLog log;
   private final OutputCheck outputs;
+  private final Turns<List<String>> reservations = new Turns<>();
 
   JobRoutes(Driver driver, ReplicatedLog log, OutputCheck outputs) {
     this.driver = driver;
@@ -45,6 +46,12 @@ final class JobRoutes {
 
   JobStatus reserve(Call call) {
     ReserveRequest body = checked(call.json(ReserveRequest.class));
+    // A try that its client gave up on must not reserve the path after a later one was refused.
+    return reservations.take(
+        List.of(call.caller().analyst(), body.key()), () -> reserve(call, body));
+  }
+
+  private JobStatus reserve(Call call, ReserveRequest body) {
     requireDiskSpace();
     long lookedAtMs = driver.now().toEpochMilli();
     PublishedVersion seen;
