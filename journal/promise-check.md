@@ -105,6 +105,7 @@ scenarios take their seeds in the order `zombies`, `cutoffs`, `failover`, `disks
 | `a638354` | 9401 to 9406 passed | 108 passed: 16,788 requests, 935 jobs | From 900,001: none failed |
 | `f50f31e` | 61201 to 61206 passed | 611 passed: 17,710 requests, 1,078 jobs. 612 passed: 19,224 and 1,127 | From 6,100,001: none failed |
 | `7c4aea0` | 72201 to 72206 passed. `storage` on MinIO: 72301 and 72302 passed | 721 passed: 8,352 requests, 279 jobs. **722 failed on (13)**: 8,598 and 301. 723 passed: 22,822 and 1,394 | From 7,200,001: none failed |
+| `cf7872a` | 83301 to 83306 passed | 722 passed: 10,728 requests, 537 jobs. 831 passed: 20,458 and 1,336 | From 8,300,001: none failed |
 
 Runs 107, 108 and 611 each had one stray file of kind (3), and 723 had two. The script prunes within seconds of publishing,
 and its store is set to apply writes late (`lateWrite` 0.005).
@@ -188,7 +189,7 @@ jobs. Seed 723 was added on a quieter machine for that reason; it does not undo 
 The upgrade's first start was refused for a busy port, before anything ran, and it was given others.
 Every shape of data was also run with no damage, and was exact.
 
-These were open at `7c4aea0`:
+These were open at `7c4aea0`. All three are since **fixed**, 11 and 12 for format 2 only:
 
 11. **Valid bytes of the right partition, from the wrong place, give a wrong answer.** Nothing in an
     entry or a block names its object or the block's offset, and a ranged read skips the object's
@@ -205,9 +206,44 @@ These were open at `7c4aea0`:
     held the path, as a reservation does for 30 minutes. No data was harmed. Delaying one look at
     storage by 2 s reproduces it. The script's timeout is 3 s; Mayfly's own client waits far longer.
 
-A checksum seeded with the object's key and the offset should close 11 and 12. That was not tried.
-
-The changelog still has none of the changes to segments, leases, checkpoints or storage.
-
 Not covered: (7) again, MinIO as separate processes, and the memory that the threads left behind by
 the fix to 6 hold under large writes. With small ones, workers had 15 to 18 transfer threads when sampled once.
+
+## After the fixes to 11, 12 and 13
+
+Commit `cf7872a` was checked by a model that wrote none of it, with the same scripts, limits and
+seeds, at a load average of over 100 at times. The first start of `disks` was refused before anything
+ran, because another script's store held one of its ports. It was started again with the same seed.
+
+| Aim | What was done | Result |
+|---|---|---|
+| (5) | The 32 cases | Held: 29 recomputed, and 3 were exact with no rollback |
+| (11) | The 67 cases, each of which now changes bytes | **Fixed.** All recomputed |
+| (12) | The stray read. As written it no longer fired, so it now misdirects the read of one 20-byte entry | **Fixed.** It fired, and the segment was reported lost |
+| A spool | A resumed sort's read answered from another state object, in `JobTester` | Reported lost. Without the salt, the job succeeds |
+| (13) | The look delayed by 2 s; seed 722, whose timing does not repeat exactly | **Fixed.** The repeat waits for the first try, and no job is left |
+| Upgrade | From `1983858`, with 10 segments and 19 state objects of format 1 | Three half-done jobs exact, 10 tasks resumed at their checkpoints, and none of 40 finished ones began again. The two false alarms of (10) recurred |
+| Misplaced entries in format 1 | `1983858` wrote four segments, each was damaged, and `cf7872a` read them | 2 recomputed. **2 wrong answers** (14) |
+
+Open at `cf7872a`:
+
+14. **In a segment of format 1, an empty partition's entry passes in a full one's place.** The job
+    succeeds without that partition's rows, if the segment is over 256 KiB. An unsalted entry is
+    accepted anywhere, and `3d7ab3b` removed the comparison with its neighbours, which `7c4aea0` had.
+    Only jobs that span the upgrade are exposed, and 0.1.0 had no such check either.
+
+`3d7ab3b` also changed tests. Each was run against copies of the code with one check taken out.
+
+| Change | Verdict |
+|---|---|
+| `SegmentIndexTest`, `BlocksTest` | Stricter. Each fails without the salt, without its key and without its offset |
+| `ExchangeTest` keeps the salt when it mends a checksum | As strict: it still fails without the check of a block's partition |
+| `SegmentLayoutTest` removed | Looser. The rest passed when writer and reader both gave every entry offset 0. The new `StrayReadTest` fails then, and all four of its jobs succeed without the salt. No test covers a misplaced entry of format 1 (14) |
+
+The new figures in the changelog and the manual match the code, but four lines say too much or too little:
+
+- That a ranged read is checked against its place is true of format 2 blocks only. A `TaskJob` that
+  reads part of an object must check it itself.
+- The changelog omits the exception to the fix of (13) that `http-api.md` gives.
+- The 40 minutes against a silent store are the estimate of (7), and were never seen.
+- `ObjectWriter.key()` is abstract, so a user's own subclass no longer compiles.
