@@ -14,6 +14,7 @@ import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.SequenceInputStream;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -155,9 +156,12 @@ public final class Fetcher implements Closeable {
     Range head = SegmentLayout.of(object).head(object, partition, partitions);
     Range held = whole ? new Range(0, object.size()) : head;
     byte[] bytes = read(object, held.start(), held.end() - held.start());
-    Range range =
-        SegmentIndex.decode(
-            bytes, (int) (head.start() - held.start()), new Place(object.key(), head.start()));
+    int entry = (int) (head.start() - held.start());
+    Place place = new Place(object.key(), head.start());
+    Range range = SegmentIndex.decode(bytes, entry, place);
+    if (!whole && range.start() == range.end() && SegmentIndex.isUnplaced(bytes, entry)) {
+      confirm(object, place, range);
+    }
     long start = range.start() + skip;
     if (start < held.start() || range.end() > held.end()) {
       return fetchRange(object, start, range.end());
@@ -165,6 +169,21 @@ public final class Fetcher implements Closeable {
     int from = (int) (start - held.start());
     return new Fetched(
         start, range.end(), Arrays.copyOfRange(bytes, from, (int) (range.end() - held.start())));
+  }
+
+  /**
+   * An empty entry of format 1 names no place, and leads to no block that names its partition. Only
+   * the checksum of the whole object can vouch for it.
+   */
+  private void confirm(StoredObject object, Place place, Range range) throws IOException {
+    try (InputStream in = context.read(object, 0, object.size())) {
+      in.skipNBytes(place.offset());
+      byte[] entry = in.readNBytes(SegmentIndex.ENTRY_BYTES);
+      in.transferTo(OutputStream.nullOutputStream());
+      if (!SegmentIndex.decode(entry, 0, place).equals(range)) {
+        throw new LostObjectException(object.key(), "has an index entry in the wrong place");
+      }
+    }
   }
 
   private Fetched fetchRange(StoredObject object, long start, long end) throws IOException {

@@ -26,14 +26,20 @@ final class SegmentIndex {
   /** Reads the entry that starts at {@code bytes[entry]}. */
   static Range decode(byte[] bytes, int entry, Place place) throws LostObjectException {
     ByteBuffer index = ByteBuffer.wrap(bytes);
-    if (bytes.length >= entry + ENTRY_BYTES) {
-      int salt = index.getInt(entry + CHECKED_BYTES) ^ checksum(bytes, entry);
-      // Segments of format 1 have no salt.
-      if (salt == place.salt() || salt == 0) {
-        return new Range(index.getLong(entry), index.getLong(entry + Long.BYTES));
-      }
+    if (bytes.length < entry + ENTRY_BYTES
+        || (salt(bytes, entry) != place.salt() && !isUnplaced(bytes, entry))) {
+      throw new LostObjectException(place.key(), "has an index entry that fails its checksum");
     }
-    throw new LostObjectException(place.key(), "has an index entry that fails its checksum");
+    return new Range(index.getLong(entry), index.getLong(entry + Long.BYTES));
+  }
+
+  /** Whether the entry is of format 1, whose checksum does not cover its place. */
+  static boolean isUnplaced(byte[] bytes, int entry) {
+    return salt(bytes, entry) == 0;
+  }
+
+  private static int salt(byte[] bytes, int entry) {
+    return ByteBuffer.wrap(bytes).getInt(entry + CHECKED_BYTES) ^ checksum(bytes, entry);
   }
 
   private static int checksum(byte[] bytes, int entry) {
