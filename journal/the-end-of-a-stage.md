@@ -44,3 +44,17 @@ Reassignment cannot help a task that is slow because of its data. It stays avail
 - **Half a lease at the end.** Once nine tenths of a stage's tasks are done and slots are spare, a
   silent worker gets 5 s and not 10. A worker redials after 2.5 s, so a black-holed connection still
   keeps its lease. At 3,000 workers some worker is nearly always silent in the last ten seconds.
+
+## Half a lease was still the largest loss
+
+With 3,000 workers, the scan's last 30 attempts took 4.4, 1.1 and 6.3 s to end in three runs. In the
+last, one worker had gone silent with 2 s of work unsaved, and the whole job waited 5 s for it.
+
+| Option | |
+|---|---|
+| A second attempt beside the first | Two live leases on a task, which fencing forbids |
+| Always 2.5 s | Throws away a long task's work just as its worker redials |
+| Wait as long as the unsaved work took, between 2.5 and 5 s | Chosen. A wrong guess costs about what the wait would have |
+
+The five later runs gave 1.4, 0.4, 2.1, 0.8 and 1.4 s, but that is partly luck. The rule is known to have fired
+in the last of them, where two silent workers of the last stage lost their tasks 2.6 and 2.9 s after their grants.

@@ -1,11 +1,11 @@
 # The big job at full width
 
-## What could be had
+## What could be had at first
 
 The aim was 3,000 workers and 15,000 tasks on 1,000 machines. Four requests for ten machines were
 refused. Two requests for 100 more gave 76 and 87, and one for 890 was refused. So the full job ran on
-76 and on 173 machines, at about 51 and 19 workers a host rather than 3. What only 1,000 machines
-would show, such as 1,000 host links on the platform, is untested. Each figure is one run.
+76 and on 173 machines, at about 51 and 19 workers a host rather than 3. [A second attempt](#the-second-attempt-557-machines)
+reached 557. Each figure is one run.
 
 Generating 22.5 GB and its answer before every run would have kept the fleet waiting, so
 `--input-seed` keeps both in the store.
@@ -63,8 +63,7 @@ from every merged segment, and idle slots make the scheduler split the 123 merge
 | The last stage, s | 8.5 | 11.0 | 18.9 |
 
 The merge took about 6 s each time, so those splits saved nothing. A merge stage is therefore no
-longer split. The machines had gone by then, so the gain at this width is not measured. Putting the
-index in the segment list would halve what remains, and has not been tried.
+longer split. The machines had gone by then.
 
 ## With outages
 
@@ -79,4 +78,74 @@ the storm: all were back in 1.5 s and no task restarted.
 | A silent storage node | The job stood nearly still for 30 s, while MinIO waited for its peer. 566 attempts were then ended as stuck and resumed from checkpoints, and 15 failed to fetch their task and were retried |
 
 Ending those attempts gained nothing, since their successors used the same store. The stuck limit could
-stretch when many attempts stall together, as the redial grace does. That is not done.
+stretch when many attempts stall together, as the redial grace does.
+
+## The second attempt: 557 machines
+
+A request for 100 machines was refused, so I started with 5 and added to them. Asking for 95 more gave
+85, 300 gave 256, 600 gave none, and 300 gave 211. Each addition took up to 10 minutes, during which
+the fleet stood idle and was paid for. Another would have left too little budget to run the job.
+
+### Sizing the store
+
+The three last stages above all ran at 2,000 to 2,400 reads a second, whatever their number of pieces.
+So the limit was the store. With one erasure set of 12, every read involved all 12 nodes. I gave it 32
+nodes of 4 cores in sets of 8, a third more cores. With the merge no longer split as well, the exchange
+fell from 17 s to 8.7 s.
+
+### The rehearsal, on 90 machines
+
+This time I kept each job's timeline, and split the slots' time into waiting, holding a lease and idle.
+
+| Run | Change | × ideal | Scan's last 30 attempts, s | Merge, s | Last stage, s | Reads | Writes |
+|---|---|---|---|---|---|---|---|
+| 1 | The larger store | 1.166 | 4.4 | 3.8 | 4.9 | 58,791 | 88,352 |
+| 2 | [Rarer checkpoints](when-to-checkpoint.md); connections reused | 1.134 | 1.1 | 3.7 | 4.1 | 58,097 | 38,589 |
+| 3 | [One read a partition](exchange-requests.md); with outages | 1.266 | 1.1 | 11.6 | 2.7 | 54,695 | 46,062 |
+| 4 | A short first connect | 1.146 | 6.3 | 3.3 | 2.3 | 50,012 | 39,557 |
+| 5 | [A shorter wait for silent workers](the-end-of-a-stage.md) | 1.116 | 1.4 | 3.5 | 2.3 | 52,049 | 39,510 |
+
+Single runs can't rank these. Whether a worker went silent in the scan's last seconds moves the
+total by 5 s, and the mean wait for a first task drifted from 9.5 to 6.5 s with no change aimed at it.
+Only the counts and the last stage's time are clearly the changes' doing.
+
+Run 3 was the surprise. The storage node had been gone for 80 s, and MinIO had long dropped it, yet
+about a third of the merge's attempts took 4 s or more. Each worker finds out for itself that an
+endpoint is silent, at 5 s a time, and a merge worker's 16 parallel reads reach endpoints that it has
+never used. A first connection now gets 0.5 s if there are other endpoints. In the two later runs with
+outages the merge took 3.7 and 4.5 s.
+
+Taking endpoints strictly in turn also meant that a worker hardly ever reused a connection: the store
+accepted 0.9 connections for each request. Preferring a connected endpoint made that 0.6, though
+rarer checkpoints now let more of them expire.
+
+### A stalled store
+
+| Option | |
+|---|---|
+| Stretch the stuck limit when many attempts stand still | A job whose every task spins would take four times as long to fail |
+| Never call a worker stuck while it waits for storage | One worker with a bad link would hold its task for the storage client's whole 90 s |
+| Excuse those that wait for storage, when at least 8 and a twentieth do | Chosen. Heartbeats say whether the worker waits |
+
+In three runs with a silent storage node, none was ended as stuck, against 566. The stall itself is
+MinIO's and remains: a task that touches that node's set waits for about 26 s.
+
+### Two more wrong guesses
+
+I expected 520 hosts to take 4 s off the 53 hosts' time, and so to reach 1.10. The first task did
+come 2.3 s sooner, but the job took 200.7 s against 201.0. The store is the same, and 3,000 workers that start
+together all ask it for one 4 MB object. The storm shows the price: 7.3 s with one payload, and 4.2 s
+with a payload each, which spreads over all four sets. The exchange was also 1.5 s slower, probably
+because a one-core host shares that core with its tunnel.
+
+I also expected a few hundred host links or the redial of 3,000 workers from 520 machines to trouble the
+platform or the leader. The platform used 0.05 of a core and the leader 0.65.
+
+### Not tried
+
+| Idea | At most |
+|---|---|
+| Store a wide stage's payload several times, and let each worker pick a copy. It changes the plan's format, and helps only stores that keep an object on few nodes | 3 s |
+| Start merge tasks as their producers finish. The log would have to know which tasks read which | The merge's 4 s |
+
+Either might bring the job to about 1.10. No budget was left to measure them at this width.
