@@ -106,8 +106,9 @@ scenarios take their seeds in the order `zombies`, `cutoffs`, `failover`, `disks
 | `f50f31e` | 61201 to 61206 passed | 611 passed: 17,710 requests, 1,078 jobs. 612 passed: 19,224 and 1,127 | From 6,100,001: none failed |
 | `7c4aea0` | 72201 to 72206 passed. `storage` on MinIO: 72301 and 72302 passed | 721 passed: 8,352 requests, 279 jobs. **722 failed on (13)**: 8,598 and 301. 723 passed: 22,822 and 1,394 | From 7,200,001: none failed |
 | `cf7872a` | 83301 to 83306 passed | 722 passed: 10,728 requests, 537 jobs. 831 passed: 20,458 and 1,336 | From 8,300,001: none failed |
+| `a9acd10` | 94401 to 94406 passed | 941 passed: 19,976 requests, 1,222 jobs | From 9,400,001: none failed |
 
-Runs 107, 108 and 611 each had one stray file of kind (3), and 723 had two. The script prunes within seconds of publishing,
+Runs 107, 108, 611 and 941 each had one stray file of kind (3), and 723 had two. The script prunes within seconds of publishing,
 and its store is set to apply writes late (`lateWrite` 0.005).
 
 ## The changes since the release
@@ -225,7 +226,7 @@ ran, because another script's store held one of its ports. It was started again 
 | Upgrade | From `1983858`, with 10 segments and 19 state objects of format 1 | Three half-done jobs exact, 10 tasks resumed at their checkpoints, and none of 40 finished ones began again. The two false alarms of (10) recurred |
 | Misplaced entries in format 1 | `1983858` wrote four segments, each was damaged, and `cf7872a` read them | 2 recomputed. **2 wrong answers** (14) |
 
-Open at `cf7872a`:
+Open at `cf7872a`, and since **fixed**:
 
 14. **In a segment of format 1, an empty partition's entry passes in a full one's place.** The job
     succeeds without that partition's rows, if the segment is over 256 KiB. An unsalted entry is
@@ -240,10 +241,30 @@ Open at `cf7872a`:
 | `ExchangeTest` keeps the salt when it mends a checksum | As strict: it still fails without the check of a block's partition |
 | `SegmentLayoutTest` removed | Looser. The rest passed when writer and reader both gave every entry offset 0. The new `StrayReadTest` fails then, and all four of its jobs succeed without the salt. No test covers a misplaced entry of format 1 (14) |
 
-The new figures in the changelog and the manual match the code, but four lines say too much or too little:
+The new figures in the changelog and the manual match the code, but four lines said too much or too little.
+`a9acd10` reworded each:
 
 - That a ranged read is checked against its place is true of format 2 blocks only. A `TaskJob` that
   reads part of an object must check it itself.
 - The changelog omits the exception to the fix of (13) that `http-api.md` gives.
 - The 40 minutes against a silent store are the estimate of (7), and were never seen.
 - `ObjectWriter.key()` is abstract, so a user's own subclass no longer compiles.
+
+## After the fix to 14
+
+Commit `a9acd10` was checked by a model that wrote none of it, with the same scripts, limits and
+seeds, at a load average of up to 100. No check was started twice.
+
+| Aim | What was done | Result |
+|---|---|---|
+| (14) | The four damaged segments of format 1 | **Fixed.** All recomputed |
+| Healthy format 1 | Three jobs with segments of over 550 KB, two with 13 of 16 partitions empty | Exact, with no rollback or failure |
+| More damage to format 1 | Nine cases: shifted, swapped and empty entries; entries, blocks and an object from elsewhere | 7 recomputed. **2 wrong answers** (15) |
+| (5) and (11) in format 2 | The 32 and the 67 cases | Held: 96 recomputed, and 3 with damage in unused bytes were exact |
+| Upgrade | From `1983858` | Three half-done jobs exact, 11 tasks resumed at their checkpoints, and none of 44 finished ones began again. The two false alarms of (10) recurred |
+| A new user on 2 cores | A fresh clone, with Maven's downloads cached: the demo, the first SQL job and the first Java job, as written | All worked. After the build the demo took 68, 69 and 64 s, at loads of about 60, 13 and 9. With the build it took 191 s, at up to 100 |
+
+15. **Format 1 keeps the rest of (11), and `guarantees.md` at `a9acd10` admitted only half of it.**
+    It named another object's rows, and a sibling segment of the same size did give a wrong answer.
+    So did a block of the same partition from another offset of the same object. The changelog's
+    "checked for the wrong partition only" is true. Only jobs that span the upgrade are exposed.
