@@ -47,5 +47,5 @@ entries. Listing the ways to be misplaced was the mistake. Each checksum now has
 mixed in, which covers them all in less code. Pieces that 0.1.0 wrote have no such salt and are still
 read. Dropping the first fix reopened the empty entry for those, which a third check found; such an
 entry is now confirmed by its object's checksum. Doing that for every old read would multiply a running
-job's bytes by its partitions, and calling them lost would rerun committed tasks. So another object's
+job's bytes by its partitions, and calling them lost would rerun committed tasks. So misplaced
 rows of the same partition can still pass there, until the job ends.

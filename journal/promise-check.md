@@ -267,4 +267,5 @@ seeds, at a load average of up to 100. No check was started twice.
 15. **Format 1 keeps the rest of (11), and `guarantees.md` at `a9acd10` admitted only half of it.**
     It named another object's rows, and a sibling segment of the same size did give a wrong answer.
     So did a block of the same partition from another offset of the same object. The changelog's
-    "checked for the wrong partition only" is true. Only jobs that span the upgrade are exposed.
+    "checked for the wrong partition only" is true. Only jobs that span the upgrade are exposed. The
+    manual now says both. [exchange-requests.md](exchange-requests.md#bytes-from-the-wrong-place) says why it stays.
