@@ -11,12 +11,11 @@ import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.client.submit.StageCode;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.sql.Sql;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.ObjectOutputStream;
-import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 
@@ -42,10 +41,8 @@ final class PlanTraining implements Catalog {
 
   static void run(boolean sql) throws IOException {
     Output output = sql ? new Output(Sql.compile(QUERY), "csv") : dataflow();
-    try (var serialized = new ObjectOutputStream(OutputStream.nullOutputStream())) {
-      for (TaskGraph.Stage stage : Planner.plan(output, new PlanTraining()).stages()) {
-        serialized.writeObject(stage.code());
-      }
+    for (TaskGraph.Stage stage : Planner.plan(output, new PlanTraining()).stages()) {
+      StageCode.serialize(stage, _ -> {});
     }
   }
 
