@@ -119,16 +119,7 @@ Taking endpoints strictly in turn also meant that a worker hardly ever reused a 
 accepted 0.9 connections for each request. Preferring a connected endpoint made that 0.6, though
 rarer checkpoints now let more of them expire.
 
-### A stalled store
-
-| Option | |
-|---|---|
-| Stretch the stuck limit when many attempts stand still | A job whose every task spins would take four times as long to fail |
-| Never call a worker stuck while it waits for storage | One worker with a bad link would hold its task for the storage client's whole 90 s |
-| Excuse those that wait for storage, when at least 8 and a twentieth do | Chosen. Heartbeats say whether the worker waits |
-
-In three runs with a silent storage node, none was ended as stuck, against 566. The stall itself is
-MinIO's and remains: a task that touches that node's set waits for about 26 s.
+[a-stalled-store.md](a-stalled-store.md) has what was done about the attempts that were ended as stuck.
 
 ### Two more wrong guesses
 
