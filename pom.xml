@@ -14,30 +14,30 @@
 
   <modules>
     <module>api</module>
-    <module>protocol</module>
-    <module>storage</module>
-    <module>http</module>
-    <module>storage-server</module>
-    <module>manifest</module>
-    <module>formats</module>
-    <module>operators</module>
-    <module>worker</module>
-    <module>replication</module>
-    <module>scheduler-core</module>
-    <module>scheduler-api</module>
-    <module>scheduler</module>
-    <module>platform</module>
-    <module>client</module>
-    <module>sql</module>
-    <module>testkit</module>
-    <module>cluster</module>
-    <module>cli</module>
     <module>examples</module>
-    <module>benchmarks</module>
-    <module>simulation</module>
-    <module>system-tests</module>
-    <module>chaos</module>
-    <module>alternatives</module>
+    <module>lifecycle/protocol</module>
+    <module>lifecycle/scheduler-core</module>
+    <module>lifecycle/scheduler</module>
+    <module>lifecycle/replication</module>
+    <module>lifecycle/worker</module>
+    <module>dataflow/formats</module>
+    <module>dataflow/operators</module>
+    <module>dataflow/sql</module>
+    <module>clients/client</module>
+    <module>clients/cli</module>
+    <module>clients/cluster</module>
+    <module>clients/testkit</module>
+    <module>common/storage</module>
+    <module>common/manifest</module>
+    <module>common/http</module>
+    <module>common/scheduler-api</module>
+    <module>stand-ins/platform</module>
+    <module>stand-ins/storage-server</module>
+    <module>verify/simulation</module>
+    <module>verify/chaos</module>
+    <module>verify/system-tests</module>
+    <module>verify/benchmarks</module>
+    <module>verify/alternatives</module>
   </modules>
 
   <properties>
