@@ -90,7 +90,7 @@ public final class ParquetWriter implements BatchWriter {
     }
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
     Util.writeFileMetaData(
-        new FileMetaData(1, schema, rows, groups).setCreated_by("mayfly version 0.1.0 (build 0)"),
+        new FileMetaData(1, schema, rows, groups).setCreated_by("mayfly version 0.2.0 (build 0)"),
         footer);
     footer.writeTo(out);
     out.write(ColumnWriter.littleEndian(Integer.BYTES).putInt(footer.size()).array());
