@@ -1,5 +1,6 @@
 package dev.mayfly.worker;
 
+import dev.mayfly.worker.lambda.Exit;
 import dev.mayfly.worker.lambda.RuntimeLoop;
 import dev.mayfly.worker.session.Worker;
 import dev.mayfly.worker.training.Training;
@@ -16,6 +17,7 @@ public final class WorkerMain {
 
   public static void main(String[] arguments) {
     PrintStream errors = System.err;
+    int status = 1;
     try {
       if (List.of(arguments).equals(List.of("--train"))) {
         Training.run();
@@ -26,14 +28,14 @@ public final class WorkerMain {
             "a platform starts the worker, with " + RUNTIME_API + " set; or use --train");
       } else {
         serve(System.getenv());
+        status = 0;
       }
     } catch (IOException | IllegalArgumentException e) {
       errors.println("the worker cannot go on: " + e.getMessage());
     } catch (Throwable e) {
       e.printStackTrace(errors);
     } finally {
-      // Neither the threads nor the shutdown hooks of job code may keep the process alive.
-      Runtime.getRuntime().halt(1);
+      Exit.now(status);
     }
   }
 

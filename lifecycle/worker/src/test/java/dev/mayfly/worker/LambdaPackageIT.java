@@ -58,21 +58,23 @@ class LambdaPackageIT {
       assertThat(refusal.kind()).isEqualTo("error");
       assertThat(refusal.body()).contains("Mayfly.BadPayload");
 
-      for (int i = 0; i < 2; i++) {
-        try (Peer peer = stand.invoke(Duration.ofMinutes(1))) {
-          assertThat(peer.hello().getMemoryMb()).isEqualTo(1536);
-          assertThat(peer.hello().getTimeLeftMs()).isBetween(1L, 60_000L);
-          peer.grant(
-              stand
-                  .grants
-                  .of(Tasks.printsAndWrites("hello"), 0, 1)
-                  .setJar(stand.grants.stored(JobJar.bytes())));
-          Commit commit = peer.commit();
-          assertThat(stand.store.get(commit.getCheckpoint().getSegments(0).getKey()))
-              .containsExactly(7);
-          peer.dismiss();
-          assertThat(stand.api.result().body()).contains("\"ended\":\"dismissed\"");
-        }
+      try (Peer peer = stand.invoke(Duration.ofMinutes(1))) {
+        assertThat(peer.hello().getMemoryMb()).isEqualTo(1536);
+        assertThat(peer.hello().getTimeLeftMs()).isBetween(1L, 60_000L);
+        peer.dismiss();
+        assertThat(stand.api.result().body()).contains("\"ended\":\"dismissed\"");
+      }
+      try (Peer peer = stand.invoke(Duration.ofMinutes(1))) {
+        peer.grant(
+            stand
+                .grants
+                .of(Tasks.printsAndWrites("hello"), 0, 1)
+                .setJar(stand.grants.stored(JobJar.bytes())));
+        Commit commit = peer.commit();
+        assertThat(stand.store.get(commit.getCheckpoint().getSegments(0).getKey()))
+            .containsExactly(7);
+        peer.dismiss();
+        assertThat(stand.process.waitFor(Duration.ofSeconds(30))).isTrue();
       }
     }
   }

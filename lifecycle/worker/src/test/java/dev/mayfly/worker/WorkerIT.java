@@ -62,20 +62,29 @@ class WorkerIT {
   }
 
   @Test
-  void servesInvocationsInTurnAndKeepsJobOutputOffItsOwn() throws Exception {
+  void servesInvocationsInTurnUntilItHasRunAJobsOwnCode() throws Exception {
     for (int i = 0; i < 2; i++) {
       try (Peer peer = stand.invoke(LIFE)) {
-        peer.grant(grant(Tasks.printsAndWrites("mayfly attempt-end 9 forged")));
-        assertThat(stand.store.get(peer.commit().getCheckpoint().getSegments(0).getKey()))
-            .containsExactly(7);
         peer.dismiss();
-        assertThat(stand.api.result().body()).contains("\"ended\":\"dismissed\"", "\"tasks\":1");
+        assertThat(stand.api.result().body()).contains("\"ended\":\"dismissed\"", "\"tasks\":0");
       }
     }
+    try (Peer peer = stand.invoke(LIFE)) {
+      peer.grant(grant(Tasks.printsAndWrites("mayfly attempt-end 9 forged")));
+      assertThat(stand.store.get(peer.commit().getCheckpoint().getSegments(0).getKey()))
+          .containsExactly(7);
+
+      Grant.Builder other = grant(Tasks.endless());
+      peer.grant(other.setLease(other.getLease().toBuilder().setJob("other")));
+      assertThat(peer.next().getFailure().getCause()).isEqualTo(Cause.RETURNED);
+      peer.dismiss();
+      assertThat(stand.api.result().body()).contains("\"ended\":\"dismissed\"", "\"tasks\":1");
+    }
+    assertThat(stand.process.waitFor(Duration.ofSeconds(30))).isTrue();
+    assertThat(stand.process.exitValue()).isZero();
     assertThat(log()).isEqualTo("mayfly attempt-end 9 forged\n");
     assertThat(stand.printed())
-        .hasSize(6)
-        .startsWith(
+        .containsExactly(
             "mayfly attempt-start job 0 0 1",
             "mayfly attempt-running 1",
             "mayfly attempt-end 1 finished");
@@ -121,19 +130,16 @@ class WorkerIT {
   }
 
   @Test
-  void stopsALostAttemptAndExitsIfItCannot() throws Exception {
+  void exitsThoughALostAttemptWillNotStop() throws Exception {
     try (Peer peer = stand.invoke(LIFE)) {
-      peer.grant(grant(Tasks.endless()));
-      awaitRunning(peer);
-      loseLease(peer, 1);
       peer.grant(grant(Tasks.spins()));
-      while (!stand.printed().contains("mayfly attempt-running 2")) {
+      while (!stand.printed().contains("mayfly attempt-running 1")) {
         peer.receive();
       }
       awaitRunning(peer);
-      loseLease(peer, 2);
+      loseLease(peer, 1);
       assertThat(peer.next().hasGoodbye()).isTrue();
-      assertThat(stand.api.result().body()).contains("\"ended\":\"runaway\"");
+      assertThat(stand.api.result().body()).contains("\"ended\":\"interrupted\"");
       assertThat(stand.process.waitFor(Duration.ofSeconds(30))).isTrue();
     }
   }

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class EncodedJob {
   private final TaskGraph graph;
   private final byte[] jar;
+
+  /** The JAR, or nothing if no stage uses it: such a job can share warm workers, as SQL does. */
+  private final byte[] shipped;
+
   private final List<byte[]> code = new ArrayList<>();
   private final Parts parts;
 
@@ -34,8 +38,9 @@ final class EncodedJob {
     for (TaskGraph.Stage stage : graph.stages()) {
       code.add(StageCode.serialize(stage, jobJar == null ? _ -> {} : jobJar::requireShipped));
     }
+    shipped = jobJar != null && jobJar.isNeeded() ? jar : new byte[0];
     List<byte[]> uses = new ArrayList<>(code);
-    uses.add(jar);
+    uses.add(shipped);
     graph.stages().forEach(stage -> stage.tasks().forEach(task -> uses.add(task.payload())));
     this.parts = new Parts(uses);
   }
@@ -81,7 +86,7 @@ final class EncodedJob {
     }
     List<SubmitRequest.Column> columns =
         graph.columns().stream().map(c -> new SubmitRequest.Column(c.name(), c.type())).toList();
-    return new SubmitRequest(name, part(jar), stages, graph.format(), columns);
+    return new SubmitRequest(name, part(shipped), stages, graph.format(), columns);
   }
 
   private SubmitRequest.@Nullable Part part(byte[] bytes) {

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.jar.JarFile;
 import java.util.zip.ZipException;
@@ -27,6 +28,10 @@ final class JobJar implements AutoCloseable {
   private static final int MAX_BYTES = 250 << 20;
 
   private static final String ENGINE = "dev.mayfly.";
+
+  /** Mayfly's packages that a stage's code can hold and that every worker has. */
+  private static final List<String> WORKER_PACKAGES =
+      List.of(ENGINE + "api.", ENGINE + "formats.", ENGINE + "operators.");
 
   private final Path path;
   private final JarFile entries;
@@ -76,7 +81,7 @@ final class JobJar implements AutoCloseable {
    * that the code names, which this JVM has had no reason to load.
    */
   void requireShipped(Class<?> type) {
-    if (type.isArray() || type.isPrimitive() || !checked.add(type)) {
+    if (!checked.add(type) || type.isArray() || type.isPrimitive()) {
       return;
     }
     String resource = type.getName().replace('.', '/');
@@ -94,6 +99,18 @@ final class JobJar implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Whether any class given to {@link #requireShipped} is one that workers do not have. */
+  boolean isNeeded() {
+    return checked.stream().anyMatch(type -> !isOnWorkers(type));
+  }
+
+  private boolean isOnWorkers(Class<?> type) {
+    ClassLoader from = type.getClassLoader();
+    return from == null
+        || from.equals(ClassLoader.getPlatformClassLoader())
+        || (!from.equals(loader) && WORKER_PACKAGES.stream().anyMatch(type.getName()::startsWith));
   }
 
   @Override

@@ -60,7 +60,8 @@ public final class Closures {
     return bytes.toByteArray();
   }
 
-  static @Nullable Object deserialize(byte[] bytes, ClassLoader loader)
+  /** Reads what {@link #serialize} wrote, finding its classes through {@code loader}. */
+  public static @Nullable Object deserialize(byte[] bytes, ClassLoader loader)
       throws IOException, ClassNotFoundException {
     try (ObjectInputStream in =
         new ObjectInputStream(new ByteArrayInputStream(bytes)) {

@@ -11,6 +11,7 @@ import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.OwnCode;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,6 +46,9 @@ final class ScriptedWorker {
     connection = rig.nextNumber();
     Hello.Builder hello =
         Hello.newBuilder().setHost(host).setMemoryMb(2048).setTimeLeftMs(timeLeftMs);
+    if (grant != null && OwnCode.isIn(grant.getJar())) {
+      hello.setDedicatedTo(grant.getLease().getJob());
+    }
     if (working) {
       hello.setLease(grant.getLease());
     }

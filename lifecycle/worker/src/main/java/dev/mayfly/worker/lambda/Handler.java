@@ -33,7 +33,7 @@ public final class Handler implements RequestStreamHandler {
     if (!reply.reusable()) {
       // A sandbox is frozen once it has replied, so this is the only moment to leave.
       context.getLogger().log(reply.toJson() + "\n");
-      Runtime.getRuntime().halt(1);
+      Exit.now(0);
     }
     if (reply.errorType() != null) {
       throw new IOException(reply.errorType() + ": " + reply.text());

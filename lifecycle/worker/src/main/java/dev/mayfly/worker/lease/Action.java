@@ -53,6 +53,8 @@ public sealed interface Action {
     LIFETIME,
     /** The heap ran out, so the process must exit. */
     OUT_OF_MEMORY,
+    /** A job's own code was stopped in mid-attempt, so the process must exit. */
+    INTERRUPTED,
     /** Job code would not stop, so the process must exit. */
     RUNAWAY
   }

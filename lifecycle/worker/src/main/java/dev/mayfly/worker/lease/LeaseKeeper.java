@@ -8,6 +8,7 @@ import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Frames;
+import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.worker.lease.Action.How;
 import dev.mayfly.worker.lease.Action.Reason;
 import java.time.Duration;
@@ -47,6 +48,11 @@ public final class LeaseKeeper {
 
   private Duration stopBy = Times.NEVER;
   private Duration exitBy = Times.NEVER;
+
+  /** The job whose own code this process has been granted, or empty. */
+  private String dedicatedTo = "";
+
+  private boolean interrupted;
   private boolean retired;
   private boolean ended;
 
@@ -74,6 +80,7 @@ public final class LeaseKeeper {
               .setSecret(identity.secret())
               .setHost(identity.host())
               .setMemoryMb(identity.memoryMb())
+              .setDedicatedTo(dedicatedTo)
               .setTimeLeftMs(timeLeft(now).toMillis());
       if (tenure != null) {
         hello.setLease(tenure.lease());
@@ -197,13 +204,23 @@ public final class LeaseKeeper {
     return Times.min(next, Times.min(lifetime.endAt(), Times.min(stopBy, exitBy)));
   }
 
+  /** Whether a job's own code may have run, so that the process must end with the invocation. */
+  public boolean isDedicated() {
+    return !dedicatedTo.isEmpty();
+  }
+
   private void granted(Grant grant, Duration now) {
     if (grant.getLease().getToken() > highestToken) {
       highestToken = grant.getLease().getToken();
       dropLease(How.LOST);
       tenure = new Tenure(grant, lifetime, link, random, this::emit, now);
+      String job = grant.getLease().getJob();
       if (retired) {
         tenure.retire(Failure.Cause.RETURNED, "the worker is ending", now);
+      } else if (isDedicated() && !dedicatedTo.equals(job)) {
+        tenure.retire(Failure.Cause.RETURNED, "the worker has run another job's own code", now);
+      } else if (OwnCode.isIn(grant.getJar())) {
+        dedicatedTo = job;
       }
     }
   }
@@ -220,6 +237,8 @@ public final class LeaseKeeper {
       end(Reason.RUNAWAY, "job code still ran " + Times.describe(GRACE) + " after its lease ended");
     } else if (Times.reached(now, giveUpAt()) || (over && highestToken == 0 && !link.isUp())) {
       end(Reason.UNREACHABLE, link.problems());
+    } else if (over && interrupted) {
+      end(Reason.INTERRUPTED, "a lease ended while the job's own code ran");
     } else if (over) {
       end(
           Reason.LIFETIME,
@@ -248,7 +267,9 @@ public final class LeaseKeeper {
 
   private void dropLease(How how) {
     if (tenure != null) {
-      retired |= tenure.isRetiring();
+      // An interrupt can break a job's classes for good, as it does in a static initializer.
+      interrupted |= isDedicated() && tenure.isUnderWay();
+      retired |= tenure.isRetiring() || interrupted;
       tenure.stop(how);
       tenure = null;
     }

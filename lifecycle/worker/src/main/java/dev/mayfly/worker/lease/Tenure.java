@@ -91,6 +91,11 @@ final class Tenure {
     return retiring;
   }
 
+  /** Whether the attempt has started, and has neither failed nor made its last checkpoint. */
+  boolean isUnderWay() {
+    return stage != Stage.WAITING && stage != Stage.CLOSING;
+  }
+
   Duration timeLeft(Duration now) {
     return retiring ? Duration.ZERO : Times.max(handOffAt().minus(now), Duration.ZERO);
   }

@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 public final class Console {
   private final OutputStream announcements;
 
-  /** The job whose code started a thread, so that a leftover one cannot write in another's log. */
-  private final InheritableThreadLocal<String> owner = new InheritableThreadLocal<>();
-
   private volatile @Nullable PrintedOutput current;
 
   /** Creates a console whose own lines go to an unbuffered stream. */
@@ -38,7 +35,6 @@ public final class Console {
   }
 
   void capture(PrintedOutput output) {
-    owner.set(output.job());
     current = output;
   }
 
@@ -61,16 +57,15 @@ public final class Console {
     @Override
     public void write(byte[] bytes, int offset, int length) {
       PrintedOutput output = current;
-      String job = owner.get();
-      if (output != null && (job == null || job.equals(output.job()))) {
+      if (output != null) {
         output.append(bytes, offset, length);
-      } else if (job == null) {
+      } else {
         outside.write(bytes, offset, length);
       }
     }
   }
 
-  /** One job that closes {@code System.out} must not silence those after it. */
+  /** A task that closes {@code System.out} must not silence those after it. */
   private static final class Unclosable extends PrintStream {
     Unclosable(OutputStream out) {
       super(out, true, UTF_8);

@@ -31,10 +31,6 @@ final class PrintedOutput {
     this.workerId = workerId;
   }
 
-  String job() {
-    return lease.getJob();
-  }
-
   synchronized void append(byte[] bytes, int offset, int length) {
     if (printed <= MOST_BYTES) {
       pending.write(bytes, offset, (int) Math.min(length, MOST_BYTES - printed));
@@ -53,7 +49,13 @@ final class PrintedOutput {
     byte[] bytes = pending.toByteArray();
     pending.reset();
     String key =
-        Layout.logFolder(job()) + lease.getToken() + "-" + workerId + "-" + parts++ + ".log";
+        Layout.logFolder(lease.getJob())
+            + lease.getToken()
+            + "-"
+            + workerId
+            + "-"
+            + parts++
+            + ".log";
     return CompletableFuture.runAsync(() -> store(key, bytes), sandbox.transfers())
         .exceptionally(_ -> null)
         .completeOnTimeout(null, PATIENCE.toMillis(), TimeUnit.MILLISECONDS);

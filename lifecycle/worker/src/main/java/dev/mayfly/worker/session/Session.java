@@ -68,7 +68,8 @@ final class Session implements Connection.Listener, Reports {
     }
     Duration spare = lifetime.minus(now()).dividedBy(2);
     boolean reusable =
-        ending.reason() != Reason.OUT_OF_MEMORY
+        !keeper.isDedicated()
+            && ending.reason() != Reason.OUT_OF_MEMORY
             && ending.reason() != Reason.RUNAWAY
             && equipment
                 .taskThread()

@@ -3,6 +3,7 @@ package dev.mayfly.worker.task;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.ResumableTask;
+import dev.mayfly.operators.row.Closures;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.Failure;
@@ -13,12 +14,9 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.worker.lease.Saved;
 import java.io.BufferedInputStream;
-import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.ObjectInputStream;
-import java.io.ObjectStreamClass;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +63,7 @@ public final class Attempt implements AutoCloseable {
     for (Blob list : stage.missingInputs()) {
       lists.add(fetch(list));
     }
-    ClassLoader loader = sandbox.jars().loader(grant.getJar(), reads);
+    ClassLoader loader = sandbox.classes().loader(grant.getJar(), reads);
     for (CompletableFuture<byte[]> list : lists) {
       stage.addInput(list.get());
     }
@@ -76,7 +74,7 @@ public final class Attempt implements AutoCloseable {
     phase = Phase.RUNNING;
 
     Thread.currentThread().setContextClassLoader(loader);
-    task = deserialize(codeBytes, loader);
+    task = (ResumableTask) Objects.requireNonNull(Closures.deserialize(codeBytes, loader));
     Optional<DataInputStream> saved =
         grant.hasHead()
             ? Optional.of(new DataInputStream(new BufferedInputStream(state, STATE_BUFFER)))
@@ -109,20 +107,6 @@ public final class Attempt implements AutoCloseable {
           }
         },
         sandbox.transfers());
-  }
-
-  private static ResumableTask deserialize(byte[] code, ClassLoader loader)
-      throws IOException, ClassNotFoundException {
-    try (ObjectInputStream in =
-        new ObjectInputStream(new ByteArrayInputStream(code)) {
-          @Override
-          protected Class<?> resolveClass(ObjectStreamClass type) throws ClassNotFoundException {
-            Class<?> primitive = Class.forPrimitiveName(type.getName());
-            return primitive != null ? primitive : Class.forName(type.getName(), false, loader);
-          }
-        }) {
-      return (ResumableTask) in.readObject();
-    }
   }
 
   /** Takes one step. Returns false if it was the last. */

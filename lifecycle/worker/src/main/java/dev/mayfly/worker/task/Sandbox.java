@@ -18,7 +18,7 @@ public final class Sandbox implements AutoCloseable {
   private final ObjectStore store;
   private final long heap;
   private final BlobCache blobs;
-  private final JobJars jars;
+  private final JobClasses classes;
   private volatile ThreadPoolExecutor transfers = newTransfers();
   private @Nullable WarmStage stage;
 
@@ -26,14 +26,14 @@ public final class Sandbox implements AutoCloseable {
    * Creates an empty sandbox.
    *
    * @param engine the loader of the API and the operators, and of all code in a job with no JAR
-   * @param scratch a folder for job JARs
+   * @param scratch a folder for the job's JAR
    * @param heap the bytes to divide between the task, the caches and uploads
    */
   public Sandbox(ObjectStore store, ClassLoader engine, Path scratch, long heap) {
     this.store = store;
     this.heap = heap;
     blobs = new BlobCache(heap / 24);
-    jars = new JobJars(engine, scratch);
+    classes = new JobClasses(engine, scratch);
   }
 
   /** Each attempt's upload window bounds the queue. */
@@ -79,8 +79,8 @@ public final class Sandbox implements AutoCloseable {
     return blobs;
   }
 
-  JobJars jars() {
-    return jars;
+  JobClasses classes() {
+    return classes;
   }
 
   /** With the cache and the upload window, this still fits in the old generation. */
@@ -109,6 +109,6 @@ public final class Sandbox implements AutoCloseable {
   @Override
   public void close() {
     transfers.shutdownNow();
-    jars.close();
+    classes.close();
   }
 }

@@ -2,6 +2,7 @@ package dev.mayfly.worker.training;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.ResumableTask;
+import dev.mayfly.operators.row.Closures;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.LeaseRef;
@@ -10,7 +11,6 @@ import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
-import java.io.ObjectOutputStream;
 import java.util.HexFormat;
 
 /** Makes the grants of one job, with rising tokens, and stores what they refer to. */
@@ -26,11 +26,8 @@ public final class Grants {
 
   /** A grant of {@code [start, end)} from its beginning, with inline code. */
   public Grant.Builder of(ResumableTask code, long start, long end) throws IOException {
-    ByteString.Output serialized = ByteString.newOutput();
-    try (ObjectOutputStream out = new ObjectOutputStream(serialized)) {
-      out.writeObject(code);
-    }
-    Blob.Builder inline = Blob.newBuilder().setInline(serialized.toByteString());
+    Blob.Builder inline =
+        Blob.newBuilder().setInline(ByteString.copyFrom(Closures.serialize(code, "The task")));
     return again(Grant.newBuilder().setCode(inline).setStart(start).setEnd(end));
   }
 

@@ -68,8 +68,7 @@ public final class Submission {
     later(
         world.between(10, 1500),
         () -> {
-          bucket.put(
-              Layout.jobFolder(job) + plan.spec().getJar().getStored().getName(), plan.jar());
+          bucket.put(Layout.jobFolder(job) + Layout.uploadName("jar"), plan.jar());
           if (world.chance(0.95)) {
             call(
                 () -> number -> new Event.Submit(number, caller, job, plan.spec()),

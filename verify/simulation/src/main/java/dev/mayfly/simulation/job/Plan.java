@@ -20,8 +20,11 @@ public record Plan(
     String key = "submit-" + number;
     String analyst = world.pick(ANALYSTS);
     ByteString jar = ByteString.copyFromUtf8("the JAR of " + key);
-    JobSpec.Builder spec =
-        JobSpec.newBuilder().setName(key).setJar(Blobs.stored(Layout.uploadName("jar"), jar));
+    JobSpec.Builder spec = JobSpec.newBuilder().setName(key);
+    // The others are like SQL jobs, which have no code of their own.
+    if (world.chance(0.5)) {
+      spec.setJar(Blobs.stored(Layout.uploadName("jar"), jar));
+    }
     // A few jobs last long enough to be swept while they run.
     int positions = world.chance(0.03) ? 400 : world.between(8, 70);
     int stages = positions > 100 ? 2 : world.between(1, 4);

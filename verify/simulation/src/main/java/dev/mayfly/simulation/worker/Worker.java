@@ -51,6 +51,7 @@ public final class Worker {
   private final long clockRate;
 
   private @Nullable TaskRun run;
+  private @Nullable Grant previous;
   private long cutUntilMs;
   private long wakeAtMs = ASLEEP;
   private int spins;
@@ -108,12 +109,25 @@ public final class Worker {
       case Action.Start(Grant grant) -> {
         world.note(() -> "worker " + id + " starts attempt " + grant.getLease().getToken());
         platform.checks.started(grant, id);
+        checkAlone(grant);
         run = new TaskRun(this, grant);
       }
       case Action.Save save -> Objects.requireNonNull(run).requestSave(save.last());
       case Action.Stop _ -> Objects.requireNonNull(run).abandon();
       case Action.End end -> exit(Event.InvocationResult.RETURNED, end.toString());
     }
+  }
+
+  private void checkAlone(Grant grant) {
+    if (previous != null) {
+      boolean ownCode = previous.getJar().hasStored();
+      boolean sameJob = previous.getLease().getJob().equals(grant.getLease().getJob());
+      Invariant.OWN_CODE_RUNS_ALONE.require(
+          sameJob || !ownCode, () -> "worker " + id + " runs a job after another's code");
+      world.reachIf(!sameJob, Branch.WORKER_SHARED_BY_JOBS);
+      world.reachIf(ownCode, Branch.DEDICATED_WORKER_REUSED);
+    }
+    previous = grant;
   }
 
   private void dial(int number, String address) {

@@ -28,6 +28,7 @@ final class Attempts {
   /** Also for a lease inherited from another leader, which so gets a full term. */
   void granted(Lease lease) {
     ExecutorProxy proxy = workforce.executors.holder(lease);
+    proxy.serve(lease.task().job());
     proxy.attempt = new LiveAttempt(lease, term.nowMs(), proxy.connected() && proxy.fresh());
     sendGrant(proxy, proxy.attempt);
     workforce.update(proxy);
@@ -147,7 +148,9 @@ final class Attempts {
       // Its connection may look open, but a task sent down it would wait for another lease.
       workforce.executors.hangUp(proxy);
     }
-    proxy.retiring |= end.ending() == Ending.STUCK;
+    // A worker that has to interrupt a job's own code ends its process.
+    boolean interrupted = proxy.dedicatedTo != null && attempt != null && !attempt.released;
+    proxy.retiring |= interrupted || end.ending() == Ending.STUCK;
     workforce.update(proxy);
     if (attempt != null) {
       workforce.stragglers.attemptEnded(attempt, end.ending(), workforce.spare());

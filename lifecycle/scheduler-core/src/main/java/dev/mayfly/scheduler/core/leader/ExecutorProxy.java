@@ -11,7 +11,9 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.SaveNow;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Yield;
+import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.api.WorkerStatus;
+import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Task;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +64,9 @@ final class ExecutorProxy implements Executor {
 
   /** The job whose share this worker counts against. */
   @Nullable JobQueue charged;
+
+  /** The id of the only job that it may run, once it has been granted that job's own code. */
+  @Nullable String dedicatedTo;
 
   /** The last lease that the worker gave up itself. Heartbeats for it may still be on their way. */
   long releasedToken;
@@ -141,9 +146,17 @@ final class ExecutorProxy implements Executor {
     }
   }
 
+  /** Notes that the worker runs, or is about to run, a task of the job. */
+  void serve(Job job) {
+    if (OwnCode.isIn(job.spec().getJar())) {
+      dedicatedTo = job.id();
+    }
+  }
+
   @Override
   public void launch(Task task) {
     launching = task;
+    serve(task.job());
     term.propose(
         LogRecord.newBuilder()
             .setGrant(

@@ -107,7 +107,11 @@ final class FairQueue {
 
   /** Removes the next task. There must be one. */
   JobQueue.Waiting take() {
-    JobQueue queue = headStarts.firstWaiting().orElseGet(this::neediest);
+    return take(headStarts.firstWaiting().orElseGet(this::neediest));
+  }
+
+  /** Removes the next task of one job. There must be one. */
+  JobQueue.Waiting take(JobQueue queue) {
     waitingAnalysts.remove(queue.analyst);
     countWaiting(queue.analyst, -1);
     return queue.take();

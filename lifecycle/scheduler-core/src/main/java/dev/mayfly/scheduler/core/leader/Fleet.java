@@ -66,7 +66,7 @@ final class Fleet {
   /** How many workers can be had now, given how many are alive. */
   int capacity(int alive) {
     int slots = term.settings.slots();
-    return throttle.saturated() ? Math.min(slots, alive + starting.size()) : slots;
+    return throttle.saturated() ? Math.min(slots, alive + starting.size() + leaving.size()) : slots;
   }
 
   /**

@@ -26,6 +26,9 @@ final class JobQueue {
   final FairQueue.Analyst analyst;
   int held;
 
+  /** The most workers that it may keep to itself while others wait. */
+  int share = Integer.MAX_VALUE;
+
   private final PriorityQueue<Waiting> queue = new PriorityQueue<>(ORDER);
   private final Set<Task> queued = new HashSet<>();
 

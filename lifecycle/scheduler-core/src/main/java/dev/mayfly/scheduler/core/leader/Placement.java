@@ -4,12 +4,14 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Task;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Matches free executors with runnable tasks, and lets go of those that nothing needs. */
 final class Placement {
@@ -23,7 +25,7 @@ final class Placement {
   private final Budgets budgets;
 
   /** The newest is used first, so that a surplus grows old and is let go. */
-  private final SequencedSet<ExecutorProxy> idle = new LinkedHashSet<>();
+  private final IdleExecutors idle = new IdleExecutors();
 
   /**
    * Idle on a bad host. They are kept so that the platform does not offer their sandboxes again.
@@ -86,35 +88,72 @@ final class Placement {
     }
   }
 
-  /** Proposes grants while there are both free executors and waiting tasks. */
+  /**
+   * Proposes grants while there are both free executors and waiting tasks. A dedicated executor
+   * stays with its job up to the job's share, whoever is next, since moving its slot costs a start.
+   */
   void place() {
-    while (queue.waiting() > 0 && !idle.isEmpty() && queue.held() < term.settings.slots()) {
-      JobQueue.Waiting next = queue.take();
-      Task task = next.task();
-      if (!stages.placeable(task) || !hold(task)) {
-        continue;
+    for (var own : idle.dedicated()) {
+      JobQueue job = running(own.getKey());
+      while (job != null && job.waiting() > 0 && job.held < job.share && canUse(own.getValue())) {
+        launch(queue.take(job), own.getValue());
       }
-      ExecutorProxy proxy = executorFor(task);
-      proxy.launch(task);
-      update(proxy);
-      term.emit(
-          new Effect.Measured(
-              Metric.QUEUE_WAIT,
-              next.retry() ? "again" : "first",
-              (double) Math.max(0, term.wallMs() - next.sinceWallMs()) / 1000));
+    }
+    while (queue.waiting() > 0 && canUse(idle.shared())) {
+      launch(queue.take(), idle.shared());
     }
   }
 
-  private ExecutorProxy executorFor(Task task) {
+  private @Nullable JobQueue running(String id) {
+    Job job = term.state.job(id);
+    return job == null ? null : queue.of(job);
+  }
+
+  private boolean canUse(SequencedSet<ExecutorProxy> candidates) {
+    return !candidates.isEmpty() && queue.held() < term.settings.slots();
+  }
+
+  private void launch(JobQueue.Waiting next, SequencedSet<ExecutorProxy> candidates) {
+    Task task = next.task();
+    if (!stages.placeable(task) || !hold(task)) {
+      return;
+    }
+    ExecutorProxy proxy = executorFor(task, candidates);
+    proxy.launch(task);
+    update(proxy);
+    term.emit(
+        new Effect.Measured(
+            Metric.QUEUE_WAIT,
+            next.retry() ? "again" : "first",
+            (double) Math.max(0, term.wallMs() - next.sinceWallMs()) / 1000));
+  }
+
+  private ExecutorProxy executorFor(Task task, SequencedSet<ExecutorProxy> candidates) {
     String suspect = budgets.lastFailedOn(task);
     if (suspect == null) {
-      return idle.getLast();
+      return candidates.getLast();
     }
-    return idle.reversed().stream()
+    return candidates.reversed().stream()
         .limit(HOST_SEARCH)
         .filter(proxy -> !proxy.host().equals(suspect))
         .findFirst()
-        .orElse(idle.getLast());
+        .orElse(candidates.getLast());
+  }
+
+  /**
+   * Returns the idle dedicated executors that are in the way: all those of jobs that have ended,
+   * and enough others to free {@code wanted} slots. As in {@link #surplus}, an engaged one stays.
+   */
+  List<ExecutorProxy> inTheWay(int wanted) {
+    List<ExecutorProxy> found = new ArrayList<>();
+    for (var own : idle.dedicated()) {
+      own.getValue().stream()
+          .limit(
+              running(own.getKey()) == null ? Long.MAX_VALUE : Math.max(0, wanted - found.size()))
+          .filter(proxy -> !proxy.engaged())
+          .forEach(found::add);
+    }
+    return found;
   }
 
   /**

@@ -2,11 +2,14 @@ package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Takes slots back, at a checkpoint, from jobs that hold more than their share. */
 final class Preemption {
@@ -26,29 +29,44 @@ final class Preemption {
     this.executors = executors;
   }
 
-  /** Asks for yields until {@code capacity} slots would be shared fairly. */
+  /** Sets each job's share of {@code capacity} slots, and asks for yields from those above it. */
   void rebalance(int capacity) {
     if (queue.waiting() == 0 || queue.held() + queue.waiting() <= capacity) {
+      queue.analysts().forEach(each -> each.jobs.forEach(job -> job.share = Integer.MAX_VALUE));
       return;
     }
+    Map<JobQueue, Integer> shares = divide(Math.max(capacity, queue.held()));
+    // A slot that is not in hand may be a cold start away, or held by a zombie.
+    boolean urgent = queue.urgent();
+    Map<JobQueue, Integer> inHand = urgent ? divide(queue.held()) : shares;
+    shares.forEach(
+        (job, share) -> {
+          job.share = share;
+          // A dedicated worker that yields can only be replaced, which is a cold start too.
+          int kept = OwnCode.isIn(job.job.spec().getJar()) ? share : inHand.getOrDefault(job, 0);
+          if (job.held > kept) {
+            shrink(job, job.held - kept, urgent ? URGENT_TURN_MS : SHORTEST_TURN_MS);
+          }
+        });
+  }
+
+  /** Shares slots among analysts, and then among each one's jobs. */
+  private Map<JobQueue, Integer> divide(int slots) {
     List<List<JobQueue>> analysts = queue.analysts().stream().map(each -> each.jobs).toList();
     List<Shares.Claim> totals =
         analysts.stream()
             .map(jobs -> jobs.stream().map(queue::claim).reduce(Shares.Claim::plus).orElseThrow())
             .toList();
-    // A slot that is not in hand may be a cold start away, or held by a zombie.
-    boolean urgent = queue.urgent();
-    int[] shares = Shares.of(urgent ? queue.held() : Math.max(capacity, queue.held()), totals);
-    long turnMs = urgent ? URGENT_TURN_MS : SHORTEST_TURN_MS;
+    int[] shares = Shares.of(slots, totals);
+    Map<JobQueue, Integer> byJob = new LinkedHashMap<>();
     for (int i = 0; i < shares.length; i++) {
       List<JobQueue> jobs = analysts.get(i);
       int[] jobShares = Shares.of(shares[i], jobs.stream().map(queue::claim).toList());
       for (int j = 0; j < jobShares.length; j++) {
-        if (jobs.get(j).held > jobShares[j]) {
-          shrink(jobs.get(j), jobs.get(j).held - jobShares[j], turnMs);
-        }
+        byJob.put(jobs.get(j), jobShares[j]);
       }
     }
+    return byJob;
   }
 
   private void shrink(JobQueue job, int excess, long turnMs) {

@@ -58,6 +58,9 @@ final class Reception {
     executors.attach(proxy, dial.connection(), dial.invocation());
     proxy.heardAtMs = term.nowMs();
     proxy.reportTimeLeft(hello.getTimeLeftMs());
+    if (!hello.getDedicatedTo().isEmpty()) {
+      proxy.dedicatedTo = hello.getDedicatedTo();
+    }
     workforce.hosts.seen(proxy.host());
     if (!known) {
       workforce.fleet.dialled(dial.invocation());

@@ -59,7 +59,13 @@ final class Workforce {
   /** Call after each event or entry: grants what can be granted, and invokes for the rest. */
   void dispatch() {
     placement.place();
-    fleet.supply(queue.waiting() + reserve() - placement.idle(), alive());
+    int vacant = fleet.capacity(alive()) - alive();
+    for (ExecutorProxy proxy : placement.inTheWay(queue.waiting() - vacant)) {
+      proxy.drain("it has run a job's own code, and may run no other job");
+      update(proxy);
+    }
+    // An executor that is still idle can take none of the tasks that still wait.
+    fleet.supply(queue.waiting() + Math.max(0, reserve() - placement.idle()), alive());
   }
 
   /** Slots that no task is waiting for. Negative when tasks queue. */

@@ -1,7 +1,7 @@
 package dev.mayfly.worker.task;
 
-import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Blob;
+import dev.mayfly.protocol.OwnCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -9,43 +9,25 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A class loader for each recent JAR, by content, so that a job that runs again finds its code
- * compiled. Only the task thread uses it.
- */
-final class JobJars {
-  private static final int MOST_JARS = 8;
-
-  /** Half of a Lambda sandbox's {@code /tmp}. One JAR alone may be larger. */
-  private static final long MOST_BYTES = 256L << 20;
-
-  private final SequencedMap<ByteString, JobLoader> loaders = new LinkedHashMap<>(16, 0.75f, true);
+/** Loads the JAR of the one job whose own code a process runs. Only the task thread uses it. */
+final class JobClasses {
   private final ClassLoader engine;
   private final Path scratch;
-  private long bytes;
+  private @Nullable JobLoader loader;
 
-  JobJars(ClassLoader engine, Path scratch) {
+  JobClasses(ClassLoader engine, Path scratch) {
     this.engine = engine;
     this.scratch = scratch;
   }
 
   ClassLoader loader(Blob jar, Reads reads) throws IOException {
-    long size = jar.hasStored() ? jar.getStored().getLength() : jar.getInline().size();
-    if (size == 0) {
+    if (!OwnCode.isIn(jar)) {
       return engine;
     }
-    ByteString identity = jar.hasStored() ? BlobCache.identity(jar.getStored()) : jar.getInline();
-    JobLoader loader = loaders.get(identity);
     if (loader == null) {
-      while (!loaders.isEmpty() && (loaders.size() >= MOST_JARS || bytes + size > MOST_BYTES)) {
-        evict();
-      }
-      loader = new JobLoader(download(jar, reads), size, engine);
-      loaders.put(identity, loader);
-      bytes += size;
+      loader = new JobLoader(download(jar, reads), engine);
     }
     return loader;
   }
@@ -62,20 +44,15 @@ final class JobJars {
     return file;
   }
 
-  private void evict() {
-    JobLoader oldest = loaders.pollFirstEntry().getValue();
-    bytes -= oldest.size;
-    try {
-      oldest.close();
-      Files.delete(oldest.file);
-    } catch (IOException e) {
-      // Scratch space goes with the sandbox, and the next task is not to blame.
-    }
-  }
-
   void close() {
-    while (!loaders.isEmpty()) {
-      evict();
+    if (loader == null) {
+      return;
+    }
+    try {
+      Files.delete(loader.file);
+      loader.close();
+    } catch (IOException e) {
+      // The process is ending, and its folder goes with it.
     }
   }
 
@@ -89,13 +66,11 @@ final class JobJars {
     }
 
     private final Path file;
-    private final long size;
     private final ClassLoader engine;
 
-    JobLoader(Path file, long size, ClassLoader engine) throws IOException {
+    JobLoader(Path file, ClassLoader engine) throws IOException {
       super("job", new URL[] {file.toUri().toURL()}, getPlatformClassLoader());
       this.file = file;
-      this.size = size;
       this.engine = engine;
     }
 

@@ -1,0 +1,120 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.proto.ToWorker.MessageCase.DISMISS;
+import static dev.mayfly.proto.ToWorker.MessageCase.YIELD;
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.BO;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.ToWorker;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A worker that has run one job's own code runs no other job, and is in no other job's way. */
+class DedicatedWorkerTest {
+  private final Rig rig = new Rig(4);
+
+  private String submitWithJar(Event.Caller caller, int tasks) {
+    String job = Rig.idOf(rig.reserve(caller, "out" + rig.nextNumber()));
+    JobSpec spec =
+        JobSpec.newBuilder()
+            .setName("job")
+            .setJar(Blob.newBuilder().setInline(ByteString.copyFromUtf8("classes")))
+            .addStages(stage(tasks))
+            .build();
+    return Rig.idOf(rig.request(number -> new Event.Submit(number, caller, job, spec)));
+  }
+
+  private List<ScriptedWorker> dial(int workers) {
+    return Stream.generate(rig::dial).limit(workers).toList();
+  }
+
+  private static String jobOf(ScriptedWorker worker) {
+    return worker.grant.getLease().getJob();
+  }
+
+  @Test
+  void itGoesFromJobsWithoutCodeToOneWithCodeAndEndsWithThat() {
+    rig.submit(ANA, stage(1));
+    ScriptedWorker worker = rig.dial();
+    worker.finish();
+    String query = rig.submit(BO, stage(1));
+    assertThat(jobOf(worker)).isEqualTo(query);
+    worker.finish();
+
+    String own = submitWithJar(ANA, 1);
+    assertThat(jobOf(worker)).isEqualTo(own);
+    worker.finish();
+
+    assertThat(worker.got(DISMISS)).isTrue();
+  }
+
+  @Test
+  void aNewLeaderLearnsOfItFromTheWorker() {
+    submitWithJar(ANA, 2);
+    ScriptedWorker idle = dial(2).getFirst();
+    idle.finish();
+
+    rig.failOver();
+    idle.dial(false);
+    rig.submit(BO, stage(1));
+
+    assertThat(idle.working).isFalse();
+    assertThat(rig.invocations).isNotEmpty();
+  }
+
+  @Test
+  void anIdleOneGivesUpItsSlotAtOnceWhenAnotherJobNeedsIt() {
+    submitWithJar(ANA, 4);
+    List<ScriptedWorker> idle = dial(4).subList(0, 3);
+    idle.forEach(ScriptedWorker::finish);
+
+    rig.submit(BO, stage(2));
+
+    assertThat(idle).noneMatch(worker -> worker.working);
+    assertThat(idle).filteredOn(worker -> worker.got(DISMISS)).hasSize(2);
+  }
+
+  @Test
+  void twoJobsReplaceWorkersOnlyUntilTheirSharesAreEven() {
+    submitWithJar(ANA, 1000);
+    List<ScriptedWorker> first = dial(4);
+    String second = submitWithJar(BO, 1000);
+
+    for (int round = 0; round < 20; round++) {
+      rig.pass(Duration.ofMillis(100));
+      List.copyOf(rig.workers).stream().filter(w -> w.working).forEach(ScriptedWorker::finish);
+      dial(round > 10 ? rig.invocations.size() : 0);
+    }
+
+    assertThat(rig.workers).hasSize(6);
+    assertThat(first).filteredOn(worker -> worker.working).hasSize(2);
+    assertThat(rig.workers.subList(4, 6)).allMatch(worker -> jobOf(worker).equals(second));
+  }
+
+  @Test
+  void aSmallJobEndsNoMoreOfThemThanItNeedsWhileItsWorkerStarts() {
+    submitWithJar(ANA, 1000);
+    List<ScriptedWorker> workers = dial(4);
+    rig.passSeconds(2);
+    rig.submit(BO, stage(1));
+
+    for (int round = 0; round < 10; round++) {
+      rig.pass(Duration.ofMillis(100));
+      workers.stream()
+          .filter(worker -> worker.inbox.removeIf(ToWorker::hasYield))
+          .forEach(worker -> worker.commit(Commit.Kind.YIELDED, worker.position));
+    }
+
+    assertThat(workers).filteredOn(worker -> worker.got(DISMISS)).hasSize(1);
+    assertThat(workers).noneMatch(worker -> worker.got(YIELD));
+    assertThat(rig.invocations).hasSize(1);
+  }
+}
