@@ -3,13 +3,17 @@ package dev.mayfly.cli;
 import static dev.mayfly.cli.Shell.NIGHTLY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.client.MayflyClient;
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.cluster.LocalCluster;
+import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -60,6 +64,35 @@ class CommandLineIT {
     assertThat(result.status()).isOne();
     assertThat(result.err()).contains("odd/bad.csv", "line 2", "é").doesNotContain("\u001b");
     assertThat(mayfly.refused("get", "bad", "bad")).contains("nothing is published at 'bad'");
+  }
+
+  @Test
+  void aTerminatedPutLeavesNoFileAndNoParts() throws Exception {
+    Path local = Files.createDirectory(mayfly.folder().resolve("endless"));
+    Files.writeString(local.resolve("a.csv"), "a\n1\n");
+    try (var sparse = new RandomAccessFile(local.resolve("b.csv").toFile(), "rw")) {
+      sparse.setLength(8L << 30);
+    }
+    Process put = mayfly.builder("put", "endless", "endless").start();
+    MayflyClient client = cluster.client();
+    try {
+      while (unfinishedUploads(client).size() < 2) {
+        assertThat(put.isAlive()).isTrue();
+        Thread.sleep(10);
+      }
+      put.destroy();
+      assertThat(put.waitFor()).isNotZero();
+      assertThat(unfinishedUploads(client)).isEmpty();
+      assertThat(client.store().list("endless/")).isEmpty();
+    } finally {
+      put.destroyForcibly();
+    }
+  }
+
+  private static List<String> unfinishedUploads(MayflyClient client) throws IOException {
+    List<String> keys = new ArrayList<>();
+    client.store().abortUploads("endless/", key -> !keys.add(key));
+    return keys;
   }
 
   @Test

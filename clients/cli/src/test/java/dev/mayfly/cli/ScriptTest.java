@@ -37,6 +37,15 @@ class ScriptTest {
     assertThat(run()).contains(BUILDS);
   }
 
+  @Test
+  void theCommandNeedsNoHome() throws Exception {
+    String script = Installation.find().home().resolve("scripts/java-home").toString();
+    String jdk = System.getProperty("java.home");
+    Shell.Result result =
+        new Shell(Path.of("env"), home).run("-u", "HOME", "JAVA_HOME=" + jdk, script);
+    assertThat(result.out().strip()).as(result.err()).isEqualTo(jdk);
+  }
+
   private void layOut() throws IOException {
     home = home.toRealPath();
     Path script = Installation.find().home().resolve("mayfly");

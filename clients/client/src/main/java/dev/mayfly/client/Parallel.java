@@ -10,6 +10,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /** Blocking work on many items, a bounded number at a time. */
 public final class Parallel {
@@ -45,6 +46,33 @@ public final class Parallel {
         throw interrupted();
       } finally {
         pool.shutdownNow();
+      }
+    }
+  }
+
+  /** Blocking work. */
+  public interface Call<T> {
+    T run() throws IOException;
+  }
+
+  /** Does work that must not be left half done. An interrupt is kept until it has ended. */
+  public static <T> T uninterrupted(Call<T> call) throws IOException {
+    FutureTask<T> task = new FutureTask<>(call::run);
+    Threads.start(task);
+    boolean interrupted = false;
+    try {
+      while (true) {
+        try {
+          return task.get();
+        } catch (InterruptedException e) {
+          interrupted = true;
+        } catch (ExecutionException e) {
+          throw rethrown(e);
+        }
+      }
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
       }
     }
   }

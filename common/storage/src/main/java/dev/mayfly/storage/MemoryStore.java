@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A bucket on the heap, for running jobs in one process. Nothing in it is durable. */
@@ -95,7 +96,7 @@ public final class MemoryStore implements ObjectStore {
   }
 
   @Override
-  public void abortUploads(String prefix) {
+  public void abortUploads(String prefix, Predicate<String> chosen) {
     // An unfinished upload lives only in its own buffer, so the store holds no parts.
   }
 

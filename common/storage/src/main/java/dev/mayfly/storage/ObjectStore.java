@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +45,12 @@ public interface ObjectStore {
   void delete(List<String> keys) throws IOException;
 
   /** Discards the parts of unfinished uploads whose keys start with the prefix. */
-  void abortUploads(String prefix) throws IOException;
+  default void abortUploads(String prefix) throws IOException {
+    abortUploads(prefix, _ -> true);
+  }
+
+  /** As {@link #abortUploads(String)}, for the chosen keys only. */
+  void abortUploads(String prefix, Predicate<String> chosen) throws IOException;
 
   /** Grows while large writes are on their way, which tells a slow write from a hung one. */
   default long sentBytes() {
@@ -53,6 +59,13 @@ public interface ObjectStore {
 
   /** An object being written. It appears on {@link #commit}; closing it first discards it. */
   abstract class Upload extends OutputStream {
+    /**
+     * Ends the writing and sends all bytes, so that only the commit is left. The commit then takes
+     * effect at most once, however late one of its tries arrives. A key that is written with
+     * different bytes at different times needs this.
+     */
+    public void stage() throws IOException {}
+
     /** Makes the object durable and visible. */
     public abstract void commit() throws IOException;
   }

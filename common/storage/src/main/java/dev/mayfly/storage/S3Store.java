@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A bucket on any S3 server, addressed by path. Making one opens no connection. */
@@ -154,14 +155,14 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public void abortUploads(String prefix) throws IOException {
+  public void abortUploads(String prefix, Predicate<String> chosen) throws IOException {
     // MinIO takes a prefix here for a whole key, so this starts a listing of all uploads at it.
     for (S3Request request = uploadsAfter(prefix); ; ) {
       String page = transport.call(request).text();
       boolean encoded = isUrlEncoded(page);
       for (String upload : Xml.all(page, "Upload")) {
         String key = key(upload, "Key", encoded);
-        if (key.startsWith(prefix)) {
+        if (key.startsWith(prefix) && chosen.test(key)) {
           S3Upload.abort(transport, key, Xml.required(upload, "UploadId"));
         }
       }

@@ -33,6 +33,8 @@ final class S3Upload extends ObjectStore.Upload {
   /** Also set while a part is in flight, so that an upload with a hole can never be committed. */
   private boolean ended;
 
+  private boolean staged;
+
   S3Upload(S3Transport transport, String key) {
     this.transport = transport;
     this.key = key;
@@ -55,14 +57,28 @@ final class S3Upload extends ObjectStore.Upload {
     }
   }
 
+  /** A plain PUT can be delivered twice, but an upload's id is spent by its first completion. */
   @Override
-  public void commit() throws IOException {
+  public void stage() throws IOException {
     checkOpen();
     ended = true;
+    sendPart();
+    buffer = new byte[0];
+    staged = true;
+  }
+
+  @Override
+  public void commit() throws IOException {
     if (uploadId == null) {
+      checkOpen();
+      ended = true;
       transport.call(new S3Request("PUT", key).data(buffer, buffered));
     } else {
-      complete(sendPart());
+      if (!staged) {
+        stage();
+      }
+      staged = false;
+      complete(Objects.requireNonNull(uploadId));
       uploadId = null;
     }
     close();
@@ -111,8 +127,8 @@ final class S3Upload extends ObjectStore.Upload {
     }
   }
 
-  /** Sends the buffer as the next part, and returns the upload's id. */
-  private String sendPart() throws IOException {
+  /** Sends the buffer as the next part. */
+  private void sendPart() throws IOException {
     if (parts == MAX_PARTS) {
       throw new IOException(
           key + " is larger than " + sentBytes + " bytes, the most for an object");
@@ -126,7 +142,12 @@ final class S3Upload extends ObjectStore.Upload {
     }
     S3Request part = new S3Request("PUT", key).data(buffer, buffered);
     part.parameter("partNumber", Integer.toString(++parts)).parameter("uploadId", id);
-    String etag = transport.call(part).reply().header("etag");
+    String etag;
+    try {
+      etag = transport.call(part).reply().header("etag");
+    } catch (S3Exception e) {
+      throw explained(e);
+    }
     partList
         .append("<Part>")
         .append(Xml.element("PartNumber", parts))
@@ -136,7 +157,6 @@ final class S3Upload extends ObjectStore.Upload {
     partList.append("</Part>");
     sentBytes += buffered;
     buffered = 0;
-    return id;
   }
 
   private void complete(String id) throws IOException {
@@ -147,9 +167,17 @@ final class S3Upload extends ObjectStore.Upload {
       transport.call(complete);
     } catch (S3Exception e) {
       if (!e.is("NoSuchUpload") || !isStored()) {
-        throw e;
+        throw explained(e);
       }
     }
+  }
+
+  private IOException explained(S3Exception refusal) {
+    return refusal.is("NoSuchUpload")
+        ? new IOException(
+            "the upload of " + key + " was ended by another, or by a clean-up (NoSuchUpload)",
+            refusal)
+        : refusal;
   }
 
   private boolean isStored() throws IOException {

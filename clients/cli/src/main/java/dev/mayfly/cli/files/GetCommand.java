@@ -27,7 +27,8 @@ public final class GetCommand extends ReportingCommand {
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
       Manifest manifest = Downloads.newest(client.store(), output);
-      List<Path> files = Downloads.download(client.store(), manifest, local);
+      List<Path> files =
+          OrderlyExit.around(() -> Downloads.download(client.store(), manifest, local));
       Result result =
           new Result(
               manifest.job(),

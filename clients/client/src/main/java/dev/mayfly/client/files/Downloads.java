@@ -7,13 +7,12 @@ import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Locale;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -35,33 +34,17 @@ public final class Downloads {
   /** Returns the files, named {@code part-00000.EXT} and up in the order of the output. */
   public static List<Path> download(ObjectStore store, Manifest manifest, Path folder)
       throws IOException {
-    boolean fresh = !Files.exists(folder);
-    if (!fresh) {
-      requireNoEarlierResult(folder);
-    }
-    // A new folder appears in one rename. An existing one may be a mount point, so stage inside it.
-    String hidden = ".mayfly-get-" + UUID.randomUUID();
-    Path staging =
-        Files.createDirectories(fresh ? folder.resolveSibling(hidden) : folder.resolve(hidden));
     List<Integer> indexes = IntStream.range(0, manifest.files().size()).boxed().toList();
     List<String> names = indexes.stream().map(index -> localName(manifest, index)).toList();
-    try {
+    try (Staging staging = new Staging(folder)) {
+      if (Files.exists(folder)) {
+        requireNoEarlierResult(folder);
+      }
       Parallel.map(
           indexes,
           Parallel.TRANSFERS,
           index -> fetch(store, manifest.files().get(index), staging.resolve(names.get(index))));
-      if (fresh) {
-        Files.move(staging, folder, StandardCopyOption.ATOMIC_MOVE);
-      } else {
-        for (String name : names) {
-          Files.move(staging.resolve(name), folder.resolve(name));
-        }
-      }
-    } finally {
-      for (String name : names) {
-        Files.deleteIfExists(staging.resolve(name));
-      }
-      Files.deleteIfExists(staging);
+      staging.deliver(names);
     }
     return names.stream().map(folder::resolve).toList();
   }
@@ -89,8 +72,9 @@ public final class Downloads {
       throws IOException {
     CRC32C checksum = new CRC32C();
     try (InputStream in =
-        new CheckedInputStream(store.read(file.key(), 0, file.size(), null), checksum)) {
-      if (Files.copy(in, target) != file.size() || checksum.getValue() != file.crc32c()) {
+            new CheckedInputStream(store.read(file.key(), 0, file.size(), null), checksum);
+        OutputStream out = Files.newOutputStream(target)) {
+      if (Transfers.copy(in, out) != file.size() || checksum.getValue() != file.crc32c()) {
         throw new IOException(
             file.key() + " is corrupt: it does not match its manifest's checksum");
       }

@@ -4,13 +4,15 @@ import dev.mayfly.client.Parallel;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Copies local files into storage. */
@@ -20,20 +22,73 @@ public final class Uploads {
   /** One stored file. */
   public record Uploaded(String key, long size) {}
 
+  /** What becomes of stored files that a folder does not have. */
+  public enum Others {
+    /** Those that an earlier put of the same folder stored are deleted, and the rest stay. */
+    DELETE_GONE,
+    KEEP,
+    DELETE
+  }
+
+  /**
+   * What a put did.
+   *
+   * @param kept the keys under a folder's prefix that the folder does not have
+   */
+  public record Result(List<Uploaded> stored, List<String> deleted, List<String> kept) {}
+
   /** Stores a file as {@code PREFIX/NAME}, or a folder's contents under {@code PREFIX/}. */
   public static List<Uploaded> put(ObjectStore store, Path local, String prefix)
+      throws IOException {
+    return put(store, local, prefix, Others.DELETE_GONE).stored();
+  }
+
+  /**
+   * Sends every file before any appears. A failure or an interrupt until then changes nothing, and
+   * an interrupt after that waits for the rest.
+   */
+  public static Result put(ObjectStore store, Path local, String prefix, Others others)
       throws IOException {
     if (!Files.exists(local)) {
       throw new NoSuchFileException(local.toString());
     }
+    if (prefix.contains("://")) {
+      throw new IllegalArgumentException(
+          "'"
+              + prefix
+              + "' is a URL; name a folder in the cluster's own bucket, such as logs/day1");
+    }
     String folder = (prefix + "/").replaceAll("/+", "/").replaceFirst("^/", "");
     boolean single = !Files.isDirectory(local);
-    List<Path> files = single ? List.of(local) : contents(local);
-    for (Path file : files) {
-      requireUsable(key(folder, local, file));
+    if (single && others == Others.DELETE) {
+      throw new IllegalArgumentException("only a folder can replace what a prefix holds");
     }
-    return Parallel.map(
-        files, Parallel.TRANSFERS, file -> upload(store, file, key(folder, local, file)));
+    Map<String, Path> files = new LinkedHashMap<>();
+    for (Path file : single ? List.of(local) : contents(local)) {
+      requireUsable(key(folder, local, file));
+      files.put(key(folder, local, file), file);
+    }
+    FolderChange change =
+        single ? null : new FolderChange(store, local, folder, files.keySet(), others);
+    Set<String> touched = change == null ? files.keySet() : change.touched();
+    try (var replacement = new Replacement(store, folder, touched)) {
+      List<Uploaded> stored =
+          Parallel.map(
+              List.copyOf(files.entrySet()),
+              Parallel.TRANSFERS,
+              file ->
+                  new Uploaded(
+                      file.getKey(),
+                      replacement.stage(file.getKey(), Files.newInputStream(file.getValue()))));
+      return Parallel.uninterrupted(
+          () -> {
+            if (change != null) {
+              return change.commit(replacement, stored);
+            }
+            replacement.commit();
+            return new Result(stored, List.of(), List.of());
+          });
+    }
   }
 
   private static String key(String folder, Path root, Path file) {
@@ -62,14 +117,5 @@ public final class Uploads {
       throw new IOException(folder + " holds no files");
     }
     return files.stream().sorted().toList();
-  }
-
-  private static Uploaded upload(ObjectStore store, Path file, String key) throws IOException {
-    try (InputStream in = Files.newInputStream(file);
-        ObjectStore.Upload upload = store.upload(key)) {
-      long size = in.transferTo(upload);
-      upload.commit();
-      return new Uploaded(key, size);
-    }
   }
 }

@@ -139,6 +139,64 @@ class FilesTest {
     assertThat(Uploads.put(store, file, "one")).containsExactly(new Uploads.Uploaded("one/a b", 1));
     assertThatThrownBy(() -> Uploads.put(store, file, "_mayfly"))
         .hasMessageContaining("own folder");
+    assertThatThrownBy(() -> Uploads.put(store, file, "s3://other/x")).hasMessageContaining("URL");
+  }
+
+  @Test
+  void aKilledDownloadIsTakenBackByTheNext() throws IOException {
+    Path staging = Files.createDirectories(scratch.resolve(".mayfly-get/files"));
+    Files.write(
+        staging.resolveSibling("delivering"), List.of("part-00000.csv.gz", "part-00001.csv.gz"));
+    Files.writeString(scratch.resolve("part-00000.csv.gz"), "delivered");
+    Files.writeString(staging.resolve("part-00001.csv.gz"), "not yet");
+    List<Path> files = Downloads.download(store, publish(1, "a"), scratch);
+    assertThat(scratch.toFile().list()).containsExactly("part-00000.csv.gz");
+    assertThat(files.getFirst()).hasContent("a");
+  }
+
+  @Test
+  void aFolderThatIsPutAgainLosesOnlyItsOwnGoneFiles() throws IOException {
+    Uploads.put(store, folder("export", "a +1.csv", "b.csv"), "t");
+    Uploads.put(store, folder("export", "b.csv", "c.csv"), "t");
+    assertThat(resolve("t")).containsExactly("t/b.csv", "t/c.csv");
+    Uploads.put(store, folder("other", "d.csv"), "t");
+    assertThat(resolve("t")).containsExactly("t/b.csv", "t/c.csv", "t/d.csv");
+    Path export = folder("export", "e.csv");
+    assertThatThrownBy(() -> Uploads.put(store, export, "t"))
+        .hasMessageContainingAll("t/b.csv", "t/d.csv", "--add", "--replace");
+    assertThat(Uploads.put(store, export, "t", Uploads.Others.KEEP).kept()).hasSize(3);
+    Uploads.put(store, export, "t", Uploads.Others.DELETE);
+    assertThat(resolve("t")).containsExactly("t/e.csv");
+  }
+
+  @Test
+  void replacingAFolderSparesPublishedOutputs() throws IOException {
+    List<String> published = keys(publish(1, "a"));
+    put(published.getFirst(), "old.csv");
+    var result = Uploads.put(store, folder("export", "a.csv"), "/", Uploads.Others.DELETE);
+    assertThat(result.deleted()).containsExactly("old.csv");
+  }
+
+  @Test
+  void aPutThatFailsHalfwayChangesNothing() throws IOException {
+    Path export = folder("export", "a.csv");
+    Files.createSymbolicLink(export.resolve("z.csv"), export.resolve("absent"));
+    assertThatThrownBy(() -> Uploads.put(store, export, "t")).hasMessageContaining("z.csv");
+    assertThat(store.list("")).isEmpty();
+  }
+
+  /** A local folder that holds just these files. */
+  private Path folder(String name, String... files) throws IOException {
+    Path folder = Files.createDirectories(scratch.resolve(name));
+    try (var old = Files.list(folder)) {
+      for (Path file : old.toList()) {
+        Files.delete(file);
+      }
+    }
+    for (String file : files) {
+      Files.writeString(folder.resolve(file), file);
+    }
+    return folder;
   }
 
   @Test

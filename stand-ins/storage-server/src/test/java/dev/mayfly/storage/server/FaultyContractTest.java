@@ -86,6 +86,27 @@ class FaultyContractTest extends StoreContract {
   }
 
   @Test
+  void aLateTryOfAStagedUploadNeverUndoesALaterOne() throws Exception {
+    try (var late =
+            Fixtures.server(folder.resolve("again"), "{\"lateWrite\":0.3,\"lateBy\":\"300ms\"}");
+        var client = new S3Store(Fixtures.settings(late.uri()))) {
+      for (int i = 0; i < 60; i++) {
+        try (ObjectStore.Upload upload = client.upload("k" + i / 3)) {
+          // The third has the first one's bytes, and so its ETag.
+          upload.write(i % 3 % 2);
+          upload.stage();
+          upload.commit();
+        }
+      }
+      Thread.sleep(600);
+      for (int key = 0; key < 20; key++) {
+        assertThat(client.get("k" + key)).containsExactly(0);
+      }
+      assertThat(late.statistics().faults().get("lateWrite")).isGreaterThan(10);
+    }
+  }
+
+  @Test
   void aWrongProfileNamesItsMistake() {
     assertThatThrownBy(() -> FaultProfile.parse("{\"slowdown\":0.1}"))
         .hasMessageContaining("slowdown");

@@ -27,6 +27,19 @@ abstract class StoreContract {
   abstract ObjectStore store();
 
   @Test
+  void aStagedUploadOfAnySizeAppearsOnlyOnCommit() throws IOException {
+    for (int size : new int[] {0, 5}) {
+      try (ObjectStore.Upload upload = store().upload("staged/" + size)) {
+        upload.write(new byte[size]);
+        upload.stage();
+        assertThat(store().head("staged/" + size)).isEmpty();
+        upload.commit();
+      }
+      assertThat(store().get("staged/" + size)).hasSize(size);
+    }
+  }
+
+  @Test
   void returnsWhatWasPut() throws IOException {
     for (int size : new int[] {0, 1, 8_193, 131_073, 3_000_000}) {
       String key = "sizes/" + size;

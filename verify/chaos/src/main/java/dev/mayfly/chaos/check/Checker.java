@@ -32,6 +32,14 @@ public final class Checker {
     Map<String, JobModel> jobs = new LogCheck(history, plans, findings).replay(log);
     new ClientCheck(history, jobs, findings).run();
     new OutputCheck(history, jobs, findings).run();
+    for (Event.Stored stored : history.all(Event.Stored.class)) {
+      findings.require(
+          Promise.EXACT_OUTPUT,
+          stored.found().equals(stored.put()),
+          "a put of %s left %s",
+          stored.put(),
+          stored.found());
+    }
     history.all(Event.Fault.class).forEach(fault -> findings.count(fault.kind()));
     history.all(Event.Counted.class).forEach(told -> findings.count(told.what(), told.times()));
     history.all(Event.Waited.class).stream()

@@ -5,6 +5,7 @@ import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a history. Times are Unix milliseconds on one clock that never goes back. */
@@ -71,6 +72,9 @@ public sealed interface Event {
 
   /** A listed manifest that was malformed, or named a file that is missing or different. */
   record Unreadable(Span span, String manifest, String problem) implements Event {}
+
+  /** The files of a folder that was put, and those found under its prefix a moment later. */
+  record Stored(Span span, Map<String, String> put, Map<String, String> found) implements Event {}
 
   /** What a job's folder held after the run. */
   record Left(Span span, String job, List<String> keys) implements Event {}

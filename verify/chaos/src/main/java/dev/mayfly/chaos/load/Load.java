@@ -72,6 +72,8 @@ public final class Load implements AutoCloseable {
       SplittableRandom own = random.split();
       watchers.repeat("reader " + i, () -> poll(own));
     }
+    Uploader uploader = new Uploader(clients.getFirst(), "chaos-puts/" + run + "/", history);
+    watchers.repeat("uploader", uploader::putAndRead);
     SplittableRandom own = random.split();
     watchers.repeat("witness", () -> askAnyMember(profiles.getFirst(), own));
   }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Counts and times the calls to a store. */
@@ -63,8 +64,8 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
-  public void abortUploads(String prefix) throws IOException {
-    act("abort_uploads", () -> store.abortUploads(prefix));
+  public void abortUploads(String prefix, Predicate<String> chosen) throws IOException {
+    act("abort_uploads", () -> store.abortUploads(prefix, chosen));
   }
 
   private void act(String operation, Action action) throws IOException {

@@ -1,0 +1,61 @@
+package dev.mayfly.client.files;
+
+import dev.mayfly.client.Parallel;
+import dev.mayfly.storage.ObjectStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * New contents for keys that may be written more than once. Nothing shows before {@link #commit},
+ * and no try that the network delivers late can undo a later replacement. Thread-safe.
+ */
+final class Replacement implements Closeable {
+  private final ObjectStore store;
+  private final Map<String, ObjectStore.Upload> open = new ConcurrentHashMap<>();
+
+  /** Ends earlier uploads of the keys. That frees their parts, and they can then never commit. */
+  Replacement(ObjectStore store, String prefix, Set<String> keys) throws IOException {
+    this.store = store;
+    store.abortUploads(prefix, keys::contains);
+  }
+
+  /** Sends a key's bytes, closes their stream, and returns how many they were. */
+  long stage(String key, InputStream bytes) throws IOException {
+    try (bytes) {
+      ObjectStore.Upload upload = store.upload(key);
+      open.put(key, upload);
+      long size = Transfers.copy(bytes, upload);
+      upload.stage();
+      return size;
+    }
+  }
+
+  void commit() throws IOException {
+    Parallel.map(
+        List.copyOf(open.entrySet()),
+        Parallel.TRANSFERS,
+        entry -> {
+          entry.getValue().commit();
+          return open.remove(entry.getKey(), entry.getValue());
+        });
+  }
+
+  /** Discards what was not committed, even on an interrupted thread. */
+  @Override
+  public void close() throws IOException {
+    Parallel.uninterrupted(
+        () ->
+            Parallel.map(
+                List.copyOf(open.values()),
+                Parallel.TRANSFERS,
+                upload -> {
+                  upload.close();
+                  return upload;
+                }));
+  }
+}

@@ -1,0 +1,25 @@
+# Putting files that may be put again
+
+## A late try
+
+The engine writes each key with one byte string, but `mayfly put` does not. With three writes in ten
+delivered late, 7 of 20 second puts of a key were undone by a try of the first.
+
+| Option | Requests for a small file | |
+|---|---|---|
+| Read the ETag, then PUT with `If-Match` | 2 | Garage ignores the condition. And an ETag depends only on the bytes, so after A, B, A the late try of B passes |
+| Wait out any try whose outcome is unknown | 1 | Nothing bounds the wait |
+| Store under fresh keys, and name them in a manifest | 1 and a manifest | Other tools would no longer find the files at their keys |
+| Always use a multipart upload | 3 | Chosen. An upload's id is spent by its first completion or abort, on every store |
+
+Only the last was built. It gave two more things. All files can be sent before any appears, so an
+interrupted put changes nothing. And the next put of a key aborts the uploads of a killed one, which
+both frees their parts and fences their completions.
+
+## Files that have gone
+
+A folder that is exported again under new file names doubled its table. Deleting whatever the folder
+lacks would destroy the data of everyone who puts one day after another under one prefix, which the
+manual allowed. So the bucket records which keys each local folder stored, and only those are deleted.
+One folder that is refilled each day looks the same as one that is exported again. A prefix that such a
+script has already filled also holds unrecorded files, so `put` refuses that mixture and asks.

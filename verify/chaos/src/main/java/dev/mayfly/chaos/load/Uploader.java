@@ -1,0 +1,59 @@
+package dev.mayfly.chaos.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.chaos.history.Event;
+import dev.mayfly.chaos.history.Recorder;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.storage.ObjectInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Puts one folder again and again, with a file changed and one renamed, and reads it back. */
+final class Uploader {
+  /** Less than the delay of a late write, so that one from an earlier put lands in the pause. */
+  private static final Duration READ_AFTER = Duration.ofMillis(700);
+
+  private final MayflyClient client;
+  private final String prefix;
+  private final Recorder history;
+  private final Path folder;
+  private int round;
+
+  Uploader(MayflyClient client, String prefix, Recorder history) throws IOException {
+    this.client = client;
+    this.prefix = prefix;
+    this.history = history;
+    this.folder = Files.createTempDirectory("mayfly-chaos-put");
+    Files.delete(folder);
+  }
+
+  void putAndRead() throws IOException, InterruptedException {
+    String text = "round " + ++round;
+    Map<String, String> put = Map.of("same.csv", text, round + ".csv", text);
+    long sent = history.now();
+    Files.createDirectory(folder);
+    try {
+      for (String name : put.keySet()) {
+        Files.writeString(folder.resolve(name), text);
+      }
+      client.put(folder, prefix);
+    } finally {
+      for (String name : put.keySet()) {
+        Files.deleteIfExists(folder.resolve(name));
+      }
+      Files.delete(folder);
+    }
+    Thread.sleep(READ_AFTER);
+    Map<String, String> found = new TreeMap<>();
+    for (ObjectInfo object : client.store().list(prefix)) {
+      String content = new String(client.store().get(object.key()), UTF_8);
+      found.put(object.key().substring(prefix.length()), content);
+    }
+    history.add(new Event.Stored(history.since(sent), put, found));
+  }
+}
