@@ -139,7 +139,7 @@ final class Scheduler implements AutoCloseable {
     return new PlatformSettings(
         options.platform,
         options.platformRegion,
-        options.function,
+        options.functions,
         options.invocationType == SchedulerOptions.InvocationType.EVENT,
         platformKeys,
         tls.trustManagers());

@@ -63,8 +63,11 @@ final class SchedulerOptions {
   @Option(names = "--platform-region", description = "The region to sign invocations for.")
   String platformRegion = "us-east-1";
 
-  @Option(names = "--function", description = "The name of the worker function.")
-  String function = "mayfly-worker";
+  @Option(
+      names = "--function",
+      split = ",",
+      description = "The worker function, or several copies of it to invoke in turn.")
+  List<String> functions = List.of("mayfly-worker");
 
   @Option(
       names = "--invocation-type",

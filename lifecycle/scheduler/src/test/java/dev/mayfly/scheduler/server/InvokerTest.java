@@ -133,7 +133,7 @@ class InvokerTest {
   private void start(Credentials keys) throws IOException {
     var settings =
         new PlatformSettings(
-            platform.uri(), "us-east-1", "f", false, keys, Tls.NONE.trustManagers());
+            platform.uri(), "us-east-1", List.of("f"), false, keys, Tls.NONE.trustManagers());
     invoker =
         new LambdaInvoker(settings, Settings.DEFAULTS, _ -> new Invocation("t", List.of("a:1")));
   }

@@ -34,6 +34,20 @@ class JobLifecycleTest {
   @TempDir Path dir;
 
   @Test
+  void invokesSeveralFunctionsInTurn() throws Exception {
+    try (Rig rig = Rig.started(dir, 1, "--function=a,b,c")) {
+      rig.api(0).submit("out", 6);
+
+      StringBuilder called = new StringBuilder();
+      for (int i = 0; i < 6; i++) {
+        called.append(rig.platform.nextCall().path().replaceAll(".*functions/|/invocations", ""));
+      }
+      assertThat(called.chars().sorted())
+          .containsExactlyElementsOf("aabbcc".chars().boxed().toList());
+    }
+  }
+
+  @Test
   void invokesGrantsAndPublishes() throws Exception {
     try (Rig rig = Rig.started(dir, 1, "--function=nightly", "--platform-region=eu-west-9")) {
       ApiClient api = rig.api(0);
