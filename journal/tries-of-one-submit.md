@@ -18,3 +18,17 @@ Only the last was built, and none was timed.
 
 A plain lock for each key would not do: a waiting try could be overtaken by a later one. A try that
 reaches the leader late is still possible, and the manual says so.
+
+## Giving up a try
+
+An interrupted client used to read the job's status and cancel it if it was still reserved. A retry
+with the same key could start the job between those two requests, and lose it.
+
+| Option | |
+|---|---|
+| A cancel that applies only to a reserved job | Still ends the reservation under a retry that is uploading, and uses up its key |
+| No clean-up, and a short reservation | A large JAR needs a long one |
+| Each try has an id, and the reservation ends when all have released it | Chosen. A killed try never releases, which costs only the wait for expiry |
+
+A reservation that ends unstarted frees its key for a new try, so the retry of an interrupted command
+runs. It gets a new job: reviving the old one would race the sweep of its uploads.

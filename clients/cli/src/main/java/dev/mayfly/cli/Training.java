@@ -45,6 +45,8 @@ final class Training {
           null,
           new JobStatus.Failure("message", "stage", 0, 0L, "trace"),
           "manifest",
+          false,
+          false,
           new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
           new JobStatus.Cost(0, 0, 0, 0, 0));
 

@@ -9,7 +9,11 @@ import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.client.submit.Submitter;
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.manifest.Manifests;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.OutputPaths;
+import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.Patience;
 import dev.mayfly.storage.S3Store;
@@ -29,8 +33,10 @@ public final class MayflyClient implements AutoCloseable {
   private final SchedulerApi api;
   private final S3Store store;
   private final Submitter submitter;
+  private final Consumer<String> notices;
 
-  private MayflyClient(SchedulerApi api, S3Store store) {
+  private MayflyClient(SchedulerApi api, S3Store store, Consumer<String> notices) {
+    this.notices = notices;
     this.api = api;
     this.store = store;
     this.submitter = new Submitter(api, store);
@@ -51,7 +57,8 @@ public final class MayflyClient implements AutoCloseable {
     var patience = new Patience(STORAGE_STALL, limits.outage());
     return new MayflyClient(
         new SchedulerApi(profile, limits, notices),
-        new S3Store(StorageSettings.fromEnvironment(profile.environment()), patience));
+        new S3Store(StorageSettings.fromEnvironment(profile.environment()), patience),
+        notices);
   }
 
   /** The scheduler's routes. */
@@ -66,7 +73,7 @@ public final class MayflyClient implements AutoCloseable {
 
   /** The bucket as planning sees it. */
   public StoreCatalog catalog() throws IOException {
-    return new StoreCatalog(store, api.cluster().slots());
+    return new StoreCatalog(store, api.cluster().slots(), notices);
   }
 
   /** Plans a {@code Job} or a {@code TaskJob} without submitting it. */
@@ -76,7 +83,7 @@ public final class MayflyClient implements AutoCloseable {
 
   /** Returns once the job is durable, or with the job that an earlier submit of its key made. */
   public JobStatus submit(Submission submission) throws IOException {
-    return submitter.submit(submission, catalog().publishingAt(submission.output()));
+    return submitter.submit(submission, catalog());
   }
 
   /** Frees the output paths of submits that are still uploading, for a process that is ending. */
@@ -113,6 +120,19 @@ public final class MayflyClient implements AutoCloseable {
   /** Copies the newest result at an output path: every file verified, or none at all. */
   public List<Path> download(String output, Path folder) throws IOException {
     return Downloads.download(store, Downloads.newest(store, output), folder);
+  }
+
+  /**
+   * Deletes all but the newest {@code keep} versions of one of this user's outputs.
+   *
+   * @return the versions that were deleted, oldest first
+   */
+  public List<Manifest> prune(String output, int keep) throws IOException {
+    String path = OutputPaths.normalise(output);
+    Manifests manifests = new Manifests(store);
+    long oldestKept = manifests.oldestKept(path, keep);
+    api.allowPrune(new PruneRequest(path, oldestKept));
+    return manifests.pruneBelow(path, oldestKept);
   }
 
   /** Copies what a job's code printed. The text is the job's own, escapes and all. */

@@ -52,21 +52,36 @@ public final class Manifests {
     }
   }
 
-  /**
-   * Deletes all but the newest {@code keep} versions of a path, with their data.
-   *
-   * <p>A manifest goes before its files, so no reader finds one that names missing data. A copy of
-   * it is put aside first, so a prune that is interrupted is finished by the next.
-   *
-   * @return the versions that were deleted, oldest first
-   */
-  public List<Manifest> prune(String path, int keep) throws IOException {
+  /** The oldest of the newest {@code keep} versions of a path, or zero if it has none. */
+  public long oldestKept(String path, int keep) throws IOException {
     if (keep < 1) {
       throw new IllegalArgumentException("pruning keeps at least the newest version");
     }
     List<ManifestKey> versions = versions(path);
-    for (ManifestKey old : versions.subList(0, Math.max(0, versions.size() - keep))) {
-      Optional<Manifest> manifest = readIfPresent("", old);
+    return versions.isEmpty() ? 0 : versions.get(Math.max(0, versions.size() - keep)).version();
+  }
+
+  /**
+   * Deletes all but the newest {@code keep} versions of a path, with their data. This asks nobody
+   * whose they are, and tells no scheduler: clients prune through {@code MayflyClient}.
+   */
+  public List<Manifest> prune(String path, int keep) throws IOException {
+    return pruneBelow(path, oldestKept(path, keep));
+  }
+
+  /**
+   * Deletes the versions of a path that are older than one, with their data.
+   *
+   * <p>A manifest goes before its files, so no reader finds one that names missing data. A copy of
+   * it is put aside first, and is deleted only after its files. So however prunes race or are
+   * interrupted, whatever remains of a version is named by its manifest or by the copy.
+   *
+   * @return the versions that were deleted, oldest first
+   */
+  public List<Manifest> pruneBelow(String path, long oldestKept) throws IOException {
+    for (ManifestKey old : versions(path)) {
+      Optional<Manifest> manifest =
+          old.version() < oldestKept ? readIfPresent("", old) : Optional.empty();
       if (manifest.isPresent()) {
         requireOwnFiles(manifest.get());
         store.put(PRUNING + old, manifest.get().toBytes());
@@ -74,15 +89,15 @@ public final class Manifests {
     }
     List<Manifest> pruned = new ArrayList<>();
     for (ManifestKey doomed : keysUnder(PRUNING, path)) {
-      // An interrupted prune may have put aside a version that this one keeps.
-      boolean kept = versions.indexOf(doomed) >= Math.max(0, versions.size() - keep);
+      // Another prune has put aside a version that this one keeps, and may still be at work on it.
+      boolean kept = doomed.version() >= oldestKept && store.head(doomed.toString()).isPresent();
       Optional<Manifest> manifest = kept ? Optional.empty() : readIfPresent(PRUNING, doomed);
       if (manifest.isPresent()) {
         store.delete(List.of(doomed.toString()));
         store.delete(manifest.get().files().stream().map(Manifest.DataFile::key).toList());
+        store.delete(List.of(PRUNING + doomed));
         pruned.add(manifest.get());
       }
-      store.delete(List.of(PRUNING + doomed));
     }
     return pruned;
   }

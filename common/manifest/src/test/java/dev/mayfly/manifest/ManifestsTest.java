@@ -3,6 +3,7 @@ package dev.mayfly.manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
@@ -10,6 +11,7 @@ import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -119,6 +121,46 @@ class ManifestsTest {
     assertThat(store.list(""))
         .extracting(ObjectInfo::key)
         .containsExactly(newest.files().getFirst().key(), newest.key().toString());
+  }
+
+  /**
+   * One prune is cut short at each write, while another that keeps more runs at each of its calls.
+   */
+  @Test
+  void racingPrunesLeakNothing() throws IOException {
+    for (int cut = 0; cut < 8; cut++) {
+      for (int pause = 0; pause < 8; pause++) {
+        store.delete(store.list("").stream().map(ObjectInfo::key).toList());
+        publish("out", 1);
+        publish("out", 2);
+        Manifest newest = publish("out", 3);
+        Manifests other = new Manifests(failingAfter(cut));
+        AtomicInteger calls = new AtomicInteger(pause);
+        ObjectStore overtaken =
+            (ObjectStore)
+                Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {ObjectStore.class},
+                    (_, method, arguments) -> {
+                      if (calls.getAndDecrement() == 0) {
+                        var _ = catchThrowable(() -> other.prune("out", 1));
+                      }
+                      try {
+                        return method.invoke(store, arguments);
+                      } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                      }
+                    });
+
+        new Manifests(overtaken).prune("out", 2);
+        assertThat(calls).as("the other prune ran").hasValueLessThan(0);
+        manifests.prune("out", 1);
+
+        assertThat(store.list(""))
+            .extracting(ObjectInfo::key)
+            .containsExactly(newest.files().getFirst().key(), newest.key().toString());
+      }
+    }
   }
 
   private ObjectStore failingAfter(int writes) {

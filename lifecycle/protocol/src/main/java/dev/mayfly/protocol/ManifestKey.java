@@ -23,6 +23,11 @@ public record ManifestKey(String path, long version, String job) {
     }
   }
 
+  /** Reads a key, if it names a manifest of any path. */
+  public static Optional<ManifestKey> parse(String key) {
+    return parse(key.substring(0, Math.max(0, key.lastIndexOf('/'))), key);
+  }
+
   /** Reads a key, if it names a manifest of exactly this path. */
   public static Optional<ManifestKey> parse(String path, String key) {
     String prefix = prefix(path);

@@ -3,9 +3,8 @@ package dev.mayfly.cli.files;
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.client.MayflyClient;
-import dev.mayfly.client.files.Downloads;
 import dev.mayfly.manifest.Manifest;
-import dev.mayfly.manifest.Manifests;
+import dev.mayfly.scheduler.api.OutputPaths;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +24,8 @@ public final class PruneCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
-      String path = Downloads.newest(client.store(), output).path();
-      List<Manifest> pruned = new Manifests(client.store()).prune(path, keep);
+      String path = OutputPaths.normalise(output);
+      List<Manifest> pruned = client.prune(path, keep);
       long bytes =
           pruned.stream()
               .flatMap(old -> old.files().stream())

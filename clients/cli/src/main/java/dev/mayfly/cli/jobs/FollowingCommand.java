@@ -13,7 +13,16 @@ import java.util.List;
 public abstract class FollowingCommand extends ReportingCommand {
   /** Shows progress and then the outcome, and returns whether the job succeeded. */
   protected final boolean follow(MayflyClient client, String id) throws IOException {
-    JobStatus job = client.await(id, new ProgressDisplay(terminal()));
+    return conclude(await(client, id));
+  }
+
+  /** Shows progress until the job has ended. */
+  protected final JobStatus await(MayflyClient client, String id) throws IOException {
+    return client.await(id, new ProgressDisplay(terminal()));
+  }
+
+  /** Shows how a job ended, and returns whether it succeeded. */
+  protected final boolean conclude(JobStatus job) {
     if (job.state() != JobState.SUCCEEDED) {
       report(job, List.of());
       explain(job);
@@ -23,7 +32,7 @@ public abstract class FollowingCommand extends ReportingCommand {
         job,
         List.of(
             JobText.heading(job),
-            "output: " + job.manifest(),
+            JobText.output(job),
             JobText.lifecycle(job.counts()),
             JobText.cost(job.cost())));
     return true;

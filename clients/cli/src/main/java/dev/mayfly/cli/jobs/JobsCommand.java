@@ -33,7 +33,7 @@ public final class JobsCommand extends ReportingCommand {
           clock.format(Instant.ofEpochMilli(job.reservedAt())),
           JobText.time(job),
           Amounts.dollars(job.cost().dollars()),
-          job.output());
+          job.output() + (job.pruned() ? " (pruned)" : ""));
     }
     report(jobs, table.lines());
     return true;

@@ -1,6 +1,7 @@
 package dev.mayfly.cli.jobs;
 
 import dev.mayfly.cli.text.Errors;
+import dev.mayfly.cli.text.JobText;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.JobState;
@@ -44,9 +45,14 @@ public abstract class SubmittingCommand extends FollowingCommand {
         plain.replacing(replace).withKey(key).named(name == null ? plain.name() : name);
     try (MayflyClient client = connect()) {
       JobStatus job = submitOrAbandon(client, submission);
-      if (!detach) {
+      if (job.repeat()) {
+        terminal().note(JobText.repeat(job));
+      } else if (!detach) {
         terminal().note("job " + job.id() + " is accepted, and goes on if this command ends");
-        return follow(client, job.id());
+      }
+      if (!detach) {
+        JobStatus ended = await(client, job.id());
+        return conclude(job.repeat() ? ended.asRepeat() : ended);
       }
       report(job, List.of(job.id()));
       // A repeated key can name a job that has already gone wrong.

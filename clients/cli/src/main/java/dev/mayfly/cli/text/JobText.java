@@ -6,6 +6,8 @@ import static dev.mayfly.cli.text.Amounts.format;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.JobStatus.Stage;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -21,7 +23,7 @@ public final class JobText {
   public static List<String> full(JobStatus job) {
     List<String> lines = new ArrayList<>(progress(job, job.stages()));
     lines.add("analyst: " + job.analyst());
-    lines.add("output: " + (job.manifest() == null ? job.output() : job.manifest()));
+    lines.add(output(job));
     lines.add(lifecycle(job.counts()));
     lines.add(cost(job.cost()));
     lines.addAll(failure(job));
@@ -74,6 +76,23 @@ public final class JobText {
         job.state() == JobState.SUCCEEDED ? " in " : job.state().ended() ? " after " : " for ";
     String name = job.name().isEmpty() ? "" : " (" + job.name() + ")";
     return "job " + job.id() + name + " " + state(job) + link + time(job);
+  }
+
+  /** Where its result is, or will be. */
+  public static String output(JobStatus job) {
+    if (job.pruned()) {
+      return "output: pruned; " + job.output() + " holds a newer version";
+    }
+    return "output: " + (job.manifest() == null ? job.output() : job.manifest());
+  }
+
+  /** Says that a submit started nothing. */
+  public static String repeat(JobStatus job) {
+    return format(
+        "this is a repeat: the key already names job %s of %s, so nothing new was started%s",
+        job.id(),
+        Instant.ofEpochMilli(job.reservedAt()).truncatedTo(ChronoUnit.SECONDS),
+        job.pruned() ? "; its result has since been pruned" : "");
   }
 
   /** What went wrong and where, or nothing. */

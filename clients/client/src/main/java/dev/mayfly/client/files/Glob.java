@@ -1,6 +1,10 @@
 package dev.mayfly.client.files;
 
 import dev.mayfly.api.task.BadInputException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 
@@ -13,6 +17,10 @@ import java.util.regex.PatternSyntaxException;
  */
 record Glob(String prefix, Pattern pattern) {
   private static final String WILDCARDS = "*?[{";
+  private static final int MOST_ALTERNATIVES = 10_000;
+
+  /** Or a set of characters, in which a brace is only a brace. */
+  private static final Pattern INNERMOST_BRACES = Pattern.compile("\\[[^]]*]|\\{([^{}]*)}");
 
   static boolean isGlob(String location) {
     return firstWildcard(location) < location.length();
@@ -50,6 +58,27 @@ record Glob(String prefix, Pattern pattern) {
     } catch (PatternSyntaxException e) {
       throw new BadInputException("'" + glob + "' is not a valid glob: " + e.getDescription(), e);
     }
+  }
+
+  /** The globs without braces that together match what this one does. */
+  static List<String> alternatives(String glob) {
+    Matcher group = INNERMOST_BRACES.matcher(glob);
+    while (group.find()) {
+      if (group.group(1) != null) {
+        Set<String> all = new LinkedHashSet<>();
+        for (String choice : group.group(1).split(",", -1)) {
+          all.addAll(
+              alternatives(
+                  glob.substring(0, group.start()) + choice + glob.substring(group.end())));
+          if (all.size() > MOST_ALTERNATIVES) {
+            throw new BadInputException(
+                "a glob's braces may spell at most " + MOST_ALTERNATIVES + " locations");
+          }
+        }
+        return List.copyOf(all);
+      }
+    }
+    return List.of(glob);
   }
 
   boolean matches(String key) {

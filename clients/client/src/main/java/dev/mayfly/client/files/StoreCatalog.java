@@ -17,37 +17,73 @@ import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Finds a job's inputs in a bucket. A location names one key, a whole folder or a glob, and never
- * part of a name: {@code logs} does not match {@code logs2/}. A published output that it covers
- * stands for the data files of its newest manifest.
+ * part of a name: {@code logs} does not match {@code logs2/}. A published output stands for the
+ * data files of its newest manifest, and {@link TableMembers} says which outputs count.
  */
 public final class StoreCatalog implements Catalog {
   private final ObjectStore store;
   private final int slots;
   private final Optional<String> output;
+  private final Consumer<String> notices;
   private final CheckedInput inputs = new CheckedInput(this::readUnchecked);
 
+  /** The versions of {@link #output} that planning has read. Zero stands for finding none. */
+  private final NavigableSet<Long> versionsRead = new ConcurrentSkipListSet<>();
+
   public StoreCatalog(ObjectStore store, int slots) {
-    this(store, slots, Optional.empty());
+    this(store, slots, _ -> {});
   }
 
-  private StoreCatalog(ObjectStore store, int slots, Optional<String> output) {
+  /** A catalog that says which outputs a table leaves out. */
+  public StoreCatalog(ObjectStore store, int slots, Consumer<String> notices) {
+    this(store, slots, Optional.empty(), notices);
+  }
+
+  private StoreCatalog(
+      ObjectStore store, int slots, Optional<String> output, Consumer<String> notices) {
     this.store = store;
     this.slots = slots;
     this.output = output;
+    this.notices = notices;
   }
 
-  /** The catalog for a job with this output path. It refuses a table that the result would join. */
+  /**
+   * The catalog for one planning of a job with this output path. It refuses a table that the result
+   * would join, and notes which version of that path the plan reads.
+   */
   public StoreCatalog publishingAt(String path) {
-    return new StoreCatalog(store, slots, Optional.of(OutputPaths.normalise(path)));
+    return new StoreCatalog(store, slots, Optional.of(OutputPaths.normalise(path)), notices);
+  }
+
+  /** The oldest version of its own output path that the job read, or zero if it found none. */
+  public Optional<Long> versionRead() {
+    return versionsRead.stream().findFirst();
+  }
+
+  /** Refuses an output path that is already a table of files, or of other outputs. */
+  public void requirePublishable(String path) throws IOException {
+    Location place = Location.literal(path + "/");
+    List<String> keys =
+        files(path + "/").stream().map(ObjectInfo::key).filter(place::takes).toList();
+    if (!keys.isEmpty()
+        && keys.stream().noneMatch(key -> ManifestKey.parse(path, key).isPresent())) {
+      String held =
+          ManifestKey.parse(keys.getFirst())
+              .map(inner -> "other outputs, such as '" + inner.path() + "'")
+              .orElse("files, such as " + keys.getFirst());
+      throw new BadInputException(
+          "the output path '%s' is a folder of %s, and a result there would change that table; publish it elsewhere"
+              .formatted(path, held));
+    }
   }
 
   @Override
@@ -64,6 +100,9 @@ public final class StoreCatalog implements Catalog {
           files(place.spelled()).stream().filter(file -> place.matches().test(file.key())).toList();
     }
     if (listed.isEmpty()) {
+      if (output.isPresent() && place.takes(nextManifest(output.get()))) {
+        versionsRead.add(0L);
+      }
       throw new BadInputException("there are no input files at '" + location + "'" + hint(name));
     }
     List<ObjectInfo> found = listed.stream().filter(file -> place.takes(file.key())).toList();
@@ -73,7 +112,12 @@ public final class StoreCatalog implements Catalog {
               .formatted(location, listed.getFirst().key()));
     }
     output.ifPresent(path -> requireOutside(path, name, place, found));
-    return pinAll(found, name);
+    Optional<ManifestKey> version = ManifestKey.parse(name);
+    if (version.isPresent() && !isGlob) {
+      return dataFiles(new Manifests(store).read(version.get()));
+    }
+    return pinAll(
+        TableMembers.of(found, isGlob ? alternatives(name, found) : List.of(_ -> true)), name);
   }
 
   /** Otherwise each run would count the last run's rows too. Only an output may replace itself. */
@@ -82,33 +126,43 @@ public final class StoreCatalog implements Catalog {
     boolean replacesItself =
         (name.equals(output) || name.equals(output + "/"))
             && found.stream().allMatch(file -> ManifestKey.parse(output, file.key()).isPresent());
-    if (!replacesItself && place.takes(new ManifestKey(output, 1, "next").toString())) {
+    if (!replacesItself && place.takes(nextManifest(output))) {
       throw new BadInputException(
           "the output path '%s' is inside the input '%s', so the result would become part of that table; publish it elsewhere"
               .formatted(output, name));
     }
   }
 
-  private List<InputFile> pinAll(List<ObjectInfo> found, String name) throws IOException {
+  private static String nextManifest(String output) {
+    return new ManifestKey(output, 1, "next").toString();
+  }
+
+  /** Where there are only files, it makes no difference which alternative matched each. */
+  private static List<Predicate<String>> alternatives(String glob, List<ObjectInfo> found) {
+    return found.stream().noneMatch(object -> ManifestKey.parse(object.key()).isPresent())
+        ? List.of(_ -> true)
+        : Glob.alternatives(glob).stream()
+            .<Predicate<String>>map(each -> Glob.of(each)::matches)
+            .toList();
+  }
+
+  private List<InputFile> pinAll(TableMembers members, String name) throws IOException {
+    List<String> passedOver = members.passedOver();
+    String folder = name.replaceFirst("/+$", "");
+    if (passedOver.contains(folder)) {
+      throw new BadInputException(
+          "'%s' holds both a published output and other files, such as %s; write '%1$s/manifest-*' for the output, or a glob such as '%1$s/*.csv' for the files"
+              .formatted(folder, members.files().getFirst().key()));
+    }
+    if (!passedOver.isEmpty()) {
+      notices.accept(
+          "'%s' is a table of files, so it leaves out the published outputs in it (%d, such as '%s'); to read one too, write '{%1$s,%3$s}'"
+              .formatted(name, passedOver.size(), passedOver.getFirst()));
+    }
     List<InputFile> pinned = new ArrayList<>();
-    Set<String> outputs = new HashSet<>();
-    Map<String, String> strayByFolder = new HashMap<>();
-    for (ObjectInfo object : found) {
-      String folder = object.key().substring(0, Math.max(0, object.key().lastIndexOf('/')));
-      Optional<ManifestKey> manifest = ManifestKey.parse(folder, object.key());
-      if (manifest.isEmpty()) {
-        pinned.add(pin(object));
-        strayByFolder.putIfAbsent(folder, object.key());
-      } else if (object.key().equals(name)) {
-        pinned.addAll(dataFiles(new Manifests(store).read(manifest.get())));
-      } else if (outputs.add(folder)) {
-        pinned.addAll(dataFiles(Downloads.newest(store, folder)));
-      }
-      if (outputs.contains(folder) && strayByFolder.containsKey(folder)) {
-        throw new BadInputException(
-            "'%s' holds both a published output and other files, such as %s; write '%1$s/manifest-*' for the output, or a glob such as '%1$s/*.csv' for the files"
-                .formatted(folder, strayByFolder.get(folder)));
-      }
+    members.files().forEach(file -> pinned.add(pin(file)));
+    for (String path : members.outputs()) {
+      pinned.addAll(dataFiles(Downloads.newest(store, path)));
     }
     return pinned;
   }
@@ -137,7 +191,8 @@ public final class StoreCatalog implements Catalog {
     }
     List<ObjectInfo> folder = files(name + "/");
     Optional<ObjectInfo> file = store.head(name);
-    if (file.isPresent() && !folder.isEmpty()) {
+    if (file.isPresent()
+        && folder.stream().anyMatch(inner -> ManifestKey.parse(inner.key()).isEmpty())) {
       throw new BadInputException(
           "'%s' is both a file and a folder; write '%s/' for the folder".formatted(name, name));
     }
@@ -158,6 +213,9 @@ public final class StoreCatalog implements Catalog {
   }
 
   private List<InputFile> dataFiles(Manifest manifest) throws IOException {
+    if (output.equals(Optional.of(manifest.path()))) {
+      versionsRead.add(manifest.version());
+    }
     return Parallel.map(
         manifest.files(),
         Parallel.TRANSFERS,

@@ -10,6 +10,8 @@ import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.MemberStatus;
+import dev.mayfly.scheduler.api.PruneRequest;
+import dev.mayfly.scheduler.api.ReleaseRequest;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.WorkerStatus;
@@ -71,6 +73,20 @@ public final class SchedulerApi {
   /** Cancels a job, unless it is sealed or has ended. */
   public JobStatus cancel(String job) throws IOException {
     return leader.call(Request.write("POST", path(job) + "/cancel", Map.of())).as(JobStatus.class);
+  }
+
+  /**
+   * Gives up one try at a submit. It never ends a job that has started, or that another try wants.
+   */
+  public JobStatus release(String job, String tryId) throws IOException {
+    return leader
+        .call(Request.write("POST", path(job) + "/release", new ReleaseRequest(tryId)))
+        .as(JobStatus.class);
+  }
+
+  /** Gets leave to prune an output, which only its owner and administrators have. */
+  public void allowPrune(PruneRequest request) throws IOException {
+    leader.call(Request.write("POST", "/v1/outputs/prune", request));
   }
 
   /** Lists active jobs and the history. */

@@ -38,6 +38,9 @@ public record Submission(
   /** A {@code Job} or a {@code TaskJob} in the JAR. */
   public record JobClass(String name, List<String> arguments) implements Work {}
 
+  /** A plan that was made before the submit, and can't be made again. */
+  record Planned(TaskGraph graph) implements Work {}
+
   /** Code in this process. */
   public non-sealed interface Planning extends Work {
     TaskGraph plan(Catalog catalog) throws IOException;
@@ -57,7 +60,7 @@ public record Submission(
 
   /** A job that is already planned. */
   public static Submission of(String name, @Nullable Path jar, TaskGraph graph, String output) {
-    return new Submission(name, jar, (Planning) _ -> graph, List.of(), output, false, null);
+    return new Submission(name, jar, new Planned(graph), List.of(), output, false, null);
   }
 
   /** A job that needs no JAR, such as a query, planned from its source when it is submitted. */

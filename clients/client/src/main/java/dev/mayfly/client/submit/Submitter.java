@@ -3,26 +3,36 @@ package dev.mayfly.client.submit;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.UnavailableException;
+import dev.mayfly.client.files.StoreCatalog;
 import dev.mayfly.client.http.SchedulerApi;
+import dev.mayfly.manifest.Manifests;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a job through plan, reserve, upload and submit. Thread-safe. */
 public final class Submitter {
+  /** Each further plan means that another job has published, so this is no race without end. */
+  private static final int MOST_PLANS = 10;
+
   private final SchedulerApi api;
   private final ObjectStore store;
-  private final Set<String> reserved = ConcurrentHashMap.newKeySet();
+
+  /** The job that each try has reserved and not yet submitted. */
+  private final Map<String, String> reserved = new ConcurrentHashMap<>();
 
   public Submitter(SchedulerApi api, ObjectStore store) {
     this.api = api;
@@ -35,28 +45,92 @@ public final class Submitter {
     return Plans.of(new JobJar(jar).instantiate(className), catalog, arguments);
   }
 
-  /** Returns once the job is durable, or with the job that an earlier submit of its key made. */
-  public JobStatus submit(Submission submission, Catalog catalog) throws IOException {
-    EncodedJob encoded;
+  /**
+   * Returns once the job is durable, or with the job that an earlier submit of its key made. A job
+   * that read the output that it replaces is planned again if another has published there since.
+   */
+  public JobStatus submit(Submission submission, StoreCatalog bucket) throws IOException {
+    String key = Objects.requireNonNullElseGet(submission.key(), () -> "" + UUID.randomUUID());
+    Optional<Long> readBefore = Optional.empty();
+    for (int plans = 1; ; plans++) {
+      StoreCatalog catalog = bucket.publishingAt(submission.output());
+      try {
+        EncodedJob encoded = encode(submission, catalog);
+        catalog.requirePublishable(submission.output());
+        return reserveAndStart(submission, key, encoded, versionRead(submission, encoded, catalog));
+      } catch (RefusedException | BadInputException e) {
+        // A plan that names an old version by its manifest would only read the same again.
+        Optional<Long> read = catalog.versionRead();
+        if (plans == MOST_PLANS
+            || read.isEmpty()
+            || read.equals(readBefore)
+            || !isOutdated(e, submission.output(), read.get())) {
+          throw e;
+        }
+        readBefore = read;
+      }
+    }
+  }
+
+  /** Frees the output paths of submits that are still uploading, for a process that is ending. */
+  public void abandon() throws IOException {
+    for (Map.Entry<String, String> open : reserved.entrySet()) {
+      release(open.getValue(), open.getKey());
+    }
+  }
+
+  /** Planning itself fails if the version that it reads is replaced and pruned meanwhile. */
+  private boolean isOutdated(Exception failure, String output, long read) throws IOException {
+    return failure instanceof RefusedException refused
+        ? refused.refusal().reason() == Refusal.Reason.OUTDATED
+        : new Manifests(store).versions(output).stream().anyMatch(key -> key.version() > read);
+  }
+
+  /** A plan that was made beforehand went through no catalog of ours, but it names its files. */
+  private Optional<Long> versionRead(
+      Submission submission, EncodedJob encoded, StoreCatalog catalog) throws IOException {
+    return submission.work() instanceof Submission.Planned && submission.replace()
+        ? encoded.oldestNamed(new Manifests(store).versions(submission.output()))
+        : catalog.versionRead();
+  }
+
+  private static EncodedJob encode(Submission submission, Catalog catalog) throws IOException {
     try (JobJar jar = submission.jar() == null ? null : new JobJar(submission.jar())) {
-      encoded = new EncodedJob(plan(submission.work(), jar, catalog), jar);
+      return new EncodedJob(plan(submission.work(), jar, catalog), jar);
     } catch (NoClassDefFoundError e) {
       throw new BadInputException(
           "the job uses %s, which is not in %s"
               .formatted(String.valueOf(e.getMessage()).replace('/', '.'), submission.jar()),
           e);
     }
-    String key = Objects.requireNonNullElseGet(submission.key(), () -> "" + UUID.randomUUID());
+  }
+
+  private static TaskGraph plan(Submission.Work work, @Nullable JobJar jar, Catalog catalog)
+      throws IOException {
+    return switch (work) {
+      case Submission.Planned(TaskGraph graph) -> graph;
+      case Submission.Planning planning -> planning.plan(catalog);
+      case Submission.JobClass(String name, List<String> arguments) ->
+          Plans.of(Objects.requireNonNull(jar).instantiate(name), catalog, arguments);
+    };
+  }
+
+  private JobStatus reserveAndStart(
+      Submission submission, String key, EncodedJob encoded, Optional<Long> read)
+      throws IOException {
+    String tryId = UUID.randomUUID().toString();
     ReserveRequest reservation =
         new ReserveRequest(
             key,
             encoded.requestHash(submission),
             System.currentTimeMillis(),
             submission.output(),
-            submission.replace());
+            submission.replace(),
+            read.orElse(null),
+            tryId);
     try {
       JobStatus job = api.reserve(reservation);
-      return job.state() == JobState.RESERVED ? start(job.id(), encoded, submission.name()) : job;
+      return job.state() == JobState.RESERVED ? start(job.id(), tryId, encoded, submission) : job;
     } catch (UnavailableException e) {
       throw new UnavailableException(
           "%s; the job may have been accepted, so submit it again with the key '%s'"
@@ -64,49 +138,31 @@ public final class Submitter {
     }
   }
 
-  /** Frees the output paths of submits that are still uploading, for a process that is ending. */
-  public void abandon() throws IOException {
-    for (String job : reserved) {
-      cancelIfUnstarted(job);
-    }
-  }
-
-  private static TaskGraph plan(Submission.Work work, @Nullable JobJar jar, Catalog catalog)
+  private JobStatus start(String job, String tryId, EncodedJob encoded, Submission submission)
       throws IOException {
-    return switch (work) {
-      case Submission.Planning planning -> planning.plan(catalog);
-      case Submission.JobClass(String name, List<String> arguments) ->
-          Plans.of(Objects.requireNonNull(jar).instantiate(name), catalog, arguments);
-    };
-  }
-
-  private JobStatus start(String job, EncodedJob encoded, String name) throws IOException {
-    reserved.add(job);
+    reserved.put(tryId, job);
     try {
       encoded.upload(store, job);
-      return api.submit(job, encoded.request(name));
+      return api.submit(job, encoded.request(submission.name()));
     } catch (UnavailableException e) {
-      // Nobody is there to take a cancel, and a repeat of the key can still finish this submit.
+      // Nobody is there to take a release, and a repeat of the key can still finish this submit.
       throw e;
     } catch (IOException | RuntimeException e) {
       try {
-        cancelIfUnstarted(job);
+        release(job, tryId);
       } catch (IOException alsoFailed) {
         e.addSuppressed(alsoFailed);
       }
       throw e;
     } finally {
-      reserved.remove(job);
+      reserved.remove(tryId);
     }
   }
 
-  /** Another process that was given the same key may have started the job meanwhile. */
-  private void cancelIfUnstarted(String job) throws IOException {
+  private void release(String job, String tryId) throws IOException {
     boolean interrupted = Thread.interrupted();
     try {
-      if (api.status(job).state() == JobState.RESERVED) {
-        api.cancel(job);
-      }
+      api.release(job, tryId);
     } finally {
       if (interrupted) {
         Thread.currentThread().interrupt();

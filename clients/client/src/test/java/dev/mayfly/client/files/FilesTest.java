@@ -78,6 +78,62 @@ class FilesTest {
   }
 
   @Test
+  void publishingAtOnePathChangesNoTableAtAnother() throws IOException {
+    put("logs/d1/a.csv");
+    List<String> daily = keys(publish(1, "a"));
+    publishAt("results/daily/copy", 2, "copy");
+    publishAt("logs/clean", 3, "clean");
+    publishAt("logs/d1/clean", 4, "clean");
+    publishAt("logs/d1/a.csv/clean", 5, "clean");
+
+    for (String location : List.of("results/daily", "results", "results/*", "results/daily/*")) {
+      assertThat(resolve(location)).as(location).isEqualTo(daily);
+    }
+    for (String location : List.of("logs", "logs/*", "logs/d1", "logs/{d1,d2}", "logs/d1/a.csv")) {
+      assertThat(resolve(location)).as(location).containsExactly("logs/d1/a.csv");
+    }
+    assertThat(resolve("results/daily/copy")).hasSize(1).isNotEqualTo(daily);
+    assertThat(resolve("{logs,results/{daily,daily/copy}}")).hasSize(3);
+    List<String> notices = new ArrayList<>();
+    new StoreCatalog(store, 1, notices::add).resolve("logs");
+    assertThat(notices).singleElement().asString().contains("leaves out", "logs/clean");
+  }
+
+  @Test
+  void aFolderOfOutputsIsOneTableAndNoPlaceForAResult() throws IOException {
+    publish(1, "a");
+    publishAt("results/weekly", 2, "b");
+    put("logs/d1/a.csv", "marked/_SUCCESS");
+    StoreCatalog catalog = new StoreCatalog(store, 1);
+
+    assertThat(resolve("results")).hasSize(2);
+    assertThatThrownBy(() -> catalog.requirePublishable("results"))
+        .hasMessageContaining("'results/daily'");
+    assertThatThrownBy(() -> catalog.requirePublishable("logs"))
+        .hasMessageContaining("logs/d1/a.csv");
+    catalog.requirePublishable("results/daily");
+    catalog.requirePublishable("marked");
+  }
+
+  @Test
+  void planningNotesTheVersionOfItsOwnOutputThatItRead() throws IOException {
+    StoreCatalog early = new StoreCatalog(store, 1).publishingAt("results/daily");
+    assertThatThrownBy(() -> early.resolve("results/daily")).hasMessageContaining("no input files");
+    assertThat(early.versionRead()).hasValue(0L);
+
+    Manifest first = publish(1, "a");
+    publish(2);
+    put("logs/a.csv");
+    StoreCatalog catalog = early.publishingAt("results/daily");
+    catalog.resolve("logs");
+    assertThat(catalog.versionRead()).isEmpty();
+    catalog.resolve("results/daily");
+    assertThat(catalog.versionRead()).hasValue(2L);
+    catalog.resolve(first.key().toString());
+    assertThat(catalog.versionRead()).hasValue(1L);
+  }
+
+  @Test
   void aFolderIsEitherAnOutputOrFiles() throws IOException {
     List<String> published = keys(publish(1, "a"));
     put("results/daily/x.csv");
@@ -236,6 +292,10 @@ class FilesTest {
   }
 
   private Manifest publish(int version, String... contents) throws IOException {
+    return publishAt("results/daily", version, contents);
+  }
+
+  private Manifest publishAt(String path, int version, String... contents) throws IOException {
     List<Manifest.DataFile> files = new ArrayList<>();
     for (String content : contents) {
       String key = "_mayfly/jobs/j" + version + "/1-w/" + content + ".csv.gz";
@@ -244,8 +304,7 @@ class FilesTest {
       store.put(key, content.getBytes(UTF_8));
       files.add(new Manifest.DataFile(key, content.length(), 1, checksum.getValue()));
     }
-    var manifest =
-        new Manifest(1, "results/daily", version, "j" + version, "a", 0, "csv", List.of(), files);
+    var manifest = new Manifest(1, path, version, "j" + version, "a", 0, "csv", List.of(), files);
     new Manifests(store).write(manifest);
     return manifest;
   }

@@ -10,7 +10,7 @@ public enum JobState {
   SUCCEEDED,
   FAILED,
   CANCELLED,
-  /** Its reservation ran out before it was submitted. */
+  /** Its reservation ran out or was released before it was submitted. Its key is free again. */
   ABANDONED;
 
   /** Whether the job has ended for good. */

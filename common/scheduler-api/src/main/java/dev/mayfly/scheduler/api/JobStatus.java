@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param endedAt zero until it ends
  * @param waitingFor why it is not moving, if it is not
  * @param manifest the key of its manifest, once it has succeeded
+ * @param pruned whether its result has since been deleted
+ * @param repeat whether this answers a submit whose key had already started the job
  */
 public record JobStatus(
     String id,
@@ -24,8 +26,30 @@ public record JobStatus(
     @Nullable String waitingFor,
     @Nullable Failure failure,
     @Nullable String manifest,
+    boolean pruned,
+    boolean repeat,
     Counts counts,
     Cost cost) {
+  /** The same, as the answer to a repeated key. */
+  public JobStatus asRepeat() {
+    return new JobStatus(
+        id,
+        name,
+        analyst,
+        output,
+        state,
+        reservedAt,
+        submittedAt,
+        endedAt,
+        stages,
+        waitingFor,
+        failure,
+        manifest,
+        pruned,
+        true,
+        counts,
+        cost);
+  }
 
   /**
    * Progress of one stage.

@@ -2,10 +2,12 @@ package dev.mayfly.scheduler.api;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** The one spelling of an output path that the log, clients and readers use. */
 public final class OutputPaths {
   private static final int MAX_LENGTH = 200;
+  private static final Pattern URL = Pattern.compile("\\s*[A-Za-z][A-Za-z0-9+.-]*://");
 
   private OutputPaths() {}
 
@@ -15,6 +17,11 @@ public final class OutputPaths {
    * @throws IllegalArgumentException if the path cannot hold an output
    */
   public static String normalise(String path) {
+    if (URL.matcher(path).lookingAt()) {
+      throw new IllegalArgumentException(
+          "the output path '%s' is a URL; results go to the cluster's own bucket, so give a path in it, such as reports/daily"
+              .formatted(path));
+    }
     List<String> parts =
         Arrays.stream(path.split("/", -1)).filter(part -> !part.isEmpty()).toList();
     String normal = String.join("/", parts);

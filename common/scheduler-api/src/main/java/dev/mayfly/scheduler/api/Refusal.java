@@ -19,6 +19,8 @@ public record Refusal(Reason reason, String message, int retryAfterSeconds) {
     FORBIDDEN(403),
     NOT_FOUND(404),
     CONFLICT(409),
+    /** The job read a version of its own output that is no longer the newest. Plan it again. */
+    OUTDATED(409),
     EXPIRED(410),
     TOO_LARGE(413),
     OVERLOADED(429),

@@ -1,5 +1,7 @@
 package dev.mayfly.scheduler.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The first step of a submit: claims an output path and a job id to upload under.
  *
@@ -7,6 +9,21 @@ package dev.mayfly.scheduler.api;
  * @param requestHash identifies what is being submitted; a repeat must carry the same
  * @param firstTriedAt when the key was first sent, so that a retry older than the history is
  *     refused
+ * @param readVersion the version of {@code output} that the plan reads, zero if it found none
+ *     there, or null if it does not read that path. The job publishes only on top of that version.
+ * @param tryId a random name for this client's try, with which it can release the reservation
  */
 public record ReserveRequest(
-    String key, String requestHash, long firstTriedAt, String output, boolean replace) {}
+    String key,
+    String requestHash,
+    long firstTriedAt,
+    String output,
+    boolean replace,
+    @Nullable Long readVersion,
+    @Nullable String tryId) {
+  /** For a job that does not read its output path, from a client that never releases. */
+  public ReserveRequest(
+      String key, String requestHash, long firstTriedAt, String output, boolean replace) {
+    this(key, requestHash, firstTriedAt, output, replace, null, null);
+  }
+}

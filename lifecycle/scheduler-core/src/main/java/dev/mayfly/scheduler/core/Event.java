@@ -58,7 +58,7 @@ public sealed interface Event {
   record Caller(String analyst, boolean admin) {}
 
   /**
-   * Answered with {@link Effect.Answer} or {@link Effect.Refuse}, as are the next two.
+   * Answered with {@link Effect.Answer} or {@link Effect.Refuse}, as are the next four.
    *
    * @param body with its output path normalised
    * @param seen the newest manifest at that path in storage
@@ -71,6 +71,12 @@ public sealed interface Event {
 
   /** Cancels a job. */
   record Cancel(long request, Caller caller, String job) implements Event {}
+
+  /** Gives up one try's share in a reservation. */
+  record Release(long request, Caller caller, String job, String tryId) implements Event {}
+
+  /** Notes that a job's result is being pruned. The driver has checked whose path it is. */
+  record Prune(long request, String job) implements Event {}
 
   /** An {@link Effect.Chore} has ended. Each gets exactly one of these. */
   record ChoreEnded(long chore, ChoreResult result) implements Event {}

@@ -125,6 +125,15 @@ public final class SchedulerCore {
     return state.jobs().stream().map(this::report).toList().reversed();
   }
 
+  /** The jobs that published at a path before a version, and are not yet marked as pruned. */
+  public List<String> resultsBelow(String output, long version) {
+    return state.jobs().stream()
+        .filter(job -> job.output().equals(output) && !job.pruned())
+        .filter(job -> job.seal().getVersion() > 0 && job.seal().getVersion() < version)
+        .map(Job::id)
+        .toList();
+  }
+
   public Optional<List<Attempt>> attempts(String job) {
     return Optional.ofNullable(state.job(job)).map(_ -> timeline.attempts(job));
   }

@@ -16,6 +16,7 @@ import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import java.time.Duration;
@@ -147,5 +148,91 @@ class AdmissionTest {
     assertThat(worker.got(ToWorker.MessageCase.LEASE_LOST)).isTrue();
     assertThat(worker.got(ToWorker.MessageCase.DISMISS)).isTrue();
     assertThat(rig.objects).isEmpty();
+  }
+
+  private ReserveRequest append(String key, long readVersion, String tryId) {
+    return new ReserveRequest(
+        key, "hash", rig.now.toEpochMilli(), "daily", true, readVersion, tryId);
+  }
+
+  private void pathHolds(long version) {
+    rig.published = PublishedVersion.newBuilder().setVersion(version).setOwner("ana").build();
+  }
+
+  private JobState release(String job, String tryId) {
+    return rig.status(idOf(rig.request(number -> new Event.Release(number, ANA, job, tryId))))
+        .state();
+  }
+
+  @Test
+  void aJobThatReadItsPathIsReservedOnlyOnTopOfThatVersion() {
+    pathHolds(2);
+    for (long read : List.of(0L, 1L, 3L)) {
+      assertThat(refusalOf(rig.reserve(ANA, append("key", read, "a"))).reason())
+          .isEqualTo(Reason.OUTDATED);
+    }
+    String job = idOf(rig.reserve(ANA, append("key", 2, "b")));
+
+    // An older try of the same key must not get to submit its plan under this reservation.
+    assertThat(refusalOf(rig.reserve(ANA, append("key", 1, "a"))).reason())
+        .isEqualTo(Reason.OUTDATED);
+    rig.plan(ANA, job, stage(0));
+    pathHolds(3);
+    assertThat(rig.reserve(ANA, append("key", 3, "c")))
+        .isInstanceOfSatisfying(
+            Effect.Answer.class, answer -> assertThat(answer.status().repeat()).isTrue());
+    assertThat(rig.manifests).hasSize(1);
+  }
+
+  @Test
+  void aVersionThatTheReservationMissedStopsTheSeal() {
+    pathHolds(1);
+    String job = idOf(rig.reserve(ANA, append("key", 1, "a")));
+    pathHolds(2);
+    rig.plan(ANA, job, stage(0));
+    assertThat(rig.status(job).failure().message()).contains("read version 1", "holds version 2");
+    assertThat(rig.manifests).isEmpty();
+  }
+
+  @Test
+  void aLateReleaseEndsNeitherARetryNorAStartedJob() {
+    String job = idOf(rig.reserve(ANA, append("key", 0, "terminated")));
+    assertThat(idOf(rig.reserve(ANA, append("key", 0, "retry")))).isEqualTo(job);
+    rig.failOver();
+    assertThat(release(job, "terminated")).isEqualTo(JobState.RESERVED);
+    rig.plan(ANA, job, stage(1));
+    assertThat(release(job, "terminated")).isEqualTo(JobState.RUNNING);
+    assertThat(release(job, "retry")).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
+  void aReleasedKeyStartsAfreshButNotForALateCopyOfTheOldTry() {
+    String first = idOf(rig.reserve(ANA, append("key", 0, "terminated")));
+    assertThat(release(first, "terminated")).isEqualTo(JobState.ABANDONED);
+    rig.failOver();
+    assertThat(idOf(rig.reserve(ANA, append("key", 0, "terminated")))).isEqualTo(first);
+
+    ReserveRequest retry = append("key", 0, "retry");
+    String second = idOf(rig.reserve(ANA, retry));
+    assertThat(second).isNotEqualTo(first);
+    assertThat(refusalOf(rig.plan(ANA, first, stage(0))).reason()).isEqualTo(Reason.EXPIRED);
+    rig.plan(ANA, second, stage(1));
+
+    // Forgetting the first job must not free the key of the second.
+    for (int i = 0; i < 3; i++) {
+      rig.submit(ANA, stage(0));
+    }
+    rig.now = rig.now.plus(Duration.ofMinutes(12));
+    rig.passSeconds(5);
+    assertThat(rig.core.job(first)).isEmpty();
+    assertThat(idOf(rig.reserve(ANA, retry))).isEqualTo(second);
+  }
+
+  @Test
+  void anAdministratorsReplaceLeavesThePathWithItsOwner() {
+    pathHolds(1);
+    Event.Caller admin = new Event.Caller("root", true);
+    rig.plan(admin, idOf(rig.reserve(admin, request("1", "hash", true))), stage(0));
+    assertThat(rig.manifests.getFirst().owner()).isEqualTo("ana");
   }
 }

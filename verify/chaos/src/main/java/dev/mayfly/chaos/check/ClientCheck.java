@@ -107,8 +107,7 @@ final class ClientCheck {
     findings.require(
         DURABLE_JOBS,
         last.state() == JobState.SUCCEEDED
-            || (last.state() == JobState.CANCELLED
-                && (mayBeCancelled.contains(key) || !last.started())),
+            || (last.state() == JobState.CANCELLED && mayBeCancelled.contains(key)),
         "job %s was acknowledged, and is %s after healing%s",
         last.job(),
         last.state(),

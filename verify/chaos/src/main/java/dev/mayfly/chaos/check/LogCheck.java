@@ -81,9 +81,13 @@ final class LogCheck {
         job.phase = Phase.RUNNING;
         job.submitted = true;
       }
-      case "cancel", "fail", "expire" -> {
+      case "cancel", "fail", "expire", "release" -> {
         findings.require(ALL_OR_NOTHING, job.files == null, "%s: it comes after the seal", line);
         job.end(line.record().equals("cancel") ? Phase.CANCELLED : Phase.FAILED);
+        if (line.record().matches("expire|release")) {
+          findings.require(DURABLE_JOBS, !job.submitted, "%s: the job had been accepted", line);
+          keys.remove(job.plan.key());
+        }
       }
       case "roll_back" -> rollBack(job, line);
       case "seal" -> seal(job, line);

@@ -146,6 +146,9 @@ public final class Oracle {
         inState(record.getExpire().getJob(), JobState.RESERVED).end(JobState.ABANDONED, record);
         world.reach(Branch.JOB_ABANDONED);
       }
+      case RELEASE ->
+          inState(record.getRelease().getJob(), JobState.RESERVED).end(JobState.ABANDONED, record);
+      case PRUNED -> inState(record.getPruned().getJob(), JobState.PUBLISHING, JobState.SUCCEEDED);
       case SWEPT -> ended(record.getSwept().getJob()).swept = true;
       case FORGET -> {
         ended(record.getForget().getJob()).forgotten = true;

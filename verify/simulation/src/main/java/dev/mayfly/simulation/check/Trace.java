@@ -27,6 +27,8 @@ final class Trace {
           case SEAL -> record.getSeal().getJob();
           case PUBLISH -> record.getPublish().getJob();
           case FAIL -> record.getFail().getJob() + " " + record.getFail().getReason();
+          case RELEASE -> record.getRelease().getJob() + " " + record.getRelease().getTryId();
+          case PRUNED -> record.getPruned().getJob();
           case EXPIRE -> record.getExpire().getJob();
           case SWEPT -> record.getSwept().getJob();
           case FORGET -> record.getForget().getJob();

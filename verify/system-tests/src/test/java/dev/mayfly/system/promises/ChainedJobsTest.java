@@ -57,17 +57,19 @@ class ChainedJobsTest {
   }
 
   @Test
-  void aTableOfFilesAndOutputsHasTheRowsOfBoth() throws Exception {
+  void aTableHasBothFilesAndOutputsOnlyIfItNamesBoth() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder)) {
       cluster.store().put("days/1/a.csv", "n\n1\n".getBytes(UTF_8));
       sql(cluster, "(n INT) LOCATION 'days/1'; SELECT n + 1 AS n FROM t", "days/2")
           .assertSucceeded();
-      String both = "(n INT) LOCATION 'days'; SELECT n FROM t ORDER BY n";
+      String folder = "(n INT) LOCATION 'days'; SELECT n FROM t ORDER BY n";
 
-      sql(cluster, both, "all").assertSucceeded();
+      sql(cluster, folder, "files").assertSucceeded();
+      sql(cluster, folder.replace("days", "days/{1,2}"), "all").assertSucceeded();
 
+      assertThat(cluster.lines("files")).containsExactly("n", "1");
       assertThat(cluster.lines("all")).containsExactly("n", "1", "2");
-      sql(cluster, both, "days/all").assertFailedWith("inside the input 'days'");
+      sql(cluster, folder, "days/all").assertFailedWith("inside the input 'days'");
     }
   }
 

@@ -75,6 +75,8 @@ public final class Leader {
       case Event.Reserve request -> requests.reserve(request);
       case Event.Submit request -> requests.submit(request);
       case Event.Cancel request -> requests.cancel(request);
+      case Event.Release request -> requests.release(request);
+      case Event.Prune request -> requests.prune(request);
       case Event.ChoreEnded(long chore, Event.ChoreResult result) -> chores.ended(chore, result);
     }
     workforce.dispatch();
@@ -95,7 +97,7 @@ public final class Leader {
     }
     changes.forEach(this::follow);
     switch (record.getChangeCase()) {
-      case RESERVE, SUBMIT, CANCEL -> requests.decided(record, verdict);
+      case RESERVE, SUBMIT, CANCEL, RELEASE, PRUNED -> requests.decided(record, verdict);
       case GRANT -> attempts.grantDecided(record.getGrant());
       case SPLIT -> splitDecided(record.getSplit());
       case EXPIRE -> janitor.decided(record.getExpire().getJob());

@@ -51,6 +51,7 @@ final class Publisher {
                           .setJob(job.id())
                           .setEpoch(epoch)
                           .setSeen(checked.seen())
+                          .setOwner(checked.seen().getOwner())
                           .setManifestFormat(MANIFEST_FORMAT)));
         });
   }
@@ -64,7 +65,7 @@ final class Publisher {
             job.output(),
             seal.getVersion(),
             job.id(),
-            job.analyst(),
+            job.owner(),
             seal.getAtMs(),
             job.spec().getOutput(),
             job.files()),

@@ -2,8 +2,11 @@ package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.proto.CancelJob;
 import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.MarkPruned;
+import dev.mayfly.proto.ReleaseReservation;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.SubmitJob;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -17,6 +20,7 @@ import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** Turns clients' requests into records, and the log's verdicts on them into answers. */
@@ -41,23 +45,23 @@ final class Requests {
     byte[] id = new byte[JOB_ID_BYTES];
     term.random.nextBytes(id);
     ReserveRequest body = request.body();
-    propose(
-        request.request(),
-        LogRecord.newBuilder()
-            .setReserve(
-                ReserveJob.newBuilder()
-                    .setJob(HexFormat.of().formatHex(id))
-                    .setAnalyst(request.caller().analyst())
-                    .setAdmin(request.caller().admin())
-                    .setKey(body.key())
-                    .setRequestHash(body.requestHash())
-                    .setFirstTriedAtMs(body.firstTriedAt())
-                    .setOutput(body.output())
-                    .setReplace(body.replace())
-                    .setSeen(request.seen())
-                    .setExpiresAtMs(term.wallMs() + term.settings.reservation().toMillis())
-                    .setMaxJobs(term.settings.maxJobs())
-                    .setMaxJobsPerAnalyst(term.settings.maxJobsPerAnalyst())));
+    ReserveJob.Builder reservation =
+        ReserveJob.newBuilder()
+            .setJob(HexFormat.of().formatHex(id))
+            .setAnalyst(request.caller().analyst())
+            .setAdmin(request.caller().admin())
+            .setKey(body.key())
+            .setRequestHash(body.requestHash())
+            .setFirstTriedAtMs(body.firstTriedAt())
+            .setOutput(body.output())
+            .setReplace(body.replace())
+            .setTryId(Objects.requireNonNullElse(body.tryId(), ""))
+            .setSeen(request.seen())
+            .setExpiresAtMs(term.wallMs() + term.settings.reservation().toMillis())
+            .setMaxJobs(term.settings.maxJobs())
+            .setMaxJobsPerAnalyst(term.settings.maxJobsPerAnalyst());
+    Optional.ofNullable(body.readVersion()).ifPresent(reservation::setReadVersion);
+    propose(request.request(), LogRecord.newBuilder().setReserve(reservation));
   }
 
   void submit(Event.Submit request) {
@@ -84,6 +88,23 @@ final class Requests {
                     .setAdmin(request.caller().admin())));
   }
 
+  void release(Event.Release request) {
+    propose(
+        request.request(),
+        LogRecord.newBuilder()
+            .setRelease(
+                ReleaseReservation.newBuilder()
+                    .setJob(request.job())
+                    .setAnalyst(request.caller().analyst())
+                    .setTryId(request.tryId())));
+  }
+
+  void prune(Event.Prune request) {
+    propose(
+        request.request(),
+        LogRecord.newBuilder().setPruned(MarkPruned.newBuilder().setJob(request.job())));
+  }
+
   private void propose(long request, LogRecord.Builder record) {
     long number = term.uniqueNumber();
     waiting.put(number, request);
@@ -100,7 +121,9 @@ final class Requests {
       term.count(Metric.REFUSED_REQUESTS, refusal.reason().name().toLowerCase(Locale.ROOT));
       term.emit(new Effect.Refuse(request, refusal));
     } else {
-      term.emit(new Effect.Answer(request, report.apply(Objects.requireNonNull(verdict.job()))));
+      JobStatus status = report.apply(Objects.requireNonNull(verdict.job()));
+      boolean repeat = record.hasReserve() && status.state() != JobState.RESERVED;
+      term.emit(new Effect.Answer(request, repeat ? status.asRepeat() : status));
     }
   }
 }

@@ -31,6 +31,8 @@ public final class Reports {
         job.state() == JobState.SUCCEEDED
             ? new ManifestKey(job.output(), job.seal().getVersion(), job.id()).toString()
             : null,
+        job.pruned(),
+        false,
         counts(job),
         cost(job, nowMs));
   }

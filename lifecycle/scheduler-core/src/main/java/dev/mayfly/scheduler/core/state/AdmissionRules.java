@@ -4,6 +4,7 @@ import dev.mayfly.proto.CancelJob;
 import dev.mayfly.proto.ExpireReservation;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.proto.ReleaseReservation;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.SubmitJob;
@@ -16,9 +17,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Who may reserve, submit and cancel. A repeat is looked for before anything that could refuse. */
+/**
+ * Who may reserve, release, submit and cancel. A repeat is looked for before anything that could
+ * refuse.
+ */
 final class AdmissionRules {
   private static final int RETRY_AFTER_SECONDS = 5;
+  private static final int MOST_TRIES = 64;
   private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(15);
 
   private final State state;
@@ -33,14 +38,8 @@ final class AdmissionRules {
 
   Verdict reserve(ReserveJob request, long at) {
     Job earlier = state.jobWithKey(request.getAnalyst(), request.getKey());
-    if (earlier != null) {
-      return earlier.reservation.getRequestHash().equals(request.getRequestHash())
-              && earlier.output().equals(request.getOutput())
-          ? Verdict.repeat(earlier)
-          : Verdict.refused(
-              Reason.CONFLICT,
-              "the submit key '%s' was used for a different request, job %s"
-                  .formatted(request.getKey(), earlier.id()));
+    if (earlier != null && !hasFreedItsKey(earlier, request)) {
+      return repeat(earlier, request);
     }
     Optional<Refusal> refusal =
         timeProblem(request, at)
@@ -55,6 +54,59 @@ final class AdmissionRules {
     }
     Job job = new Job(request, at);
     state.add(job);
+    share(job, request);
+    return Verdict.done(job);
+  }
+
+  /** An abandoned job can never start, so a new try may have its key. A late old one may not. */
+  private static boolean hasFreedItsKey(Job earlier, ReserveJob request) {
+    return earlier.state == JobState.ABANDONED
+        && !request.getTryId().isEmpty()
+        && !earlier.tries.containsKey(request.getTryId());
+  }
+
+  private static Verdict repeat(Job earlier, ReserveJob request) {
+    ReserveJob first = earlier.reservation;
+    if (!first.getRequestHash().equals(request.getRequestHash())
+        || !first.getOutput().equals(request.getOutput())) {
+      return Verdict.refused(
+          Reason.CONFLICT,
+          "the submit key '%s' was used for a different request, job %s"
+              .formatted(request.getKey(), earlier.id()));
+    }
+    if (earlier.state == JobState.RESERVED) {
+      // This try may be the one whose plan runs, and it was made at another time than the first.
+      long newest = first.hasReadVersion() ? first.getReadVersion() : first.getSeen().getVersion();
+      Optional<Refusal> outdated = OutputRules.outdatedProblem(request, newest);
+      if (outdated.isPresent()) {
+        return Verdict.refused(outdated.get());
+      }
+      share(earlier, request);
+    }
+    return Verdict.repeat(earlier);
+  }
+
+  private static void share(Job job, ReserveJob request) {
+    job.tries.putIfAbsent(request.getTryId(), false);
+    if (job.tries.size() > MOST_TRIES) {
+      job.tries.pollFirstEntry();
+    }
+  }
+
+  /** Unlike a cancel, this never ends a job that has started, or that another try still wants. */
+  Verdict release(ReleaseReservation request, long at) {
+    Job job = state.job(request.getJob());
+    if (job == null) {
+      return unknown(request.getJob());
+    }
+    if (!job.analyst().equals(request.getAnalyst())) {
+      return notYours(job);
+    }
+    job.tries.replace(request.getTryId(), true);
+    if (job.state != JobState.RESERVED || job.tries.containsValue(false)) {
+      return Verdict.repeat(job);
+    }
+    endings.endJob(job, JobState.ABANDONED, at);
     return Verdict.done(job);
   }
 
@@ -101,7 +153,7 @@ final class AdmissionRules {
           && other.endedAtMs >= lookedAtMs
           && other.seal.getVersion() > newest.getVersion()
           && other.output().equals(request.getOutput())) {
-        newest.setVersion(other.seal.getVersion()).setOwner(other.analyst());
+        newest.setVersion(other.seal.getVersion()).setOwner(other.owner());
       }
     }
     return newest.build();
@@ -139,7 +191,7 @@ final class AdmissionRules {
     if (job.state != JobState.RESERVED) {
       return job.state == JobState.ABANDONED
           ? Verdict.refused(
-              Reason.EXPIRED, "the reservation of job " + job.id() + " ran out; submit anew")
+              Reason.EXPIRED, "the reservation of job " + job.id() + " has ended; submit anew")
           : Verdict.refused(Reason.CONFLICT, "job " + job.id() + " was cancelled");
     }
     List<StageSpec> stages = request.getSpec().getStagesList();
@@ -176,6 +228,7 @@ final class AdmissionRules {
 
   private void start(Job job, JobSpec spec, long at) {
     job.state = JobState.RUNNING;
+    job.tries.clear();
     job.submittedAtMs = at;
     job.planBytes = spec.getSerializedSize();
     job.spec = spec.toBuilder().clearStages().build();

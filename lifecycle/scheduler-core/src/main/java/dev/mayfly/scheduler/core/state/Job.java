@@ -12,7 +12,9 @@ import dev.mayfly.scheduler.api.JobState;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,10 @@ public final class Job {
   @Nullable JobFailure failure;
   List<ObjectRef> files = List.of();
   boolean swept;
+  boolean pruned;
+
+  /** The tries that share the reservation, oldest first, and whether each has released it. */
+  final SequencedMap<String, Boolean> tries = new LinkedHashMap<>(0);
 
   Job(ReserveJob reservation, long reservedAtMs) {
     this.reservation = reservation;
@@ -50,6 +56,16 @@ public final class Job {
 
   public String output() {
     return reservation.getOutput();
+  }
+
+  /** Whose its result is: an administrator's job leaves a path with its owner. */
+  public String owner() {
+    return seal.getOwner().isEmpty() ? analyst() : seal.getOwner();
+  }
+
+  /** Whether a prune has been allowed to delete its result. */
+  public boolean pruned() {
+    return pruned;
   }
 
   public JobState state() {

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.FailJob;
 import dev.mayfly.proto.ForgetJob;
+import dev.mayfly.proto.MarkPruned;
 import dev.mayfly.proto.MarkSwept;
 import dev.mayfly.proto.PublishJob;
 import dev.mayfly.proto.PublishedVersion;
@@ -29,7 +30,7 @@ final class OutputRules {
   /** Why a job may not publish over what its path holds, if it may not. */
   static Optional<Refusal> overwriteProblem(ReserveJob job, PublishedVersion seen) {
     if (seen.getVersion() == 0) {
-      return Optional.empty();
+      return outdatedProblem(job, 0);
     }
     if (!job.getReplace()) {
       return Optional.of(
@@ -44,7 +45,23 @@ final class OutputRules {
               Refusal.Reason.FORBIDDEN,
               "the output at '%s' belongs to %s".formatted(job.getOutput(), seen.getOwner())));
     }
-    return Optional.empty();
+    return outdatedProblem(job, seen.getVersion());
+  }
+
+  /** Publishing on top of any version but the one that the job read would undo that version. */
+  static Optional<Refusal> outdatedProblem(ReserveJob job, long newest) {
+    if (!job.hasReadVersion() || job.getReadVersion() == newest) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Refusal(
+            Refusal.Reason.OUTDATED,
+            "the job read %s of '%s', which now holds %s, so replacing it would lose rows"
+                .formatted(version(job.getReadVersion()), job.getOutput(), version(newest))));
+  }
+
+  private static String version(long number) {
+    return number == 0 ? "no version" : "version " + number;
   }
 
   Verdict seal(SealJob seal, long at) {
@@ -71,6 +88,7 @@ final class OutputRules {
             .setVersion(newest + 1)
             .setAtMs(at)
             .setManifestFormat(seal.getManifestFormat())
+            .setOwner(seal.getOwner())
             .build();
     changes.accept(new Change.Sealed(job));
     return Verdict.DONE;
@@ -102,6 +120,16 @@ final class OutputRules {
     job.swept = true;
     job.files = List.of();
     return Verdict.DONE;
+  }
+
+  Verdict markPruned(MarkPruned mark) {
+    Job job = state.job(mark.getJob());
+    if (job == null || job.seal.getVersion() == 0) {
+      return Verdict.refused(Refusal.Reason.NOT_FOUND, "job " + mark.getJob() + " has no result");
+    }
+    boolean repeat = job.pruned;
+    job.pruned = true;
+    return repeat ? Verdict.repeat(job) : Verdict.done(job);
   }
 
   Verdict forget(ForgetJob forget) {

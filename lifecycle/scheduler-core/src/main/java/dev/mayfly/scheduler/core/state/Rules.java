@@ -26,6 +26,7 @@ public final class Rules {
       case RESERVE -> admission.reserve(record.getReserve(), at);
       case SUBMIT -> admission.submit(record.getSubmit(), at);
       case CANCEL -> admission.cancel(record.getCancel(), at);
+      case RELEASE -> admission.release(record.getRelease(), at);
       case EXPIRE -> admission.expire(record.getExpire(), at);
       case GRANT -> leases.grant(record.getGrant(), at);
       case COMMIT -> leases.commit(record.getCommit(), at);
@@ -36,6 +37,7 @@ public final class Rules {
       case PUBLISH -> output.publish(record.getPublish(), at);
       case FAIL -> output.fail(record.getFail(), at);
       case SWEPT -> output.markSwept(record.getSwept());
+      case PRUNED -> output.markPruned(record.getPruned());
       case FORGET -> output.forget(record.getForget());
       case CHANGE_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");

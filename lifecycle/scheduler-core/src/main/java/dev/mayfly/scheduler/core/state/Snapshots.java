@@ -8,6 +8,7 @@ import dev.mayfly.proto.SavedLease;
 import dev.mayfly.proto.SavedStage;
 import dev.mayfly.proto.SavedState;
 import dev.mayfly.proto.SavedTask;
+import dev.mayfly.proto.SubmitTry;
 import dev.mayfly.scheduler.api.JobState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -90,7 +91,10 @@ public final class Snapshots {
             .setEpoch(job.epoch)
             .setSeal(job.seal)
             .addAllFiles(job.files)
+            .setPruned(job.pruned)
             .setSwept(job.swept);
+    job.tries.forEach(
+        (id, released) -> saved.addTries(SubmitTry.newBuilder().setId(id).setReleased(released)));
     Arrays.stream(job.tallies).forEach(saved::addTallies);
     if (job.failure != null) {
       saved.setFailure(job.failure);
@@ -118,6 +122,8 @@ public final class Snapshots {
     job.seal = saved.getSeal();
     job.files = saved.getFilesList();
     job.swept = saved.getSwept();
+    job.pruned = saved.getPruned();
+    saved.getTriesList().forEach(each -> job.tries.put(each.getId(), each.getReleased()));
     job.failure = saved.hasFailure() ? saved.getFailure() : null;
     for (int i = 0; i < saved.getTalliesCount(); i++) {
       job.tallies[i] = saved.getTallies(i);

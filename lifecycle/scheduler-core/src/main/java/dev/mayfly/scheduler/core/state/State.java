@@ -87,7 +87,7 @@ public final class State {
 
   void forget(Job job) {
     jobs.remove(job.id());
-    byKey.remove(new SubmitKey(job.analyst(), job.reservation.getKey()));
+    byKey.remove(new SubmitKey(job.analyst(), job.reservation.getKey()), job);
     forgottenUntilMs = Math.max(forgottenUntilMs, job.firstTriedAtMs());
   }
 

@@ -82,6 +82,8 @@ public final class Api implements Handler, AutoCloseable {
             new Route("POST /v1/jobs", SMALL_BODY, onLeader(jobs::reserve)),
             new Route("PUT " + JOB + "/plan", PLAN_BODY, onLeader(jobs::submit)),
             new Route("POST " + JOB + "/cancel", SMALL_BODY, onLeader(jobs::cancel)),
+            new Route("POST " + JOB + "/release", SMALL_BODY, onLeader(jobs::release)),
+            new Route("POST /v1/outputs/prune", SMALL_BODY, onLeader(jobs::prune)),
             new Route("GET /v1/jobs", 0, onLeader(jobs::list)),
             new Route("GET " + JOB + "/attempts", 0, onLeader(jobs::attempts)),
             new Route("GET /v1/workers", 0, onLeader(_ -> jobs.workers())),

@@ -10,7 +10,9 @@ import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.OutputPaths;
+import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.ReleaseRequest;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.WorkerStatus;
@@ -53,29 +55,68 @@ final class JobRoutes {
 
   private JobStatus reserve(Call call, ReserveRequest body) {
     requireDiskSpace();
+    PublishedVersion seen = look(body.output());
+    return await(driver.request(number -> new Event.Reserve(number, call.caller(), body, seen)));
+  }
+
+  private PublishedVersion look(String output) {
     long lookedAtMs = driver.now().toEpochMilli();
-    PublishedVersion seen;
     try {
-      seen = outputs.published(body.output()).toBuilder().setLookedAtMs(lookedAtMs).build();
+      return outputs.published(output).toBuilder().setLookedAtMs(lookedAtMs).build();
     } catch (IOException e) {
       throw RefusedException.unavailable("cannot look at the output path: " + e.getMessage());
     }
-    return await(driver.request(number -> new Event.Reserve(number, call.caller(), body, seen)));
   }
 
   private static ReserveRequest checked(ReserveRequest body) {
     Json.check(!Json.text(body.key(), "key", KEY_CHARACTERS).isEmpty(), "key is empty");
     Json.check(body.firstTriedAt() > 0, "firstTriedAt must be a time in Unix milliseconds");
+    return new ReserveRequest(
+        body.key(),
+        Json.text(body.requestHash(), "requestHash", KEY_CHARACTERS),
+        body.firstTriedAt(),
+        outputPath(body.output()),
+        body.replace(),
+        body.readVersion(),
+        body.tryId() == null ? null : Json.text(body.tryId(), "tryId", KEY_CHARACTERS));
+  }
+
+  private static String outputPath(String output) {
     try {
-      return new ReserveRequest(
-          body.key(),
-          Json.text(body.requestHash(), "requestHash", KEY_CHARACTERS),
-          body.firstTriedAt(),
-          OutputPaths.normalise(Json.required(body.output(), "output")),
-          body.replace());
+      return OutputPaths.normalise(Json.required(output, "output"));
     } catch (IllegalArgumentException e) {
       throw Json.invalid(String.valueOf(e.getMessage()));
     }
+  }
+
+  JobStatus release(Call call) {
+    String tryId = Json.text(call.json(ReleaseRequest.class).tryId(), "tryId", KEY_CHARACTERS);
+    return await(
+        driver.request(number -> new Event.Release(number, call.caller(), call.job(), tryId)));
+  }
+
+  /** Allows a prune, which the client then carries out, and returns the jobs that it marks. */
+  List<JobStatus> prune(Call call) {
+    PruneRequest body = call.json(PruneRequest.class);
+    String output = outputPath(body.output());
+    PublishedVersion newest = look(output);
+    if (newest.getVersion() == 0) {
+      throw new RefusedException(
+          Refusal.Reason.NOT_FOUND, "nothing is published at '" + output + "'");
+    }
+    if (!call.caller().admin() && !call.caller().analyst().equals(newest.getOwner())) {
+      throw new RefusedException(
+          Refusal.Reason.FORBIDDEN,
+          "the output at '%s' belongs to %s, so only they or an administrator can prune it"
+              .formatted(output, newest.getOwner()));
+    }
+    Json.check(
+        body.oldestKept() <= newest.getVersion(), "pruning keeps at least the newest version");
+    List<CompletableFuture<JobStatus>> marks =
+        read(core -> core.resultsBelow(output, body.oldestKept())).stream()
+            .map(job -> driver.request(number -> new Event.Prune(number, job)))
+            .toList();
+    return marks.stream().map(Call::await).toList();
   }
 
   JobStatus submit(Call call) {

@@ -118,6 +118,8 @@ public final class AuditTrail implements AutoCloseable {
       case PUBLISH -> line.put("job", record.getPublish().getJob());
       case FAIL ->
           line.put("job", record.getFail().getJob()).put("detail", record.getFail().getReason());
+      case RELEASE -> line.put("job", record.getRelease().getJob());
+      case PRUNED -> line.put("job", record.getPruned().getJob());
       case EXPIRE -> line.put("job", record.getExpire().getJob());
       case SWEPT -> line.put("job", record.getSwept().getJob());
       case FORGET -> line.put("job", record.getForget().getJob());

@@ -1,0 +1,112 @@
+package dev.mayfly.system.promises;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.sql.Sql;
+import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What is confirmed at an output path stays there, and stays its owner's. */
+class OutputPathsTest {
+  @TempDir Path folder;
+
+  @Test
+  void anAppendThatIsOvertakenIsPlannedAgainOrRefused() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      MayflyClient client = cluster.client();
+      startLedger(cluster, cluster.folder());
+      TaskGraph plannedEarly = append(9, client.catalog());
+      AtomicInteger plans = new AtomicInteger();
+      Submission.Planning overtaken =
+          catalog -> {
+            TaskGraph graph = append(2, catalog);
+            if (plans.incrementAndGet() == 1) {
+              run(client, Submission.compiled("b", List.of(), other -> append(1, other), "ledger"));
+            }
+            return graph;
+          };
+
+      run(client, Submission.compiled("a", List.of(), overtaken, "ledger"));
+
+      assertThat(plans).hasValue(2);
+      assertThatThrownBy(() -> run(client, Submission.of("c", null, plannedEarly, "ledger")))
+          .hasMessageContainingAll("read version 1", "holds version 3");
+      assertThat(cluster.lines("ledger"))
+          .filteredOn(line -> !line.equals("n"))
+          .containsExactlyInAnyOrder("0", "1", "2");
+    }
+  }
+
+  @Test
+  void anOutputStaysItsOwnersAndARepeatSaysWhatBecameOfIt() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      Path ana = user(cluster, "ana");
+      Path query = startLedger(cluster, ana);
+      Command.run(cluster.folder(), "sql", query, "--output", "ledger", "--replace")
+          .assertSucceeded();
+      Command.run(ana, "sql", query, "--output", "ledger", "--replace").assertSucceeded();
+
+      Command.run(user(cluster, "bo"), "prune", "ledger").assertFailedWith("belongs to ana");
+      assertThat(cluster.keys("ledger/")).hasSize(3);
+      assertThat(Command.run(ana, "prune", "ledger").assertSucceeded()).contains("2 old versions");
+
+      Command repeat = Command.run(ana, "sql", query, "--output", "ledger", "--key", "first");
+      assertThat(repeat.assertSucceeded()).contains("output: pruned");
+      assertThat(repeat.err()).contains("this is a repeat", "has since been pruned");
+      Command.run(ana, "sql", query, "--output", "s3://other/x").assertFailedWith("is a URL");
+    }
+  }
+
+  private Path user(TestCluster cluster, String name) throws IOException {
+    Path own = folder.resolve(name);
+    cluster.nodes().profile().withToken(cluster.nodes().addUser(name, false)).export(own);
+    return own;
+  }
+
+  private Path startLedger(TestCluster cluster, Path profile) throws Exception {
+    cluster.store().put("seed.csv", "n\n0\n".getBytes(UTF_8));
+    Path query =
+        Files.writeString(
+            folder.resolve("seed.sql"),
+            "CREATE EXTERNAL TABLE t (n INT) LOCATION 'seed.csv'; SELECT n FROM t");
+    Command.run(profile, "sql", query, "--output", "ledger", "--key", "first").assertSucceeded();
+    return query;
+  }
+
+  private static TaskGraph append(int row, Catalog catalog) throws IOException {
+    String query =
+        """
+        CREATE EXTERNAL TABLE ledger (n INT) LOCATION 'ledger';
+        CREATE EXTERNAL TABLE seed (n INT) LOCATION 'seed.csv';
+        SELECT n FROM ledger UNION ALL SELECT %d FROM seed
+        """
+            .formatted(row);
+    return Planner.plan(
+        new Output(Sql.compile(query, _ -> Optional.empty()), "csv", Map.of(), Tuning.AUTOMATIC),
+        catalog);
+  }
+
+  private static void run(MayflyClient client, Submission submission) throws IOException {
+    String job = client.submit(submission.replacing(true)).id();
+    assertThat(client.await(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+}
