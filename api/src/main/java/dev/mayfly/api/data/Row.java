@@ -76,8 +76,11 @@ public final class Row implements Serializable {
     return typed(name, Double.class);
   }
 
+  /** Reads a DECIMAL, or the digits that a DOUBLE prints as, such as a quotient's. */
   public BigDecimal getDecimal(String name) {
-    return typed(name, BigDecimal.class);
+    return get(name) instanceof Double value
+        ? BigDecimal.valueOf(value)
+        : typed(name, BigDecimal.class);
   }
 
   public String getString(String name) {

@@ -45,10 +45,7 @@ public record Aggregation(Function function, Expr argument, Type type) implement
               decimal
                   ? Type.decimal(Type.MAX_PRECISION, input.scale())
                   : input.isIntegral() ? Type.BIGINT : input;
-          case AVG ->
-              decimal
-                  ? Type.decimal(Type.MAX_PRECISION, Math.max(Exprs.QUOTIENT_SCALE, input.scale()))
-                  : Type.DOUBLE;
+          case AVG -> Type.DOUBLE;
         };
     return new Aggregation(function, argument, type);
   }

@@ -35,15 +35,18 @@ public sealed interface Expr extends Serializable {
   }
 
   /**
-   * Arithmetic. A DOUBLE result has DOUBLE operands, and an integral one has integral operands and
-   * divides towards zero. A DECIMAL result has integral or DECIMAL operands of any scale, and is
-   * rounded half up to its own. Exact overflow and every division by zero fail the job.
+   * Arithmetic. A DOUBLE result has DOUBLE operands, or is the nearest to a quotient of exact ones.
+   * An integral result has integral operands and divides towards zero. A DECIMAL result has
+   * integral or DECIMAL operands of any scale, and is rounded half up to its own. Exact overflow
+   * and every division by zero fail the job.
    */
   record Arithmetic(Operator operator, Expr left, Expr right, Type type) implements Expr {
     public Arithmetic {
+      boolean quotient =
+          operator == Operator.DIVIDE && type.equals(Type.DOUBLE) && left.type().isExact();
       for (Type operand : List.of(left.type(), right.type())) {
         Checks.require(
-            type.kind() == Type.Kind.DECIMAL
+            (type.kind() == Type.Kind.DECIMAL || quotient)
                 ? operand.isExact()
                 : type.isIntegral()
                     ? operand.isIntegral()

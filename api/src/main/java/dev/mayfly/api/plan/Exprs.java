@@ -15,9 +15,6 @@ import java.util.function.UnaryOperator;
 public final class Exprs {
   public static final Expr TRUE = new Expr.Literal(true, Type.BOOLEAN);
 
-  /** The least digits after the point in a quotient or an average of decimals. */
-  static final int QUOTIENT_SCALE = 6;
-
   private Exprs() {}
 
   public static Expr column(Schema schema, int index) {
@@ -44,9 +41,20 @@ public final class Exprs {
     return new Expr.Literal(value, type);
   }
 
-  /** Converts, unless the type is already right. */
+  /** Converts, unless the type is already right. A quotient of decimals is rounded only once. */
   public static Expr cast(Expr operand, Type type) {
+    if (type.kind() == Type.Kind.DECIMAL && isDecimalQuotient(operand)) {
+      Expr.Arithmetic quotient = (Expr.Arithmetic) operand;
+      return new Expr.Arithmetic(quotient.operator(), quotient.left(), quotient.right(), type);
+    }
     return operand.type().equals(type) ? operand : new Expr.Cast(operand, type);
+  }
+
+  /** Whether this divides exact numbers into a DOUBLE. */
+  public static boolean isDecimalQuotient(Expr expr) {
+    return expr instanceof Expr.Arithmetic quotient
+        && quotient.type().equals(Type.DOUBLE)
+        && quotient.left().type().isExact();
   }
 
   /** The type that values of both types are converted to when they meet. */
@@ -68,7 +76,10 @@ public final class Exprs {
         Math.max(left.wholeDigits(), right.wholeDigits()), Math.max(left.scale(), right.scale()));
   }
 
-  /** Arithmetic whose result is wide enough to be exact, up to 38 digits. */
+  /**
+   * Arithmetic whose result is wide enough to be exact, up to 38 digits. No number of places suits
+   * every quotient of decimals, so that is a DOUBLE.
+   */
   public static Expr arithmetic(Expr.Operator operator, Expr left, Expr right) {
     Type first = left.type();
     Type second = right.type();
@@ -83,9 +94,7 @@ public final class Exprs {
           case ADD, SUBTRACT -> decimal(common.wholeDigits() + 1, common.scale());
           case MULTIPLY ->
               decimal(first.wholeDigits() + second.wholeDigits(), first.scale() + second.scale());
-          case DIVIDE ->
-              decimal(
-                  first.wholeDigits() + second.scale(), Math.max(QUOTIENT_SCALE, common.scale()));
+          case DIVIDE -> Type.DOUBLE;
           case MODULO -> common;
         };
     return new Expr.Arithmetic(operator, left, right, type);

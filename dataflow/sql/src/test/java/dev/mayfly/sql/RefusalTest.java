@@ -29,6 +29,11 @@ final class RefusalTest {
     SELECT ^sum(n) OVER () FROM t => window function
     SELECT ^stddev(n) FROM t => STDDEV is not supported
     SELECT ^count(DISTINCT k, n) FROM t => COUNT of 2 arguments
+    SELECT ^regexp_matches(s, 'a(?=b)') FROM t => no look-around
+    SELECT ^regexp_matches(s, '[[:digits:]]') FROM t => Bad pattern
+    SELECT ^regexp_matches(s, '((a{999}){999}){999}') FROM t => too large
+    SELECT ^regexp_extract(s, '(a)', 2) FROM t => has no group 2
+    SELECT ^regexp_replace(s, 'a', 'b', 'x') FROM t => not all g, i or s
     SELECT ^random() => RANDOM is not supported
     SELECT ^current_date => CURRENT_DATE is not supported
     SELECT k FROM t GROUP BY ^ROLLUP (k) => ROLLUP

@@ -78,6 +78,10 @@ public final class TextFunctions {
           Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR, BIGINT), new Regex()::extract)
               .lastIsOptional()
               .failing();
+      case "regexp_replace" ->
+          Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR, VARCHAR, VARCHAR), new Regex()::replace)
+              .lastIsOptional()
+              .failing();
       default -> null;
     };
   }
@@ -112,7 +116,7 @@ public final class TextFunctions {
     extend(out, text.bytes(), start(text, row), end(text, row));
   }
 
-  private static void requireRoom(Vector out, double length) {
+  static void requireRoom(Vector out, double length) {
     if (length > MAX_LENGTH || out.usedBytes() > MAX_BATCH_BYTES) {
       throw new ArithmeticException("A function makes more text than fits in a worker");
     }

@@ -56,6 +56,25 @@ record Rule(int fewest, int most, Function<List<Expr>, Expr> build) {
     return new Expr.Call(name, converted, definition.result());
   }
 
+  /**
+   * Also calls the function with a sample as its first operand, if the others are constants. So a
+   * bad pattern or format is refused before the job is submitted.
+   */
+  Rule triedOn(Expr sample) {
+    return new Rule(
+        fewest,
+        most,
+        in -> {
+          List<Expr> trial = new ArrayList<>(in);
+          trial.set(0, sample);
+          if (trial.stream().allMatch(Expr.Literal.class::isInstance)) {
+            Expr call = build.apply(trial);
+            Objects.requireNonNull(Coercion.constant(call, call.type()));
+          }
+          return build.apply(in);
+        });
+  }
+
   Rule negated() {
     return new Rule(fewest, most, in -> new Expr.Not(build.apply(in)));
   }

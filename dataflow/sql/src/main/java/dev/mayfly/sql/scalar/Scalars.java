@@ -1,6 +1,7 @@
 package dev.mayfly.sql.scalar;
 
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,9 @@ public final class Scalars {
     if (operands.size() < rule.fewest() || operands.size() > rule.most()) {
       throw new IllegalArgumentException("It cannot take " + operands.size() + " arguments");
     }
-    return Coercion.fold(rule.build().apply(operands));
+    Expr call = rule.build().apply(operands);
+    // A cast may yet ask for more of a quotient's digits than a double has.
+    return Exprs.isDecimalQuotient(call) ? call : Coercion.fold(call);
   }
 
   public static Expr apply(String name, Expr... operands) {

@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of text that are spelled or typed differently in the engine. */
@@ -40,7 +41,9 @@ final class TextRules {
       case "instr" -> Rule.ofEngine("strpos");
       case "substr" -> Rule.ofEngine("substring");
       case "char_length", "character_length", "len" -> Rule.ofEngine("length");
-      case "regexp_like" -> Rule.ofEngine("regexp_matches");
+      case "regexp_like" -> find("regexp_matches");
+      case "regexp_matches", "regexp_extract", "regexp_replace" ->
+          Objects.requireNonNull(Rule.ofEngine(name)).triedOn(EMPTY);
       default -> null;
     };
   }

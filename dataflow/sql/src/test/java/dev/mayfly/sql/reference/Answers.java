@@ -17,9 +17,6 @@ public final class Answers {
   private static final Pattern FIELD =
       Pattern.compile("(?:\"((?:[^\"]++|\"\")*+)\"|([^,\n]*+))([,\n])");
 
-  /** Half of the last digit of a decimal quotient, which DuckDB computes as a double. */
-  private static final double QUOTIENT_ERROR = 5.0001e-7;
-
   private Answers() {}
 
   /**
@@ -111,8 +108,7 @@ public final class Answers {
 
   private static boolean agree(Object ours, Object theirs) {
     if (ours instanceof Number number && theirs instanceof Double other && !ours.equals(theirs)) {
-      double allowed =
-          1e-11 * Math.max(1, Math.abs(other)) + (ours instanceof Double ? 0 : QUOTIENT_ERROR);
+      double allowed = 1e-11 * Math.max(1, Math.abs(other));
       return Math.abs(number.doubleValue() - other) <= allowed;
     }
     return Objects.equals(ours, theirs);
