@@ -7,6 +7,7 @@ import static dev.mayfly.chaos.check.Promise.FENCING;
 import static dev.mayfly.chaos.check.Promise.SAFE_RESUME;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.Event.Answered;
 import dev.mayfly.chaos.history.Event.Left;
 import dev.mayfly.chaos.history.Event.Listed;
@@ -16,6 +17,7 @@ import dev.mayfly.chaos.history.History;
 import dev.mayfly.chaos.history.Rows;
 import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.scheduler.api.JobState;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -59,6 +61,27 @@ final class OutputCheck {
         .forEach(answer -> successes.putIfAbsent(answer.job(), answer));
     successes.values().forEach(this::success);
     history.all(Left.class).forEach(this::leftovers);
+    history.all(Event.Entries.class).forEach(this::appends);
+  }
+
+  private void appends(Event.Entries last) {
+    List<String> unexplained = new ArrayList<>(last.entries());
+    for (Event.Appended append : history.all(Event.Appended.class)) {
+      findings.require(
+          EXACT_OUTPUT,
+          unexplained.remove(append.entry()),
+          "the confirmed append %s is lost",
+          append.entry());
+      findings.count("appends confirmed");
+      findings.count("appends planned again", append.plans() > 1 ? 1 : 0);
+    }
+    findings.require(
+        EXACT_OUTPUT, unexplained.isEmpty(), "refused or doubled appends: %s", unexplained);
+    // A write that storage delivers late can put back an object that was pruned.
+    if (history.all(Event.Counted.class).stream()
+        .noneMatch(told -> told.what().endsWith("lateWrite") && told.times() > 0)) {
+      findings.require(CLEAN_UP, last.unpruned().isEmpty(), "prunes left %s", last.unpruned());
+    }
   }
 
   private void path(String path, List<Listed> seen) {

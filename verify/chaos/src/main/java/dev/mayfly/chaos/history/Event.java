@@ -76,6 +76,12 @@ public sealed interface Event {
   /** The files of a folder that was put, and those found under its prefix a moment later. */
   record Stored(Span span, Map<String, String> put, Map<String, String> found) implements Event {}
 
+  /** A job that added an entry to the shared list has succeeded, after this many plans. */
+  record Appended(String entry, int plans) implements Event {}
+
+  /** The shared list after the run, and what a last prune left of its older versions. */
+  record Entries(List<String> entries, List<String> unpruned) implements Event {}
+
   /** What a job's folder held after the run. */
   record Left(Span span, String job, List<String> keys) implements Event {}
 

@@ -26,6 +26,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** Analysts and readers at work on one cluster, which they know only by their profiles. */
 public final class Load implements AutoCloseable {
   private static final int READERS = 2;
+  private static final int APPENDERS = 3;
+  private static final int PRUNERS = 2;
   private static final Duration READ_EVERY = Duration.ofMillis(150);
   private static final Duration ASK_EVERY = Duration.ofMillis(200);
   private static final int OPEN_QUESTIONS = 64;
@@ -39,6 +41,7 @@ public final class Load implements AutoCloseable {
   private final Shared shared;
   private final Crew analysts;
   private final Crew watchers;
+  private final Appenders appenders;
 
   /** What the threads of one run have in common. */
   record Shared(String run, Duration longestTask, Recorder history, Jobs jobs, Reader reader) {
@@ -76,6 +79,15 @@ public final class Load implements AutoCloseable {
     watchers.repeat("uploader", uploader::putAndRead);
     SplittableRandom own = random.split();
     watchers.repeat("witness", () -> askAnyMember(profiles.getFirst(), own));
+    appenders = new Appenders(clients.getFirst(), shared.prefix() + "appended", history);
+    for (int i = 0; i < APPENDERS; i++) {
+      SplittableRandom each = random.split();
+      analysts.repeat("appender " + i, () -> appenders.append(each));
+    }
+    for (int i = 0; i < PRUNERS; i++) {
+      SplittableRandom each = random.split();
+      watchers.repeat("pruner " + i, () -> appenders.prune(each));
+    }
   }
 
   /** The jobs so far. */
@@ -140,6 +152,7 @@ public final class Load implements AutoCloseable {
           shared.reader().look(path, true);
           return path;
         });
+    appenders.settle(shared.reader());
     history.add(new Event.Settled(history.now()));
   }
 
