@@ -177,10 +177,15 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts a stopped node, and returns when it listens. */
   public void start(String name) throws IOException {
+    start(name, Map.of());
+  }
+
+  /** As {@link #start(String)}, with some of its environment's variables replaced. */
+  public void start(String name, Map<String, String> variables) throws IOException {
     if (process(name).running().isPresent()) {
       throw new IOException(name + " is already running");
     }
-    nodes.start(List.of(topology.node(name)), () -> {});
+    nodes.start(topology.node(name), variables);
   }
 
   /** Ends a node in an orderly way. */

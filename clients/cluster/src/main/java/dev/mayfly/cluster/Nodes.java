@@ -7,7 +7,9 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Starts and stops groups of a cluster's nodes, all at once. */
 final class Nodes {
@@ -55,11 +57,21 @@ final class Nodes {
     }
   }
 
+  /** Starts one node, with some of its environment's variables replaced. */
+  void start(Node node, Map<String, String> variables) throws IOException {
+    start(List.of(node), variables, () -> {});
+  }
+
   /** Starts all of the nodes or none. */
   void start(List<Node> nodes, Check afterwards) throws IOException {
+    start(nodes, Map.of(), afterwards);
+  }
+
+  private void start(List<Node> nodes, Map<String, String> variables, Check afterwards)
+      throws IOException {
     requireFreePorts(nodes);
     try {
-      Parallel.map(nodes, Math.max(1, nodes.size()), this::start);
+      Parallel.map(nodes, Math.max(1, nodes.size()), node -> launch(node, variables));
       afterwards.run();
     } catch (IOException | RuntimeException e) {
       boolean interrupted = Thread.interrupted();
@@ -75,8 +87,8 @@ final class Nodes {
     }
   }
 
-  private Node start(Node node) throws IOException {
-    NodeProcess.Starting starting = spawn(node, lines.command(node));
+  private Node launch(Node node, Map<String, String> variables) throws IOException {
+    NodeProcess.Starting starting = spawn(node, lines.command(node), variables);
     starting.await(lines.topology().runsMinio(node) ? () -> listens(node) : starting::saidReady);
     return node;
   }
@@ -96,12 +108,14 @@ final class Nodes {
     startsForbidden = true;
   }
 
-  private synchronized NodeProcess.Starting spawn(Node node, List<String> command)
-      throws IOException {
+  private synchronized NodeProcess.Starting spawn(
+      Node node, List<String> command, Map<String, String> variables) throws IOException {
     if (startsForbidden) {
       throw new IOException("the cluster is stopping");
     }
-    return process(node).spawn(command, lines.environment(node));
+    Map<String, String> environment = new HashMap<>(lines.environment(node));
+    environment.putAll(variables);
+    return process(node).spawn(command, environment);
   }
 
   private static boolean listens(Node node) {

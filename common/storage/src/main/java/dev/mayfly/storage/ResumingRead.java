@@ -109,6 +109,9 @@ final class ResumingRead extends InputStream {
       if (e.is("NoSuchKey")) {
         throw new NoSuchObjectException(key);
       }
+      if (e.isDenial()) {
+        throw new ReadDeniedException(String.valueOf(e.getMessage()));
+      }
       throw e.status() == 412 || e.status() == 416 ? new ObjectChangedException(key) : e;
     }
     try {

@@ -31,6 +31,11 @@ final class S3Exception extends IOException {
     return code.equals(errorCode);
   }
 
+  /** Whether the refusal is about the object, and not about the caller's key, token or clock. */
+  boolean isDenial() {
+    return is("AccessDenied") || is("InvalidObjectState");
+  }
+
   /** Whether the same request may succeed later or elsewhere. */
   boolean isPassing() {
     return switch (code) {

@@ -34,6 +34,7 @@ final class Scenario {
     FAILOVER,
     DISKS,
     STORAGE,
+    REFUSALS,
     EVERYTHING
   }
 
@@ -63,6 +64,7 @@ final class Scenario {
       case FAILOVER -> failover();
       case DISKS -> disks();
       case STORAGE -> storage();
+      case REFUSALS -> refusals();
       case EVERYTHING -> everything();
     }
   }
@@ -165,6 +167,12 @@ final class Scenario {
           .forEach(kind -> expect("storage faults: " + kind));
     }
     series.add(faults);
+  }
+
+  private void refusals() {
+    spec.lifetime(Duration.ofSeconds(12));
+    series.add(List.of(WorkerFaults::wrongKeyOnOneHost, WorkerFaults::wrongKeyEverywhere));
+    expect("host with a wrong key", "every key refused");
   }
 
   private void everything() throws IOException {

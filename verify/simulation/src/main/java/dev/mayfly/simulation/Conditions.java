@@ -23,7 +23,9 @@ record Conditions(Settings settings, int skewMs, int quota, boolean reportsEnds)
             Duration.ofSeconds(world.between(12, 45)),
             Duration.ofSeconds(1),
             Duration.ofSeconds(20),
-            Duration.ofSeconds(world.between(6, 15)),
+            world.chance(0.5)
+                ? Duration.ofSeconds(world.between(6, 15))
+                : Settings.DEFAULTS.stuckAfter(),
             Settings.DEFAULTS.headStart(),
             Duration.ofSeconds(30),
             world.chance(0.5) ? Duration.ofSeconds(20) : Duration.ofDays(7),

@@ -48,6 +48,7 @@ final class Storm {
       return;
     }
     strikeWorkers();
+    strikeHosts();
     strikeSchedulers();
     strikeDisks();
     strikeObjects();
@@ -75,6 +76,18 @@ final class Storm {
       worker.freeze(outageMs());
     } else if (world.strikes(Fault.KILLED_WORKER)) {
       worker.kill();
+    }
+  }
+
+  private void strikeHosts() {
+    long untilCalmMs = world.calmAtMs() - world.nowMs();
+    if (world.strikes(Fault.WRONG_STORAGE_KEY)) {
+      platform.refuseKey(world.pick(Platform.HOSTS), untilCalmMs);
+    } else if (world.strikes(Fault.EXPIRED_TOKEN)) {
+      int durationMs = outageMs();
+      Platform.HOSTS.forEach(host -> platform.refuseKey(host, durationMs));
+    } else if (world.strikes(Fault.NO_DIAL_BACK)) {
+      platform.cutOff(untilCalmMs);
     }
   }
 

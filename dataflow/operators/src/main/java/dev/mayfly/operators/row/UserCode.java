@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.JobCodeException;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.StateWriter;
@@ -81,8 +82,10 @@ abstract class UserCode implements Operator {
     } catch (InterruptedException attemptEnded) {
       throw attemptEnded;
     } catch (Exception e) {
-      throw new BadInputException(
-          "The job's function failed at " + placeOfInput(nextRow) + ": " + e, e);
+      String message = "The job's function failed at " + placeOfInput(nextRow) + ": " + e;
+      throw e instanceof BadInputException
+          ? new BadInputException(message, e)
+          : new JobCodeException(message, e);
     }
     return output;
   }

@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param idleTimeout how long a worker with nothing to do is kept, and billed
  * @param dialTimeout how long an invocation has to dial in before it is replaced; tickets last this
  *     long
- * @param stuckAfter how long an attempt may first go without progress; it doubles for each retry
+ * @param stuckAfter how long an attempt may go without progress. By default, only its worker's life
+ *     limits one call of job code
  * @param headStart the slot time for which a new job with few tasks goes before all others
  * @param reservation how long a client has to upload and submit
  * @param history how long ended jobs and their submit keys are kept
@@ -43,7 +44,7 @@ public record Settings(
           Duration.ofMinutes(10),
           Duration.ofSeconds(1),
           Duration.ofSeconds(60),
-          Duration.ofSeconds(30),
+          Duration.ofMinutes(10),
           Duration.ofSeconds(20),
           Duration.ofMinutes(30),
           Duration.ofDays(7),

@@ -79,13 +79,17 @@ class FleetTest {
   }
 
   @Test
-  void workersThatCannotDialFailTheJobWithTheirReason() {
+  void aJobWaitsForWorkersThatCannotDialAndSaysWhy() {
     String job = rig.submit(ANA, stage(5));
-    for (int i = 0; i < 310; i++) {
+    for (int i = 0; i < 1000; i++) {
       endInvocations(Event.InvocationResult.DIED, "connection refused");
       rig.passSeconds(1);
     }
-    assertThat(rig.status(job).failure().message()).contains("connection refused");
+    assertThat(rig.status(job).waitingFor()).contains("connection refused");
+    assertThat(rig.core.cluster().invoked()).isBetween(50L, 150L);
+    rig.passSeconds(10);
+    dial(5).forEach(ScriptedWorker::finish);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
   }
 
   @Test

@@ -7,12 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.scheduler.api.JobState;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class LeaseTest {
-  private final Rig rig = new Rig(100);
+  private final Rig rig = new Rig(100, Duration.ofSeconds(30));
 
   private long lost(String job) {
     return rig.status(job).counts().lost();
@@ -132,6 +133,7 @@ class LeaseTest {
     for (int i = 0; i < 3; i++) {
       assertThat(rig.status(throwing).state()).isEqualTo(JobState.RUNNING);
       worker.fail(Failure.Cause.JOB_CODE, "");
+      worker = rig.nextAttempt("host");
     }
     assertThat(rig.status(throwing).state()).isEqualTo(JobState.FAILED);
   }
@@ -148,6 +150,7 @@ class LeaseTest {
           .forEach(worker -> worker.fail(Failure.Cause.JOB_CODE, ""));
     }
     assertThat(bad).noneMatch(worker -> worker.working);
+    rig.passSeconds(1);
     while (good.working) {
       good.finish();
     }
@@ -158,9 +161,9 @@ class LeaseTest {
   @Test
   void spinningTaskFailsInBoundedTime() {
     String job = rig.submit(ANA, stage(1));
-    for (int seconds = 30; seconds <= 240; seconds *= 2) {
+    for (int tries = 0; tries < 4; tries++) {
       rig.dial().stuck = true;
-      rig.passSeconds(seconds + 2);
+      rig.passSeconds(32);
     }
     assertThat(rig.status(job).failure().message()).contains("no progress");
   }

@@ -54,6 +54,10 @@ final class Rig {
   private long numbers;
 
   Rig(int slots) {
+    this(slots, Settings.DEFAULTS.stuckAfter());
+  }
+
+  Rig(int slots, Duration stuckAfter) {
     Settings base = Settings.DEFAULTS;
     settings =
         new Settings(
@@ -63,7 +67,7 @@ final class Rig {
             base.workerLifetime(),
             base.idleTimeout(),
             base.dialTimeout(),
-            base.stuckAfter(),
+            stuckAfter,
             base.headStart(),
             base.reservation(),
             base.history(),
@@ -142,6 +146,12 @@ final class Rig {
     workers.add(worker);
     worker.dial(false);
     return worker;
+  }
+
+  /** Lets a short pause after a failure pass, and returns the worker that has the task then. */
+  ScriptedWorker nextAttempt(String host) {
+    passSeconds(1);
+    return workers.stream().filter(each -> each.working).findFirst().orElseGet(() -> dial(host));
   }
 
   /** Another member takes over from a snapshot. What was only proposed is lost. */

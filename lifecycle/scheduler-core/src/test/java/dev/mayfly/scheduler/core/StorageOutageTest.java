@@ -5,12 +5,13 @@ import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.ToWorker;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StorageOutageTest {
-  private final Rig rig = new Rig(50);
+  private final Rig rig = new Rig(50, Duration.ofSeconds(30));
   private final String job = rig.submit(ANA, stage(100));
   private final List<ScriptedWorker> workers = Stream.generate(rig::dial).limit(50).toList();
 

@@ -28,7 +28,7 @@ final class SettingsOptions {
   @Option(names = "--dial-timeout", description = "How long an invocation has to dial in.")
   Duration dialTimeout = DEFAULTS.dialTimeout();
 
-  @Option(names = "--stuck-after", description = "How long a task may first make no progress.")
+  @Option(names = "--stuck-after", description = "How long a task may make no progress.")
   Duration stuckAfter = DEFAULTS.stuckAfter();
 
   @Option(names = "--head-start", description = "The slot time for which a small job goes first.")

@@ -1,6 +1,7 @@
 package dev.mayfly.worker.task;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.JobCodeException;
 import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.Failure.Cause;
@@ -17,7 +18,12 @@ public final class Failures {
 
   /** When causes disagree, the first wins: a lost object explains the bad input that it led to. */
   private static final List<Cause> PRECEDENCE =
-      List.of(Cause.OUT_OF_MEMORY, Cause.LOST_OBJECT, Cause.STORAGE, Cause.BAD_INPUT);
+      List.of(
+          Cause.OUT_OF_MEMORY,
+          Cause.LOST_OBJECT,
+          Cause.STORAGE,
+          Cause.INPUT_DENIED,
+          Cause.BAD_INPUT);
 
   private Failures() {}
 
@@ -40,14 +46,15 @@ public final class Failures {
         }
       }
     }
-    return failure.setCause(Cause.JOB_CODE).setMessage(cut(thrown.toString()));
+    String message = thrown instanceof JobCodeException ? messageOf(thrown) : thrown.toString();
+    return failure.setCause(Cause.JOB_CODE).setMessage(cut(message));
   }
 
   private static Cause causeOf(Throwable thrown) {
     return switch (thrown) {
       case OutOfMemoryError _ -> Cause.OUT_OF_MEMORY;
       case LostObjectException _ -> Cause.LOST_OBJECT;
-      case StorageException _ -> Cause.STORAGE;
+      case StorageException storage -> storage.deniesInput ? Cause.INPUT_DENIED : Cause.STORAGE;
       case BadInputException _,
           ClassNotFoundException _,
           InvalidClassException _,

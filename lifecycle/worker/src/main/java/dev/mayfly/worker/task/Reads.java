@@ -10,6 +10,7 @@ import dev.mayfly.proto.Slice;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.ReadDeniedException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -144,7 +145,8 @@ final class Reads {
   private static IOException blame(Range range, IOException e) {
     boolean missing = e instanceof NoSuchObjectException;
     if (!missing && !(e instanceof ObjectChangedException)) {
-      return new StorageException("read", range.key(), e);
+      boolean deniesInput = e instanceof ReadDeniedException && range.etag() != null;
+      return new StorageException("read", range.key(), e, deniesInput);
     }
     if (range.etag() != null) {
       String change = missing ? " was deleted" : " has changed";

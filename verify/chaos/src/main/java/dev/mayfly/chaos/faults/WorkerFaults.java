@@ -71,6 +71,40 @@ public final class WorkerFaults {
     rig.crash("host killed", rig.anyOf(rig.names(Role.HOST)));
   }
 
+  /** Storage refuses the workers of one host. */
+  public static void wrongKeyOnOneHost(Rig rig) throws IOException, InterruptedException {
+    useWrongKey(rig, "host with a wrong key", List.of(rig.anyOf(rig.names(Role.HOST))));
+  }
+
+  /** Storage refuses every worker, as it does once their token has expired. */
+  public static void wrongKeyEverywhere(Rig rig) throws IOException, InterruptedException {
+    useWrongKey(rig, "every key refused", rig.names(Role.HOST));
+  }
+
+  private static void useWrongKey(Rig rig, String kind, List<String> hosts)
+      throws IOException, InterruptedException {
+    rig.strike(
+        kind,
+        String.join(", ", hosts),
+        () -> restart(rig, hosts, Map.of("MAYFLY_STORAGE_SECRET_KEY", "wrong")));
+    rig.await(
+        "a job to say that storage refuses it",
+        () ->
+            rig.cluster().client().api().jobs().stream()
+                .anyMatch(
+                    job -> String.valueOf(job.waitingFor()).contains("SignatureDoesNotMatch")));
+    rig.rest(5000, 8000);
+    restart(rig, hosts, Map.of());
+  }
+
+  private static void restart(Rig rig, List<String> hosts, Map<String, String> variables)
+      throws IOException {
+    for (String host : hosts) {
+      rig.cluster().stop(host);
+      rig.cluster().start(host, variables);
+    }
+  }
+
   /** Records which grants reached their workers. */
   public static void recordAttempts(Rig rig) throws IOException {
     List<Long> tokens = new ArrayList<>();

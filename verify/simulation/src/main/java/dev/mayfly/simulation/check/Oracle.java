@@ -182,9 +182,11 @@ public final class Oracle {
           case END_LEASE -> {
             attempts.ended(record.getEndLease());
             TaskAccount task = accounts.task(record.getEndLease().getLease());
+            boolean byStorage =
+                record.getEndLease().getFailure().getCause() == Failure.Cause.STORAGE;
             yield badInput
                 ? job.plan.hasBadInput()
-                : task.fruitlessGrants >= FEWEST_TRIES && task.fruitlessInStorm;
+                : !byStorage && task.fruitlessGrants >= FEWEST_TRIES && task.fruitlessInStorm;
           }
           case ROLL_BACK -> job.rollBacks >= FEWEST_ROLL_BACKS;
           case SEAL -> output.isBarred(job);

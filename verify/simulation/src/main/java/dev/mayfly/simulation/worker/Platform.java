@@ -10,7 +10,9 @@ import dev.mayfly.simulation.world.Fault;
 import dev.mayfly.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Starts workers for invocations: none, one or two for each, soon or late. */
@@ -28,12 +30,16 @@ public final class Platform implements Surroundings.Invoker {
    */
   public record Profile(Duration lifetime, int quota, boolean reportsEnds) {}
 
+  public static final List<String> HOSTS = List.of("host-1", "host-2", "host-3", "host-4");
+
   final World world;
   final Bucket bucket;
   final AttemptChecks checks;
   final Network network;
   final Profile profile;
   private final List<Worker> workers = new ArrayList<>();
+  private final Map<String, Long> refusedUntilMs = new HashMap<>();
+  private long cutUntilMs;
   private int starting;
 
   public Platform(
@@ -48,6 +54,20 @@ public final class Platform implements Surroundings.Invoker {
   /** The workers that are alive. */
   public List<Worker> workers() {
     return List.copyOf(workers);
+  }
+
+  /** Has storage refuse the workers of a host. */
+  public void refuseKey(String host, long durationMs) {
+    refusedUntilMs.merge(host, world.nowMs() + durationMs, Math::max);
+  }
+
+  boolean isRefused(String host) {
+    return world.nowMs() < refusedUntilMs.getOrDefault(host, 0L);
+  }
+
+  /** Keeps the workers that start from now on from reaching a scheduler. */
+  public void cutOff(long durationMs) {
+    cutUntilMs = world.nowMs() + durationMs;
   }
 
   public boolean isEmpty() {
@@ -80,7 +100,9 @@ public final class Platform implements Surroundings.Invoker {
         late ? world.between(2000, 40_000) : world.between(20, 600),
         () -> {
           starting--;
-          workers.add(new Worker(this, payload, ended));
+          Worker worker = new Worker(this, payload, ended);
+          worker.cutOff(cutUntilMs - world.nowMs());
+          workers.add(worker);
         });
   }
 

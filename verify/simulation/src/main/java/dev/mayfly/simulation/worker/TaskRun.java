@@ -30,6 +30,7 @@ final class TaskRun {
   private final long end;
   private final long throwsAt;
   private final long sticksAt;
+  private final long blocksAt;
 
   /** Checkpoints that are not reported yet. Only the first is being uploaded. */
   private final Deque<Runnable> uploads = new ArrayDeque<>();
@@ -53,6 +54,7 @@ final class TaskRun {
     savedPosition = position;
     throwsAt = placeOf(Fault.THROWING_TASK);
     sticksAt = placeOf(Fault.STUCK_TASK);
+    blocksAt = placeOf(Fault.BLOCKING_CALL);
     fetch(data::restore, this::restored, STORAGE_TRIES);
   }
 
@@ -92,7 +94,10 @@ final class TaskRun {
 
   private void next() {
     if (position < end) {
-      int stepMs = data.code.stepMs() * worker.slowness;
+      int stepMs =
+          position == blocksAt
+              ? (int) worker.platform.profile.lifetime().toMillis() / 2
+              : data.code.stepMs() * worker.slowness;
       worker.node.after(world.between(stepMs / 2, stepMs), this::step);
     } else if (!uploads.isEmpty()
         && !over
@@ -153,6 +158,9 @@ final class TaskRun {
   }
 
   private void upload(Map<String, ByteString> objects, Saved saved, int tries) {
+    if (isRefused()) {
+      return;
+    }
     storage.write(
         () -> objects.forEach(worker.platform.bucket::put),
         () -> uploaded(saved),
@@ -171,6 +179,9 @@ final class TaskRun {
   }
 
   private void fetch(Runnable reads, Runnable then, int tries) {
+    if (isRefused()) {
+      return;
+    }
     storage.read(
         () -> lostKeyIn(reads),
         lost -> {
@@ -181,6 +192,15 @@ final class TaskRun {
           }
         },
         () -> retry(tries, () -> fetch(reads, then, tries - 1)));
+  }
+
+  /** Fails the attempt if storage refuses its host's key, which no retry would change. */
+  private boolean isRefused() {
+    boolean refused = worker.platform.isRefused(worker.host);
+    if (refused) {
+      worker.node.after(world.latencyMs(), () -> fail(failure(Failure.Cause.STORAGE)));
+    }
+    return refused;
   }
 
   private static Optional<String> lostKeyIn(Runnable reads) {

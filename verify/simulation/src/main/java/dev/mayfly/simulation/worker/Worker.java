@@ -37,6 +37,7 @@ public final class Worker {
   final Platform platform;
   final Node node;
   final String id;
+  final String host;
 
   /** How many times longer than usual its steps take. */
   final int slowness;
@@ -67,8 +68,8 @@ public final class Worker {
     RandomGenerator random = world.newRandom();
     byte[] secret = new byte[WorkerIds.SECRET_BYTES];
     random.nextBytes(secret);
-    Identity identity =
-        new Identity(payload, ByteString.copyFrom(secret), "host-" + world.between(1, 4), 2048);
+    host = world.pick(Platform.HOSTS);
+    Identity identity = new Identity(payload, ByteString.copyFrom(secret), host, 2048);
     id = identity.workerId();
     keeper = new LeaseKeeper(identity, platform.profile.lifetime(), random, this::perform);
     world.after(platform.profile.lifetime().toMillis(), this::reachCap);

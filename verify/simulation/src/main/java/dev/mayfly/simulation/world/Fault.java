@@ -19,6 +19,8 @@ public enum Fault {
   REPEATED_REQUEST(0.25),
   THROWING_TASK(0.03),
   STUCK_TASK(0.04),
+  /** One step takes a large part of a worker's life. */
+  BLOCKING_CALL(0.04),
   CRAWLING_WORKER(0.08),
   /** A worker goes on as if a checkpoint that never left it had been taken. */
   SKIPPED_CHECKPOINT(0.1),
@@ -30,6 +32,12 @@ public enum Fault {
   CUT_OFF_WORKER(0.05),
   FROZEN_WORKER(0.05),
   KILLED_WORKER(0.06),
+  /** Storage refuses the workers of one host, until the calm. */
+  WRONG_STORAGE_KEY(0.01),
+  /** Storage refuses every worker for a while. */
+  EXPIRED_TOKEN(0.008),
+  /** No worker reaches a scheduler, until the calm. */
+  NO_DIAL_BACK(0.003),
   CLOCK_JUMP(0.03),
   PAUSED_SCHEDULER(0.02),
   ISOLATED_SCHEDULER(0.02),

@@ -7,7 +7,6 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
-import dev.mayfly.system.fixture.WorkerProxy;
 import dev.mayfly.system.jobs.DoomedTask;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -79,23 +78,6 @@ class DoomedTest {
           .contains("a worker lives");
       // Saving takes seconds by then, so with its usual margin of 0.8 s no hand-off would be done.
       assertThat(job.status().counts().handoffs()).isPositive();
-    }
-  }
-
-  @Test
-  void workersThatNeverDialFailTheJobWithTheReason() throws Exception {
-    try (WorkerProxy proxy = new WorkerProxy();
-        TestCluster cluster =
-            proxy.startCluster(folder, spec -> spec.schedulerOption("dial-timeout", "5s"))) {
-      proxy.fromWorkers((_, _) -> false);
-      RunningJob job = cluster.submit(Counting.of(folder, 2));
-
-      job.await(
-          "it says why it waits", status -> String.valueOf(status.waitingFor()).contains("dial"));
-      assertThat(job.awaitFailure().message()).contains("no worker has dialled back");
-
-      proxy.fromWorkers((_, _) -> true);
-      cluster.runExactly(Counting.of(folder, 2));
     }
   }
 

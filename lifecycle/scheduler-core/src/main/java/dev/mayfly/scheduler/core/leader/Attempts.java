@@ -13,6 +13,8 @@ import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import dev.mayfly.scheduler.core.state.Verdict;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 
 /** Follows the log's decisions about leases, and tells the workers concerned. */
@@ -109,17 +111,17 @@ final class Attempts {
 
   void checkpointed(Lease lease) {
     workforce.hosts.succeeded(lease);
+    workforce.setbacks.progressed(lease.task());
     LiveAttempt attempt = workforce.executors.holder(lease).attempt;
     if (attempt != null) {
       attempt.savedAtMs = term.nowMs();
     }
     Task task = lease.task();
     Duration limit =
-        term.settings
-            .workerLifetime()
-            .multipliedBy(3)
-            .dividedBy(2)
-            .plus(term.settings.stuckAfter());
+        Collections.max(
+            List.of(
+                term.settings.workerLifetime().multipliedBy(3).dividedBy(2),
+                term.settings.stuckAfter()));
     if (!task.finished() && task.stalled().compareTo(limit) > 0) {
       term.failJob(
           task.job(),

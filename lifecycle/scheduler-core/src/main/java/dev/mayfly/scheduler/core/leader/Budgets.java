@@ -2,19 +2,15 @@ package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.Failure;
-import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
-import dev.mayfly.scheduler.core.state.Task;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
- * What each way of failing costs of a task's budget, in thousandths. Progress restores the whole
- * budget, and a hand-off costs nothing.
+ * Decides whose fault a failure is, and so what it costs of the task's budget, in thousandths. Only
+ * what may be the job's own fault costs anything, and progress restores the whole budget.
  */
 final class Budgets {
   private static final int ONE_TRY = 1000;
+  private static final int TWO_TRIES = 500;
   private static final int THREE_TRIES = 334;
   private static final int FOUR_TRIES = 250;
   private static final int TWENTY_TRIES = 50;
@@ -26,26 +22,39 @@ final class Budgets {
   private static final long ASSUMED_TIME_TO_LOSS_MS = 600_000;
 
   private final Hosts hosts;
-  private final Map<Task, String> lastFailedOn = new HashMap<>();
+  private final Setbacks setbacks;
   private long workedMs;
   private long losses;
 
-  Budgets(Hosts hosts) {
+  Budgets(Hosts hosts, Setbacks setbacks) {
+    this.setbacks = setbacks;
     this.hosts = hosts;
   }
 
   /** Ends an attempt whose worker reported a failure. */
   void reported(ExecutorProxy proxy, LiveAttempt attempt, Failure failure) {
-    switch (failure.getCause()) {
-      case RETURNED -> proxy.revoke(Ending.RETURNED, failure, 0);
-      case BAD_INPUT -> proxy.revoke(Ending.FAILED, failure, ONE_TRY);
-      case OUT_OF_TIME ->
-          proxy.revoke(Ending.FAILED, failure, attempt.hadFreshWorker ? THREE_TRIES : 0);
-      case LOST_OBJECT -> proxy.revoke(Ending.FAILED, failure, TWENTY_TRIES);
-      case STORAGE -> proxy.revoke(Ending.FAILED, failure, blame(attempt.lease, TWENTY_TRIES));
-      case JOB_CODE, OUT_OF_MEMORY, UNRECOGNIZED ->
-          proxy.revoke(Ending.FAILED, failure, blame(attempt.lease, THREE_TRIES));
-    }
+    Lease lease = attempt.lease;
+    int charge =
+        switch (failure.getCause()) {
+          case RETURNED -> 0;
+          case BAD_INPUT -> ONE_TRY;
+          case OUT_OF_TIME -> attempt.hadFreshWorker ? THREE_TRIES : 0;
+          case LOST_OBJECT -> TWENTY_TRIES;
+          case OUT_OF_MEMORY -> blame(lease, THREE_TRIES);
+          case JOB_CODE, UNRECOGNIZED -> pausing(lease, failure, blame(lease, THREE_TRIES));
+          case STORAGE -> pausing(lease, failure, blame(lease, 0));
+          // The second try shows whether only one host lacks the right.
+          case INPUT_DENIED -> pausing(lease, failure, blame(lease, TWO_TRIES));
+        };
+    proxy.revoke(
+        failure.getCause() == Failure.Cause.RETURNED ? Ending.RETURNED : Ending.FAILED,
+        failure,
+        charge);
+  }
+
+  private int pausing(Lease lease, Failure failure, int charge) {
+    setbacks.pause(lease, failure);
+    return charge;
   }
 
   /** Ends an attempt on the leader's own judgement. */
@@ -58,6 +67,7 @@ final class Budgets {
         switch (ending) {
           case INVALID -> THREE_TRIES;
           case STUCK -> FOUR_TRIES;
+          // A task can kill its worker, and only a long run of losses shows that it does.
           default -> TWENTY_TRIES;
         };
     losses++;
@@ -67,22 +77,13 @@ final class Budgets {
         blame(attempt.lease, charge));
   }
 
-  /** How many times in a row the task may have been stuck, going by its budget. */
-  static int timesStuck(Task task) {
-    return task.charge() / FOUR_TRIES;
-  }
-
   private int blame(Lease lease, int charge) {
+    boolean sameHost = lease.host().equals(hosts.lastFailedOn(lease.task()));
     hosts.failed(lease);
-    boolean sameHost = lease.host().equals(lastFailedOn.put(lease.task(), lease.host()));
-    if (hosts.bad(lease.host())) {
+    if (hosts.quarantined(lease.host())) {
       return 0;
     }
     return sameHost && hosts.several() ? charge / SAME_HOST_DISCOUNT : charge;
-  }
-
-  @Nullable String lastFailedOn(Task task) {
-    return lastFailedOn.get(task);
   }
 
   void worked(long millis) {
@@ -92,9 +93,5 @@ final class Budgets {
   /** Workers weigh the cost of a checkpoint against this. */
   long meanTimeToLossMs() {
     return (workedMs + ASSUMED_TIME_TO_LOSS_MS) / (losses + 1);
-  }
-
-  void jobEnded(Job job) {
-    lastFailedOn.keySet().removeIf(task -> task.job().equals(job));
   }
 }

@@ -121,9 +121,9 @@ final class ExecutorProxy implements Executor {
     return Duration.ofMillis(Math.max(0, retiresAtMs - term.nowMs()));
   }
 
-  /** Whether at least half of the life that this leader has seen is left. */
+  /** Whether nine tenths of the life that this leader has seen is left. */
   boolean fresh() {
-    return timeLeft().toMillis() * 2 >= lifeMs;
+    return timeLeft().toMillis() * 10 >= lifeMs * 9;
   }
 
   boolean hasTimeForTask() {

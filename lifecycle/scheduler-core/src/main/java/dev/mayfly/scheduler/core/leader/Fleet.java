@@ -9,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +23,11 @@ final class Fleet {
   /** A worker that has left holds its place this long, unless the platform reports its end. */
   private static final long LEAVING_MS = 300;
 
-  /** The fleet is given up on after this many dial timeouts in which every invocation failed. */
-  private static final int HOPELESS_TIMEOUTS = 5;
+  /** After this many invocations in a row have not dialled in, only one at a time is tried. */
+  private static final int FAILURES_BEFORE_PROBING = 5;
 
-  private static final int HOPELESS_FAILURES = 5;
+  /** A worker keeps dialling for longer than this, so a network that is mended is found at once. */
+  private static final long PROBE_MS = 10_000;
 
   private final Term term;
   private final Throttle throttle;
@@ -42,7 +42,7 @@ final class Fleet {
 
   private long newestDialledSentAtMs = ExecutorProxy.NEVER;
   private int failuresInARow;
-  private long firstFailureAtMs;
+  private long invokedAtMs;
   private long invoked;
   private long throttled;
   private long neverDialled;
@@ -77,9 +77,13 @@ final class Fleet {
   void supply(int wanted, int alive) {
     int room = term.settings.slots() - alive - leaving.size();
     int missing = Math.min(wanted, room) - starting.size();
+    if (failuresInARow >= FAILURES_BEFORE_PROBING) {
+      missing = Math.min(missing, term.since(invokedAtMs) >= PROBE_MS ? 1 : 0);
+    }
     for (int i = missing > 0 ? throttle.take(missing) : 0; i > 0; i--) {
       long invocation = term.uniqueNumber();
       starting.put(invocation, term.nowMs());
+      invokedAtMs = term.nowMs();
       invoked++;
       term.count(Metric.INVOCATIONS, "sent");
       term.emit(new Effect.Invoke(invocation));
@@ -156,27 +160,7 @@ final class Fleet {
   private void failed(String how) {
     neverDialled++;
     problem = how;
-    if (failuresInARow++ == 0) {
-      firstFailureAtMs = term.nowMs();
-    }
-  }
-
-  /**
-   * Returns the cause, once, if workers have been started for a long time and none has dialled in.
-   * A platform that is down or full is waited for instead.
-   */
-  Optional<String> giveUp() {
-    long limitMs = HOPELESS_TIMEOUTS * term.settings.dialTimeout().toMillis();
-    if (failuresInARow < HOPELESS_FAILURES || term.since(firstFailureAtMs) < limitMs) {
-      return Optional.empty();
-    }
-    forgive();
-    return Optional.of("no worker has dialled back for " + limitMs / 1000 + " s; " + problem);
-  }
-
-  /** Starts counting failures anew. */
-  void forgive() {
-    failuresInARow = 0;
+    failuresInARow++;
   }
 
   @Nullable String problem() {

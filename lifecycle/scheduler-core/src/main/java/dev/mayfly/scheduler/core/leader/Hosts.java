@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a bad host from a bad task. A host is bad when several tasks in a row fail on it while the
@@ -17,6 +18,10 @@ import java.util.Set;
 final class Hosts {
   private static final int STRIKES = 3;
   private static final long QUARANTINE_MS = 30_000;
+
+  /** Long enough for a worker to start on another host. */
+  private static final long AVOID_MS = 2000;
+
   private static final int MOST_HOSTS = 10_000;
 
   private static final class Host {
@@ -26,6 +31,7 @@ final class Hosts {
     long suspectSinceMs;
 
     long badUntilMs;
+    long avoidedUntilMs;
   }
 
   private record Success(String host, long atMs) {}
@@ -33,6 +39,8 @@ final class Hosts {
   private final Term term;
   private final SequencedMap<String, Host> hosts = new LinkedHashMap<>();
   private final Map<Job, Success> lastSuccess = new HashMap<>();
+
+  private final Map<Task, String> lastFailedOn = new HashMap<>();
 
   Hosts(Term term) {
     this.term = term;
@@ -48,7 +56,26 @@ final class Hosts {
     return hosts.size() > 1;
   }
 
+  /** Gives the host's workers no tasks for a moment, on a suspicion that excuses nothing. */
+  void avoid(String name) {
+    Host host = hosts.get(name);
+    if (host != null) {
+      host.avoidedUntilMs = term.nowMs() + AVOID_MS;
+    }
+  }
+
+  /** Whether the host's workers are to get no tasks now. */
   boolean bad(String name) {
+    Host host = hosts.get(name);
+    return host != null && Math.max(host.badUntilMs, host.avoidedUntilMs) > term.nowMs();
+  }
+
+  @Nullable String lastFailedOn(Task task) {
+    return lastFailedOn.get(task);
+  }
+
+  /** Whether failures on the host have been shown to be its own. */
+  boolean quarantined(String name) {
     Host host = hosts.get(name);
     return host != null && host.badUntilMs > term.nowMs();
   }
@@ -63,6 +90,7 @@ final class Hosts {
   }
 
   void failed(Lease lease) {
+    lastFailedOn.put(lease.task(), lease.host());
     Host host = hosts.get(lease.host());
     if (host == null) {
       return;
@@ -85,6 +113,7 @@ final class Hosts {
 
   void jobEnded(Job job) {
     lastSuccess.remove(job);
+    lastFailedOn.keySet().removeIf(task -> task.job().equals(job));
     hosts.values().forEach(host -> host.struck.removeIf(task -> task.job().equals(job)));
   }
 }

@@ -94,10 +94,8 @@ final class LeaseKeeper {
         && term.since(proxy.disconnectedAtMs) > GRACE_MS + (crowd - 1) * GRACE_PER_RESET_MS;
   }
 
-  /** The limit doubles with each try, so that a task with very long steps still gets through. */
   private boolean stuck(ExecutorProxy proxy, LiveAttempt attempt) {
-    long limitMs =
-        term.settings.stuckAfter().toMillis() << Budgets.timesStuck(attempt.lease.task());
+    long limitMs = term.settings.stuckAfter().toMillis();
     return attempt.commitsInLog == 0 && attempt.stillMs(proxy.heardAtMs) > limitMs;
   }
 

@@ -6,6 +6,7 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader can add to a job's status: live progress, and why the job waits. */
@@ -45,6 +46,10 @@ final class Outlook implements LiveView {
     JobQueue queue = workforce.queue.of(job);
     if (queue == null) {
       return null;
+    }
+    Optional<String> storage = workforce.setbacks.storageProblem(job);
+    if (storage.isPresent()) {
+      return "storage: " + storage.get();
     }
     if (queue.waiting() == 0) {
       return queue.held > 0

@@ -22,7 +22,6 @@ final class Placement {
   private final FairQueue queue;
   private final Stages stages;
   private final Hosts hosts;
-  private final Budgets budgets;
 
   /** The newest is used first, so that a surplus grows old and is let go. */
   private final IdleExecutors idle = new IdleExecutors();
@@ -35,12 +34,11 @@ final class Placement {
   /** Tasks that a record in the log's queue is about. */
   private final Set<Task> pending = new HashSet<>();
 
-  Placement(Term term, FairQueue queue, Stages stages, Hosts hosts, Budgets budgets) {
+  Placement(Term term, FairQueue queue, Stages stages, Hosts hosts) {
     this.term = term;
     this.queue = queue;
     this.stages = stages;
     this.hosts = hosts;
-    this.budgets = budgets;
   }
 
   int idle() {
@@ -129,7 +127,7 @@ final class Placement {
   }
 
   private ExecutorProxy executorFor(Task task, SequencedSet<ExecutorProxy> candidates) {
-    String suspect = budgets.lastFailedOn(task);
+    String suspect = hosts.lastFailedOn(task);
     if (suspect == null) {
       return candidates.getLast();
     }

@@ -13,6 +13,7 @@ final class Workforce {
   final FairQueue queue;
   final Stages stages;
   final Hosts hosts;
+  final Setbacks setbacks;
   final Budgets budgets;
   final Placement placement;
   final Fleet fleet;
@@ -33,8 +34,10 @@ final class Workforce {
     queue = new FairQueue(term);
     stages = new Stages(queue, chores);
     hosts = new Hosts(term);
-    budgets = new Budgets(hosts);
-    placement = new Placement(term, queue, stages, hosts, budgets);
+
+    placement = new Placement(term, queue, stages, hosts);
+    setbacks = new Setbacks(term, placement, hosts);
+    budgets = new Budgets(hosts, setbacks);
     fleet = new Fleet(term);
     leases = new LeaseKeeper(term, budgets);
     stragglers = new Stragglers(term, executors, placement);
@@ -78,12 +81,16 @@ final class Workforce {
     return retiringSoon + stragglers.promised();
   }
 
+  /**
+   * Parked workers hold no slot, so that others start elsewhere. That at most doubles the fleet.
+   */
   private int alive() {
-    return executors.size() - placement.parked();
+    return executors.size() - Math.min(placement.parked(), term.settings.slots());
   }
 
   void tick() {
     fleet.tick();
+    setbacks.tick();
     inspectProxies();
     for (ExecutorProxy proxy : placement.surplus(reserve())) {
       proxy.drain("there is no work");
@@ -97,10 +104,6 @@ final class Workforce {
       StorageOutage.review(executors, term.nowMs());
       stragglers.review(spare());
     }
-    if (queue.waiting() == 0 || queue.held() > 0) {
-      fleet.forgive();
-    }
-    fleet.giveUp().ifPresent(this::failWaitingJobs);
   }
 
   private void inspectProxies() {
@@ -119,21 +122,12 @@ final class Workforce {
     spent.forEach(this::update);
   }
 
-  private void failWaitingJobs(String reason) {
-    for (Job job : term.state.activeJobs()) {
-      JobQueue waiting = queue.of(job);
-      if (waiting != null && waiting.waiting() > 0) {
-        term.failJob(job, reason);
-      }
-    }
-  }
-
   void jobEnded(Job job) {
     stages.reopen(job, job.stages());
     queue.close(job);
     placement.jobEnded(job);
     stragglers.jobEnded(job);
-    budgets.jobEnded(job);
+    setbacks.jobEnded(job);
     hosts.jobEnded(job);
   }
 }

@@ -1,0 +1,79 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.api.JobState;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Only a job's own failures may end it. */
+class FailureOwnerTest {
+  private final Rig rig = new Rig(4);
+
+  /** For some seconds, starts workers on a host as they are invoked, and fails their attempts. */
+  private void failEverythingOn(String host, Failure.Cause cause, int seconds) {
+    for (int tenths = 0; tenths < 10 * seconds; tenths++) {
+      if (!rig.invocations.isEmpty()) {
+        rig.dial(host);
+      }
+      List.copyOf(rig.workers).stream()
+          .filter(each -> each.working)
+          .forEach(each -> each.fail(cause, ""));
+      rig.workers.removeIf(each -> each.got(ToWorker.MessageCase.DISMISS));
+      rig.pass(Duration.ofMillis(100));
+    }
+  }
+
+  @Test
+  void aTaskThatStorageRefusedGoesToAnotherHost() {
+    String job = rig.submit(ANA, stage(1));
+    ScriptedWorker wrongKey = rig.dial("wrong key");
+    wrongKey.fail(Failure.Cause.STORAGE, "");
+    rig.passSeconds(1);
+    assertThat(wrongKey.working).isFalse();
+    assertThat(rig.invocations).isNotEmpty();
+    assertThat(rig.dial("wrong key").working).isFalse();
+    rig.dial("right key").finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void anHourOfStorageRefusalsIsWaitedOutWithFewTries() {
+    String job = rig.submit(ANA, stage(1));
+    failEverythingOn("host", Failure.Cause.STORAGE, 3600);
+    assertThat(rig.status(job).waitingFor()).startsWith("storage: it broke (on host");
+    assertThat(rig.status(job).counts().failures()).isBetween(100L, 130L);
+    assertThat(rig.core.cluster().invoked()).isLessThan(1000);
+
+    rig.passSeconds(30);
+    ScriptedWorker worker = rig.nextAttempt("another");
+    worker.commit(Commit.Kind.PERIODIC, 1);
+    assertThat(rig.status(job).waitingFor()).isNull();
+    worker.finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void anInputThatMayNotBeReadFailsTheJobWithinSeconds() {
+    String job = rig.submit(ANA, stage(50));
+    failEverythingOn("host", Failure.Cause.INPUT_DENIED, 3);
+    assertThat(rig.status(job).failure().message()).contains("it broke");
+  }
+
+  @Test
+  void aCallMayBlockForMostOfAWorkersLife() {
+    String job = rig.submit(ANA, stage(1));
+    ScriptedWorker worker = rig.dial();
+    worker.stuck = true;
+    rig.passSeconds(480);
+    worker.finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rig.status(job).counts().lost()).isZero();
+  }
+}
