@@ -7,13 +7,29 @@ import java.util.List;
 /** Storage as a job sees it while it is planned on the client. */
 public interface Catalog {
   /**
+   * What to do with a file whose name or folder starts with {@code _} or a dot, but which is no
+   * known marker and may hold rows.
+   */
+  enum HiddenFiles {
+    /** Refuse it, since it may or may not be meant as data. */
+    AUTO,
+    SKIP,
+    DATA
+  }
+
+  /**
    * Pins the files at a location, in key order: one key, a key prefix or a glob. For a published
-   * output, they are the data files of its newest manifest. Markers and hidden files, such as
-   * {@code _SUCCESS}, are left out.
+   * output, they are the data files of its newest manifest. Markers, such as {@code _SUCCESS}, are
+   * left out.
    *
-   * @throws BadInputException if there are none
+   * @throws BadInputException if there are none, or if it is unclear which files are data
    */
   List<InputFile> resolve(String location) throws IOException;
+
+  /** The same, with a choice about hidden files. */
+  default List<InputFile> resolve(String location, HiddenFiles hidden) throws IOException {
+    return resolve(location);
+  }
 
   /** Streams a range of a pinned file. */
   InputStream read(InputFile file, long offset, long length) throws IOException;

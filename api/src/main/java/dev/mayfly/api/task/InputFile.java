@@ -8,8 +8,9 @@ import java.util.List;
  *
  * @param checksums for a file that an earlier job published, the CRC-32C of each {@link
  *     #BLOCK_BYTES} of it, and of what is left. Empty for a user's own file.
+ * @param folder the folder that users see it in. For a published file, that is the output's path.
  */
-public record InputFile(String key, long size, String etag, List<Integer> checksums)
+public record InputFile(String key, long size, String etag, List<Integer> checksums, String folder)
     implements Serializable {
   /** Fixed by the manifest's format. */
   public static final int BLOCK_BYTES = 1 << 20;
@@ -18,8 +19,18 @@ public record InputFile(String key, long size, String etag, List<Integer> checks
     checksums = List.copyOf(checksums);
   }
 
+  /** A file that users see where its key says. */
+  public InputFile(String key, long size, String etag, List<Integer> checksums) {
+    this(key, size, etag, checksums, key.substring(0, Math.max(0, key.lastIndexOf('/'))));
+  }
+
   /** A user's own file. */
   public InputFile(String key, long size, String etag) {
     this(key, size, etag, List.of());
+  }
+
+  /** Whether an earlier job wrote it. */
+  public boolean isPublished() {
+    return !checksums.isEmpty();
   }
 }

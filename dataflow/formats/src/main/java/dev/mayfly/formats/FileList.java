@@ -35,6 +35,9 @@ final class FileList {
         for (int checksum : file.checksums()) {
           out.writeInt(checksum);
         }
+        if (file.isPublished()) {
+          out.writeUTF(file.folder());
+        }
         previous = key;
       }
     } catch (IOException e) {
@@ -53,7 +56,11 @@ final class FileList {
     String key = "";
     for (int left = in.readInt(); left > 0; left--) {
       key = key.substring(0, in.readUnsignedShort()).concat(in.readUTF());
-      files.add(new InputFile(key, in.readLong(), in.readUTF(), checksums(in)));
+      InputFile file = new InputFile(key, in.readLong(), in.readUTF(), checksums(in));
+      files.add(
+          file.isPublished()
+              ? new InputFile(key, file.size(), file.etag(), file.checksums(), in.readUTF())
+              : file);
     }
     return files;
   }

@@ -1,17 +1,32 @@
 package dev.mayfly.formats;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.Catalog.HiddenFiles;
+import dev.mayfly.formats.TableOptions.Treatment;
+import dev.mayfly.formats.file.FileKind.Compression;
+import dev.mayfly.formats.file.FileKind.Syntax;
 import java.nio.charset.Charset;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a table's options. Each is removed as it is read, so what remains is unknown. */
 final class OptionParser {
+  /** The scheduler holds each one, and the manifest lists it. */
+  private static final int MOST_BAD_RECORDS = 10_000;
+
+  private static final Map<String, String> SYNONYMS =
+      Map.of("json", "jsonl", "ndjson", "jsonl", "gz", "gzip", "zst", "zstd");
+
   private final Map<String, String> unread = new TreeMap<>();
   private final List<String> known = new ArrayList<>();
 
@@ -25,22 +40,32 @@ final class OptionParser {
   }
 
   TableOptions parse() {
+    boolean trustsQuotes = unread.containsKey("quote");
     TableOptions options =
         new TableOptions(
+            choice("format", Syntax.values()).orElse(null),
+            choice("compression", Compression.values()).orElse(null),
+            choice("hidden_files", HiddenFiles.values()).orElse(HiddenFiles.AUTO),
             !differs("header", "true", "false"),
             character("separator", null),
             character("quote", '"'),
+            trustsQuotes,
+            character("escape", null),
             number("skip_rows", 0, 1_000_000),
             take("null_text"),
             encoding(),
             pattern("date_format"),
             pattern("timestamp_format"),
+            zones(take("time_zones")),
             differs("decimal_separator", ".", ",") ? ',' : '.',
             character("thousands_separator", null),
             differs("excess_digits", "error", "round"),
             differs("missing_columns", "error", "null"),
             differs("blank_lines", "auto", "skip"),
-            number("max_quoted_size", 64 << 10, TableOptions.MAX_RECORD_SIZE / 2));
+            choice("empty_rows", Treatment.values()).orElse(Treatment.AUTO),
+            choice("repeated_headers", Treatment.values()).orElse(Treatment.AUTO),
+            number("max_quoted_size", 1 << 20, TableOptions.MAX_RECORD_SIZE),
+            number("max_bad_records", 0, MOST_BAD_RECORDS));
     if (!unread.isEmpty()) {
       throw new BadInputException(
           "Unknown table option %s. The options are %s."
@@ -49,6 +74,10 @@ final class OptionParser {
     Character quote = options.quote();
     if (quote != null && (quote.equals(options.separator()) || quote == ',' || quote <= ' ')) {
       throw refusal("quote", quote.toString(), "neither a separator nor a space");
+    }
+    Character escape = options.escape();
+    if (escape != null && (escape.equals(options.separator()) || escape == ',' || escape <= ' ')) {
+      throw refusal("escape", escape.toString(), "neither a separator nor a space");
     }
     Character thousands = options.thousandsSeparator();
     if (thousands != null && thousands == options.decimalSeparator()) {
@@ -68,6 +97,39 @@ final class OptionParser {
       throw refusal(name, value, "'" + usual + "' or '" + other + "'");
     }
     return other.equalsIgnoreCase(value);
+  }
+
+  private <T extends Enum<T>> Optional<T> choice(String name, T[] choices) {
+    String value = take(name);
+    if (value == null) {
+      return Optional.empty();
+    }
+    String lower = value.toLowerCase(Locale.ROOT);
+    List<String> names =
+        Arrays.stream(choices).map(each -> each.name().toLowerCase(Locale.ROOT)).toList();
+    int index = names.indexOf(SYNONYMS.getOrDefault(lower, lower));
+    if (index < 0) {
+      throw refusal(name, value, "one of " + String.join(", ", names));
+    }
+    return Optional.of(choices[index]);
+  }
+
+  static Map<String, String> zones(@Nullable String list) {
+    Map<String, String> zones = new HashMap<>();
+    for (String entry : list == null ? new String[0] : list.split(",", -1)) {
+      int sign = entry.indexOf('=');
+      try {
+        String zone = ZoneId.of(entry.substring(sign + 1).strip()).getId();
+        String name = entry.substring(0, Math.max(0, sign)).strip().toUpperCase(Locale.ROOT);
+        if (name.isEmpty()) {
+          throw new DateTimeException("The zone has no name");
+        }
+        zones.put(name, zone);
+      } catch (DateTimeException e) {
+        throw refusal("time_zones", list, "a list such as 'CST=-06:00,IST=Asia/Kolkata'");
+      }
+    }
+    return Map.copyOf(zones);
   }
 
   private @Nullable Character character(String name, @Nullable Character usual) {

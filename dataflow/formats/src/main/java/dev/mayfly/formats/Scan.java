@@ -2,13 +2,11 @@ package dev.mayfly.formats;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.InputFile;
-import dev.mayfly.formats.csv.CsvReader;
-import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileRange;
+import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
-import dev.mayfly.formats.json.JsonLinesReader;
-import dev.mayfly.formats.parquet.ParquetReader;
 import java.io.Closeable;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -33,6 +31,7 @@ public final class Scan implements Closeable {
   private final TableFormat format;
   private final List<InputFile> files = new ArrayList<>();
   private final Prefetcher prefetcher;
+  private final Findings findings;
   private final Batch batch;
   private final long end;
   private long position;
@@ -52,6 +51,7 @@ public final class Scan implements Closeable {
       @Nullable DataInput state)
       throws IOException {
     this.format = format;
+    this.findings = new Findings(format);
     this.batch = format.newBatch();
     this.position = position;
     this.end = end;
@@ -120,11 +120,12 @@ public final class Scan implements Closeable {
     long from = Math.max(0, position - base);
     long to = Math.min(file.size(), end - base);
     FileRange range = new FileRange(prefetcher.sourceOf(index), file, from, to, cursor);
-    return switch (FileKind.of(file.key()).syntax()) {
-      case CSV, TSV -> CsvReader.open(range, format);
-      case JSON_LINES -> JsonLinesReader.open(range, format);
-      case PARQUET -> ParquetReader.open(range, format);
-    };
+    return Readers.open(range, format, findings);
+  }
+
+  /** Returns what the scan has found since the last call, for the task to report. */
+  public List<Finding> takeFindings() {
+    return findings.take();
   }
 
   /** How far the scan has come. It equals the range's end once {@link #next} has returned null. */

@@ -7,7 +7,10 @@ import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Compression;
 import dev.mayfly.formats.file.FileKind.Syntax;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * A table's data files, and their division into tasks. A task's positions count the bytes of its
@@ -28,21 +31,26 @@ public final class TableFiles {
   private static final int COMPRESSED_TEXT_EXPANSION = 5;
   private static final int PARQUET_EXPANSION = 3;
 
-  private final List<InputFile> files;
+  private static final Pattern COMPRESSED = Pattern.compile("\\.(gz|gzip|zst|zstd)$");
 
-  private TableFiles(List<InputFile> files) {
+  private final List<InputFile> files;
+  private final TableOptions options;
+
+  private TableFiles(List<InputFile> files, TableOptions options) {
     this.files = List.copyOf(files);
+    this.options = options;
   }
 
   /**
    * Takes the files at a table's location, less the empty ones.
    *
-   * @throws BadInputException if a file's name gives no format
+   * @throws BadInputException if a file's name gives no format, or a file is there twice
    */
-  public static TableFiles of(List<InputFile> listed) {
+  public static TableFiles of(List<InputFile> listed, TableOptions options) {
+    refuseCompressedCopies(listed);
     List<InputFile> files = new ArrayList<>();
     for (InputFile file : listed) {
-      FileKind kind = FileKind.of(file.key());
+      FileKind kind = FileKind.of(file.key(), options);
       if (file.size() > 0) {
         files.add(file);
       } else if (kind.syntax() == Syntax.PARQUET || kind.compression() != Compression.NONE) {
@@ -50,7 +58,19 @@ public final class TableFiles {
             file.key() + ": has no bytes, which a complete file of its format never does.");
       }
     }
-    return new TableFiles(files);
+    return new TableFiles(files, options);
+  }
+
+  private static void refuseCompressedCopies(List<InputFile> listed) {
+    Map<String, String> byPlainName = new HashMap<>();
+    for (InputFile file : listed) {
+      String other = byPlainName.put(COMPRESSED.matcher(file.key()).replaceFirst(""), file.key());
+      if (other != null && !other.equals(file.key())) {
+        throw new BadInputException(
+            "%s and %s seem to hold the same rows. Remove or rename one, or leave it out with a glob in the location."
+                .formatted(other, file.key()));
+      }
+    }
   }
 
   /** The files that hold data, in order. */
@@ -60,11 +80,11 @@ public final class TableFiles {
 
   /** A rough size of the table as plain text. */
   public long estimatedBytes() {
-    return files.stream().mapToLong(TableFiles::estimatedBytes).sum();
+    return files.stream().mapToLong(this::estimatedBytes).sum();
   }
 
-  private static long estimatedBytes(InputFile file) {
-    FileKind kind = FileKind.of(file.key());
+  private long estimatedBytes(InputFile file) {
+    FileKind kind = FileKind.of(file.key(), options);
     if (kind.syntax() == Syntax.PARQUET) {
       return file.size() * PARQUET_EXPANSION;
     }
@@ -113,12 +133,12 @@ public final class TableFiles {
     return tasks;
   }
 
-  private static long weight(InputFile file) {
+  private long weight(InputFile file) {
     return Math.max(COST_OF_OPENING, estimatedBytes(file));
   }
 
-  private static long pieces(InputFile file, long targetBytes) {
-    FileKind kind = FileKind.of(file.key());
+  private long pieces(InputFile file, long targetBytes) {
+    FileKind kind = FileKind.of(file.key(), options);
     long wanted = Math.round((double) estimatedBytes(file) / targetBytes);
     if (kind.syntax() == Syntax.PARQUET) {
       return Math.min(wanted, file.size() / NARROWEST_PARQUET_PIECE);
@@ -126,7 +146,7 @@ public final class TableFiles {
     return kind.compression() == Compression.NONE ? wanted : 1;
   }
 
-  private static void split(InputFile file, long pieces, List<Task> tasks) {
+  private void split(InputFile file, long pieces, List<Task> tasks) {
     byte[] payload = FileList.encode(List.of(file));
     long width = Math.ceilDiv(file.size(), pieces);
     long weight = Math.ceilDiv(estimatedBytes(file), pieces);
@@ -135,9 +155,9 @@ public final class TableFiles {
     }
   }
 
-  private static Task pack(List<InputFile> files) {
+  private Task pack(List<InputFile> files) {
     long size = files.stream().mapToLong(InputFile::size).sum();
-    long weight = files.stream().mapToLong(TableFiles::weight).sum();
+    long weight = files.stream().mapToLong(this::weight).sum();
     return new Task(0, Math.max(1, size), weight, FileList.encode(files));
   }
 }

@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a stage wants from a table's files.
  *
+ * @param location names the table in findings
  * @param needed the indexes in {@code declared} of the columns to read, in the order wanted. Other
  *     columns must be there, but their values are neither read nor checked.
  */
-public record TableFormat(Schema declared, int[] needed, TableOptions options)
+public record TableFormat(String location, Schema declared, int[] needed, TableOptions options)
     implements Serializable {
   /**
    * Starts or resumes a scan of {@code [position, end)}.

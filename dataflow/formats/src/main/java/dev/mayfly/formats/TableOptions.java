@@ -1,5 +1,8 @@
 package dev.mayfly.formats;
 
+import dev.mayfly.api.task.Catalog.HiddenFiles;
+import dev.mayfly.formats.file.FileKind.Compression;
+import dev.mayfly.formats.file.FileKind.Syntax;
 import java.io.Serializable;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -8,29 +11,49 @@ import org.jspecify.annotations.Nullable;
  * How a table's files are written, where their names and contents don't say. docs/files.md
  * describes each option.
  *
+ * @param format null to take it from each file's extension, as for {@code compression}
  * @param separator null to take it from each file's extension
  * @param quote null if quotes are ordinary characters
+ * @param trustsQuotes whether the user named the quote, so that no value is too odd to be quoted
  * @param nullText what an unquoted field says to mean null, besides nothing at all
  * @param encoding the canonical name of a charset
+ * @param zones the offset or region that each name of a time zone means, by the name in upper case
  * @param maxQuotedSize the most bytes in a quoted value that holds a line break. It bounds how far
  *     a split must look to learn whether it starts inside one.
  */
 public record TableOptions(
+    @Nullable Syntax format,
+    @Nullable Compression compression,
+    HiddenFiles hiddenFiles,
     boolean header,
     @Nullable Character separator,
     @Nullable Character quote,
+    boolean trustsQuotes,
+    @Nullable Character escape,
     int skipRows,
     @Nullable String nullText,
     String encoding,
     @Nullable String dateFormat,
     @Nullable String timestampFormat,
+    Map<String, String> zones,
     char decimalSeparator,
     @Nullable Character thousandsSeparator,
     boolean roundExcessDigits,
     boolean missingColumnsAreNull,
     boolean skipBlankLines,
-    int maxQuotedSize)
+    Treatment emptyRows,
+    Treatment repeatedHeaders,
+    int maxQuotedSize,
+    int maxBadRecords)
     implements Serializable {
+  /** What to do with a line that may or may not be a row. */
+  public enum Treatment {
+    /** Decide where the file makes it clear, and refuse elsewhere. */
+    AUTO,
+    SKIP,
+    DATA
+  }
+
   /** The most bytes in one line or record of a text file. */
   public static final int MAX_RECORD_SIZE = 16 << 20;
 
@@ -43,5 +66,10 @@ public record TableOptions(
    */
   public static TableOptions parse(Map<String, String> options) {
     return new OptionParser(options).parse();
+  }
+
+  /** Reads a list of time zones, such as {@code CST=-06:00,IST=Asia/Kolkata}. */
+  public static Map<String, String> parseZones(String list) {
+    return OptionParser.zones(list);
   }
 }

@@ -7,6 +7,7 @@ import com.github.luben.zstd.Zstd;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph.Task;
 import java.io.ByteArrayInputStream;
@@ -28,7 +29,9 @@ import java.util.zip.GZIPOutputStream;
 final class MemoryTable implements FileSource {
   final AtomicLong requestedBytes = new AtomicLong();
   private final Map<String, byte[]> files = new LinkedHashMap<>();
+  final List<Finding> findings = new ArrayList<>();
   private TableFormat format;
+  private List<Integer> checksums = List.of();
   private int drip = Integer.MAX_VALUE;
 
   MemoryTable(String columns, String... options) {
@@ -38,7 +41,7 @@ final class MemoryTable implements FileSource {
       pairs.put(options[index], options[index + 1]);
     }
     int[] all = IntStream.range(0, schema.size()).toArray();
-    format = new TableFormat(schema, all, TableOptions.parse(pairs));
+    format = new TableFormat("t", schema, all, TableOptions.parse(pairs));
   }
 
   MemoryTable with(String key, String text) {
@@ -51,7 +54,13 @@ final class MemoryTable implements FileSource {
   }
 
   MemoryTable needing(int... columns) {
-    format = new TableFormat(format.declared(), columns, format.options());
+    format = new TableFormat("t", format.declared(), columns, format.options());
+    return this;
+  }
+
+  /** Marks the files as the output of a job. */
+  MemoryTable published() {
+    checksums = List.of(0);
     return this;
   }
 
@@ -66,8 +75,8 @@ final class MemoryTable implements FileSource {
 
   TableFiles files() {
     List<InputFile> listed = new ArrayList<>();
-    files.forEach((key, bytes) -> listed.add(new InputFile(key, bytes.length, "etag")));
-    return TableFiles.of(listed);
+    files.forEach((key, bytes) -> listed.add(new InputFile(key, bytes.length, "etag", checksums)));
+    return TableFiles.of(listed, format.options());
   }
 
   long size() {
@@ -105,7 +114,10 @@ final class MemoryTable implements FileSource {
   }
 
   List<Row> rows(long start, long end) throws IOException {
-    return drain(open(start, end, null));
+    Scan scan = open(start, end, null);
+    List<Row> rows = drain(scan);
+    findings.addAll(scan.takeFindings());
+    return rows;
   }
 
   List<Row> rows(List<Task> tasks) throws IOException {
@@ -150,6 +162,7 @@ final class MemoryTable implements FileSource {
           collect(batch, rows);
         }
         state = save(scan);
+        findings.addAll(scan.takeFindings());
       }
       if (end - position > 1 && random.nextInt(3) == 0) {
         long cut = random.nextLong(position + 1, end);

@@ -73,7 +73,7 @@ class RoundTripTest {
   private static List<Row> readBack(OutputFormat format, String columns, List<Row> rows)
       throws IOException {
     byte[] file = MemoryTable.write(format, Schema.parse(columns), rows);
-    MemoryTable table = new MemoryTable(columns).with("a." + format.extension(), file);
+    MemoryTable table = new MemoryTable(columns).published().with("a." + format.extension(), file);
     return table.rowsUnderChurn(0, table.size(), 5000, new Random(1));
   }
 

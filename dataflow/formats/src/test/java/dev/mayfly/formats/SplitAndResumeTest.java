@@ -54,7 +54,14 @@ class SplitAndResumeTest {
   }
 
   private static MemoryTable tableOf(String text, int seed) {
-    return new MemoryTable(COLUMNS, "max_quoted_size", seed % 2 == 0 ? "22" : "65536")
+    return new MemoryTable(
+            COLUMNS,
+            "max_quoted_size",
+            seed % 2 == 0 ? "22" : "65536",
+            "quote",
+            "\"",
+            "empty_rows",
+            "data")
         .with("a.csv", text)
         .dripping(seed % 3 == 0 ? 1 : 700);
   }
@@ -84,7 +91,9 @@ class SplitAndResumeTest {
   @Test
   void aFileThatReadsValidlyFromInsideItsQuotes() throws IOException {
     MemoryTable table =
-        new MemoryTable(COLUMNS).with("a.csv", "a,b\n" + "\",\n\",\",\n\"\n".repeat(3000));
+        new MemoryTable(COLUMNS)
+            .published()
+            .with("a.csv", "a,b\n" + "\",\n\",\",\n\"\n".repeat(3000));
     assertThat(table.rows(table.files().tasks(101)))
         .hasSize(3000)
         .containsOnly(Row.of(",\n", ",\n"));
@@ -114,7 +123,7 @@ class SplitAndResumeTest {
   }
 
   private static MemoryTable mixed() throws IOException {
-    MemoryTable table = new MemoryTable(COLUMNS);
+    MemoryTable table = new MemoryTable(COLUMNS, "quote", "\"", "empty_rows", "data");
     return table
         .with("t/1.csv", "\ufeffb,A\r\n1,\"x\r\ny\"\r\n\r\n2,é\r\n3,\"\"")
         .with("t/2.csv", "")
@@ -204,9 +213,9 @@ class SplitAndResumeTest {
   @Test
   void aSplitOfAFileWithoutQuotesReadsLittleElse() throws IOException {
     MemoryTable table =
-        new MemoryTable(COLUMNS).with("a.csv", "a,b\n" + "1234,6789\n".repeat(300_000));
-    assertThat(table.rows(1_000_000, 2_000_000)).hasSize(100_000);
-    assertThat(table.requestedBytes.get()).isLessThan(1_003_000);
+        new MemoryTable(COLUMNS).with("a.csv", "a,b\n" + "1234,6789\n".repeat(400_000));
+    assertThat(table.rows(1_000_000, 3_000_000)).hasSize(200_000);
+    assertThat(table.requestedBytes.get()).isLessThan(2_003_000);
   }
 
   @Test

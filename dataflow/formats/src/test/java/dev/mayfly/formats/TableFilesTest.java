@@ -17,7 +17,9 @@ import org.junit.jupiter.api.Test;
 
 class TableFilesTest {
   private static TableFiles of(long size, String... keys) {
-    return TableFiles.of(Arrays.stream(keys).map(key -> new InputFile(key, size, "e")).toList());
+    return TableFiles.of(
+        Arrays.stream(keys).map(key -> new InputFile(key, size, "e")).toList(),
+        TableOptions.DEFAULT);
   }
 
   @Test

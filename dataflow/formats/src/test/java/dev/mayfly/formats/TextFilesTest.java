@@ -87,7 +87,7 @@ class TextFilesTest {
     assertRefused(csv("id,name\n1,\"a\nb"), "line 2", "never closes");
     assertRefused(csv("id,name\n1,\"a\"b\n"), "line 2", "followed by 'b'");
     assertRefused(csv("id,ID,name\n"), "line 1", "more than one column named id");
-    assertRefused(csv("id,name\n1,a\nid,name\n"), "line 3", "header");
+    assertRefused(csv("id,name\n1,a\nname,id\n"), "line 3", "header");
     assertRefused(csv("id,name\n1," + "x".repeat(17 << 20)), "line 2", "16 MiB");
   }
 
@@ -96,8 +96,14 @@ class TextFilesTest {
     String value = "x".repeat(1 << 20);
     assertThat(csv("id,name\n1,\"" + value + "\"").rowsCutAt(500))
         .containsExactly(Row.of(1, value));
+    String page = "a line, of text\n".repeat(50_000);
+    for (int cut : new int[] {10, 5000, 700_000}) {
+      assertThat(csv("id,name\n1,\"" + page + "\"\n2,\n").rowsCutAt(cut))
+          .containsExactly(Row.of(1, page), Row.of(2, null));
+    }
     String lines = "id,name\n1,\"\n" + value + "\"";
     assertRefused(csv(lines), "line 2", "max_quoted_size");
+    assertThat(csv(lines).published().rowsCutAt(10)).hasSize(1);
     assertThat(csv(lines, "max_quoted_size", "2000000").rowsCutAt(10))
         .containsExactly(Row.of(1, "\n" + value));
   }
@@ -105,7 +111,7 @@ class TextFilesTest {
   @Test
   void aBlankLineIsNullOnlyInAFileOfOneColumn() throws IOException {
     String text = "a\r\n\r\n\"\"\r\nx\r\n\r\n";
-    MemoryTable table = new MemoryTable("a VARCHAR").with("a.csv", text);
+    MemoryTable table = new MemoryTable("a VARCHAR", "empty_rows", "data").with("a.csv", text);
     Row nothing = Row.of((Object) null);
     for (int cut = 0; cut <= text.length(); cut++) {
       assertThat(table.rowsCutAt(cut)).containsExactly(nothing, Row.of(""), Row.of("x"), nothing);
@@ -139,7 +145,7 @@ class TextFilesTest {
   void malformedJson() {
     assertRefused(json("{}\n{\"id\":1"), "a.jsonl line 2", "not valid JSON");
     assertRefused(json("[{\"id\":1}]"), "line 1", "one whole object on each line");
-    assertRefused(json("{} {}"), "line 1", "goes on");
+    assertRefused(json("{} 1"), "line 1", "other than a JSON object");
     assertRefused(json("{\"id\":1,\"ID\":2}"), "more than one key named id");
     assertRefused(json("{\"id\":true}"), "column id", "'true'");
     assertRefused(json("{\"name\":\"\\ud83d\"}"), "line 1", "surrogate");

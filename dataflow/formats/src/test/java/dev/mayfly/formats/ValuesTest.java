@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A value is read exactly, or refused with the fix. */
 class ValuesTest {
   private static MemoryTable table(String type, String text, String options) {
-    String[] pairs = options == null ? new String[0] : options.split("[=&]", -1);
+    String[] pairs = options == null ? new String[0] : options.split("(?<!cst)=|&", -1);
     return new MemoryTable("v " + type, pairs).with("a.tsv", "v\n" + text + "\n");
   }
 
@@ -50,6 +50,14 @@ class ValuesTest {
           TIMESTAMP     | 2024-01-02 03:04:05 UTC      | 2024-01-02T03:04:05        |
           TIMESTAMP     | 2024-01-02 03:04:05.1234567  | 2024-01-02T03:04:05.123456 | excess_digits=round
           TIMESTAMP     | 1/2/2024 3:04 pm             | 2024-01-02T15:04           | timestamp_format=M/d/yyyy h:mm a
+          TIMESTAMP     | 2027-07-01 12 BST            | 2027-07-01T11:00           | timestamp_format=yyyy-MM-dd HH z
+          TIMESTAMP     | 2027-07-01 12 est            | 2027-07-01T17:00           | timestamp_format=yyyy-MM-dd HH z
+          TIMESTAMP     | 2027-01-04 12 AEST           | 2027-01-04T02:00           | timestamp_format=yyyy-MM-dd HH zzz
+          TIMESTAMP     | Jul 1 12 MST 2027            | 2027-07-01T19:00           | timestamp_format=MMM d HH z yyyy
+          TIMESTAMP     | 2027-07-01 12 UTC            | 2027-07-01T12:00           | timestamp_format=yyyy-MM-dd HH z
+          TIMESTAMP     | 2027-07-01 12 GMT+02:00      | 2027-07-01T10:00           | timestamp_format=yyyy-MM-dd HH z
+          TIMESTAMP     | 2027-07-01 12 Europe/London  | 2027-07-01T11:00           | timestamp_format=yyyy-MM-dd HH VV
+          TIMESTAMP     | 2027-07-01 12 CST            | 2027-07-01T04:00           | timestamp_format=yyyy-MM-dd HH z&time_zones=cst=+08:00
           """)
   void reads(String type, String text, String expected, String options) throws IOException {
     assertThat(table(type, text, options).rows().getFirst().get(0)).hasToString(expected);
@@ -84,6 +92,8 @@ class ValuesTest {
           TIMESTAMP    | 2024-01-02 03:04:05.12345x  | timestamp_format    |
           TIMESTAMP    | 2024-01-02 03:04:05.1234567 | excess_digits       |
           TIMESTAMP    | 2024-01-02 03:04            | timestamp_format    | timestamp_format=yyyy-MM-dd hh:mm
+          TIMESTAMP    | 2027-07-01 12 CST           | time_zones          | timestamp_format=yyyy-MM-dd HH z
+          TIMESTAMP    | 2027-07-01 12 IST           | time_zones          | timestamp_format=yyyy-MM-dd HH z
           """)
   void refuses(String type, String text, String advice, String options) {
     TextFilesTest.assertRefused(

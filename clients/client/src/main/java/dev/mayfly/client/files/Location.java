@@ -1,7 +1,8 @@
 package dev.mayfly.client.files;
 
+import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.storage.ObjectInfo;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
 /**
  * One reading of a location: which keys it matches, and which of those are data.
@@ -9,10 +10,6 @@ import java.util.regex.Pattern;
  * @param spelled what every match starts with. The user typed it, so nothing in it is hidden.
  */
 record Location(String spelled, Predicate<String> matches) {
-  /** A name that starts with {@code .} or {@code _}, but not a partition such as {@code _day=3}. */
-  private static final Pattern HIDDEN =
-      Pattern.compile("(?<![^/])(\\.|_(?![^/]*=))|_\\$folder\\$$");
-
   /** The key of that name, or the contents of the folder. */
   static Location literal(String name) {
     String folder = name.endsWith("/") ? name : name + "/";
@@ -26,6 +23,15 @@ record Location(String spelled, Predicate<String> matches) {
 
   /** Whether a file with this key would be part of the table. */
   boolean takes(String key) {
-    return matches.test(key) && !HIDDEN.matcher(key).find(spelled.length());
+    return matches.test(key) && !HiddenNames.isHidden(key, spelled.length());
+  }
+
+  /** Whether it matches a file that is hidden, but is no marker and may be meant as data. */
+  boolean doubts(ObjectInfo file) {
+    return matches.test(file.key())
+        && !takes(file.key())
+        && file.size() > 0
+        && HiddenNames.mayHoldRows(file.key(), spelled.length())
+        && ManifestKey.parse(file.key()).isEmpty();
   }
 }

@@ -88,6 +88,11 @@ public final class StoreCatalog implements Catalog {
 
   @Override
   public List<InputFile> resolve(String location) throws IOException {
+    return resolve(location, HiddenFiles.AUTO);
+  }
+
+  @Override
+  public List<InputFile> resolve(String location, HiddenFiles hidden) throws IOException {
     String name = location.replaceFirst("^/+", "");
     if (name.isEmpty()) {
       throw new BadInputException("an input's location cannot be empty; '**' names every file");
@@ -95,17 +100,30 @@ public final class StoreCatalog implements Catalog {
     List<ObjectInfo> listed = literally(name);
     boolean isGlob = listed.isEmpty() && Glob.isGlob(name);
     Location place = isGlob ? Location.glob(name) : Location.literal(name);
-    if (isGlob) {
-      listed =
-          files(place.spelled()).stream().filter(file -> place.matches().test(file.key())).toList();
-    }
+    List<ObjectInfo> nearby = isGlob ? files(place.spelled()) : listed;
+    listed = nearby.stream().filter(file -> place.matches().test(file.key())).toList();
     if (listed.isEmpty()) {
       if (output.isPresent() && place.takes(nextManifest(output.get()))) {
         versionsRead.add(0L);
       }
       throw new BadInputException("there are no input files at '" + location + "'" + hint(name));
     }
-    List<ObjectInfo> found = listed.stream().filter(file -> place.takes(file.key())).toList();
+    List<ObjectInfo> found =
+        listed.stream()
+            .filter(
+                file ->
+                    place.takes(file.key()) || (hidden == HiddenFiles.DATA && place.doubts(file)))
+            .toList();
+    // One file that is named in full is just that file, whatever lies around it.
+    if (!listed.getFirst().key().equals(name)) {
+      ManagedTables.refuse(store, place.spelled(), nearby, found);
+    }
+    Optional<ObjectInfo> doubtful = listed.stream().filter(place::doubts).findFirst();
+    if (hidden == HiddenFiles.AUTO && doubtful.isPresent()) {
+      throw new BadInputException(
+          "%s may hold rows, but a name that starts with _ or . is hidden; set the table option hidden_files = 'data' to read such files, or 'skip' to leave them out"
+              .formatted(doubtful.get().key()));
+    }
     if (found.isEmpty()) {
       throw new BadInputException(
           "'%s' has only markers and hidden files, such as %s; names that start with _ or . are not data"
@@ -225,7 +243,12 @@ public final class StoreCatalog implements Catalog {
                 .filter(object -> object.size() == file.size())
                 .map(
                     object ->
-                        new InputFile(object.key(), object.size(), object.etag(), checksums(file)))
+                        new InputFile(
+                            object.key(),
+                            object.size(),
+                            object.etag(),
+                            checksums(file),
+                            manifest.path()))
                 .orElseThrow(
                     () ->
                         new BadInputException(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.Catalog.HiddenFiles;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FilesTest {
   private final MemoryStore store = new MemoryStore();
@@ -131,6 +133,36 @@ class FilesTest {
     assertThat(catalog.versionRead()).hasValue(2L);
     catalog.resolve(first.key().toString());
     assertThat(catalog.versionRead()).hasValue(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"in/_2027-01-04.csv", "in/_old/a.parquet", "in/.a.csv", "in/_20270104"})
+  void aHiddenFileThatMayHoldRowsNeedsAChoice(String key) throws IOException {
+    put("in/b.csv", "in/._b.csv", "in/_manifest.json", "in/_committed_12", "in/.git/a.json", key);
+    assertThatThrownBy(() -> resolve("in")).hasMessageContainingAll(key, "hidden_files");
+    StoreCatalog catalog = new StoreCatalog(store, 1);
+    assertThat(catalog.resolve("in", HiddenFiles.SKIP))
+        .map(InputFile::key)
+        .containsExactly("in/b.csv");
+    assertThat(catalog.resolve("in", HiddenFiles.DATA))
+        .map(InputFile::key)
+        .containsExactly(key, "in/b.csv");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_delta_log/0.json, Delta",
+    ".hoodie/hoodie.properties, Hudi",
+    "_spark_metadata/0, Spark",
+    "metadata/v1.metadata.json, Iceberg"
+  })
+  void aTableWithALogIsRefusedFromAboveAndBelow(String log, String kind) throws IOException {
+    put("lake/t/data/d=1/a.parquet", "lake/t/" + log, "lake/plain/a.parquet");
+    for (String location : List.of("lake", "lake/t/", "lake/t/data/d=1", "lake/t/**/*.parquet")) {
+      assertThatThrownBy(() -> resolve(location)).hasMessageContainingAll("'lake/t/'", kind);
+    }
+    assertThat(resolve("lake/{plain,other}")).hasSize(1);
+    assertThat(resolve("lake/t/data/d=1/a.parquet")).hasSize(1);
   }
 
   @Test

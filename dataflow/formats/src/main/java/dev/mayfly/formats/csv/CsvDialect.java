@@ -1,5 +1,6 @@
 package dev.mayfly.formats.csv;
 
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Syntax;
@@ -8,25 +9,29 @@ import dev.mayfly.formats.file.FileKind.Syntax;
  * The punctuation of one file.
  *
  * @param quote {@link #NO_QUOTE} if quotes are ordinary characters
+ * @param escape what may precede a quote inside a value, besides another quote
  * @param spaced whether spaces before a value are layout, as in {@code a, b, c}
  */
-record CsvDialect(byte separator, int quote, int maxQuotedSize, boolean spaced) {
+record CsvDialect(byte separator, int quote, int escape, int maxQuotedSize, boolean spaced) {
   /** Equal to no byte. */
   static final int NO_QUOTE = 256;
 
-  static CsvDialect of(String key, TableOptions options) {
+  static CsvDialect of(InputFile file, TableOptions options) {
     Character separator = options.separator();
     Character quote = options.quote();
-    char usual = FileKind.of(key).syntax() == Syntax.TSV ? '\t' : ',';
+    Character escape = options.escape();
+    char usual = FileKind.of(file.key(), options).syntax() == Syntax.TSV ? '\t' : ',';
+    int quoteByte = quote == null ? NO_QUOTE : quote.charValue();
     return new CsvDialect(
         (byte) (separator == null ? usual : separator.charValue()),
-        quote == null ? NO_QUOTE : quote.charValue(),
-        options.maxQuotedSize(),
+        quoteByte,
+        escape == null ? quoteByte : escape.charValue(),
+        file.isPublished() ? TableOptions.MAX_RECORD_SIZE : options.maxQuotedSize(),
         false);
   }
 
   CsvDialect withSpaces() {
-    return new CsvDialect(separator, quote, maxQuotedSize, true);
+    return new CsvDialect(separator, quote, escape, maxQuotedSize, true);
   }
 
   /** Returns where the value starts in a field that starts at an index. */
@@ -36,6 +41,23 @@ record CsvDialect(byte separator, int quote, int maxQuotedSize, boolean spaced) 
       index++;
     }
     return index;
+  }
+
+  /** Whether, inside quotes, the byte at an index and the next one stand for only the next. */
+  boolean escapes(byte[] bytes, int index) {
+    byte next = bytes[index + 1];
+    return bytes[index] == quote
+        ? next == quote
+        : bytes[index] == escape && (next == quote || next == escape);
+  }
+
+  /** Copies the value of the quoted field {@code [from, to)}, and returns its length. */
+  int unquote(byte[] bytes, int from, int to, byte[] into) {
+    int length = 0;
+    for (int index = from + 1; index < to - 1; index++) {
+      into[length++] = bytes[escapes(bytes, index) ? ++index : index];
+    }
+    return length;
   }
 
   boolean endsField(byte b) {

@@ -5,140 +5,87 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.TableFormat;
+import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.TableOptions.Treatment;
 import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.file.FileRange;
+import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
 import dev.mayfly.formats.text.TextReader;
 import dev.mayfly.formats.value.BadValueException;
-import dev.mayfly.formats.value.Utf8;
 import dev.mayfly.formats.value.ValueParser;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV and TSV in two passes over each batch: cut it into fields, then fill each column. */
 public final class CsvReader extends TextReader {
-  private static final int MOST_COLUMNS = 20_000;
   private static final int MOST_CUTS = 1 << 16;
-  private static final char[] OTHER_SEPARATORS = {',', ';', '\t', '|'};
 
+  private final TableOptions options;
   private final ValueParser[] parsers;
   private final byte[] nullText;
+
+  /** Mayfly wrote the file, so every record is a row, however odd it looks. */
+  private final boolean published;
+
+  private final BitSet badRows = new BitSet();
+  private CsvHeader header;
   private CsvDialect dialect;
   private CsvTokenizer tokenizer;
+  private FalseRows falseRows;
+  private @Nullable StrayQuotes strayQuotes;
   private @Nullable RecordFinder finder;
 
   /** The number of fields in every record. */
   private int width;
 
-  /** The field of each needed column. */
-  private int[] fields;
-
   /** For each row of the batch, {@code width + 1} indexes as {@link CsvTokenizer#read} sets. */
   private int[] cuts = {};
 
-  private byte[] unescaped = {};
+  private byte[] unquoted = {};
 
-  private CsvReader(FileRange range, TableFormat format) {
-    super(range, format);
-    this.dialect = CsvDialect.of(range.file().key(), format.options());
-    this.tokenizer = new CsvTokenizer(file, dialect);
+  private CsvReader(FileRange range, TableFormat format, Findings findings) {
+    super(range, format, findings);
+    this.options = format.options();
     this.parsers = ValueParser.forNeeded(format, false);
-    String nulls = format.options().nullText();
-    this.nullText = nulls == null ? new byte[0] : nulls.getBytes(UTF_8);
-    this.width = format.declared().size();
-    this.fields = format.needed();
+    this.nullText = options.nullText() == null ? new byte[0] : options.nullText().getBytes(UTF_8);
+    this.published = range.file().isPublished();
+    use(CsvHeader.declared(CsvDialect.of(range.file(), options), format.declared()));
   }
 
-  public static RowReader open(FileRange range, TableFormat format) {
-    return new CsvReader(range, format);
+  public static RowReader open(FileRange range, TableFormat format, Findings findings) {
+    return new CsvReader(range, format, findings);
+  }
+
+  private void use(CsvHeader found) {
+    header = found;
+    dialect = found.dialect();
+    width = found.names().size();
+    tokenizer = new CsvTokenizer(dialect);
+    falseRows = new FalseRows(found.names(), dialect);
   }
 
   @Override
   protected void readHead() {
     int skipped = 0;
-    while (skipped < format.options().skipRows() && window.skipLine()) {
+    while (skipped < options.skipRows() && window.skipLine()) {
       skipped++;
     }
-    if (!format.options().header()) {
-      return;
+    if (options.header()) {
+      use(CsvHeader.read(file, window, dialect, format));
+    } else if (width == 0) {
+      throw file.error(0, "folders give every column of the table. Declare the file's own too.");
     }
-    int room = 256;
-    cuts = new int[room + 1];
-    while (true) {
-      int start = window.position();
-      int count = tokenizer.read(window, cuts, 0, room);
-      if (count == 0 && !refill()) {
-        return;
-      } else if (count > MOST_COLUMNS) {
-        throw file.error(window.offsetOf(start), "has more than " + MOST_COLUMNS + " columns.");
-      } else if (count > room) {
-        room = count;
-        cuts = new int[room + 1];
-        window.moveTo(start);
-      } else if (!dialect.spaced() && isSpacedHeader(count)) {
-        dialect = dialect.withSpaces();
-        tokenizer = new CsvTokenizer(file, dialect);
-        window.moveTo(start);
-      } else if (count > 1 || (count == 1 && !window.isBlank(start, cuts[1]))) {
-        matchHeader(count);
-        return;
-      }
-    }
-  }
-
-  /** A header with a space after every separator shows that the file is typed that way. */
-  private boolean isSpacedHeader(int count) {
-    for (int field = 1; field < count; field++) {
-      if (window.bytes()[cuts[field] + 1] != ' ') {
-        return false;
-      }
-    }
-    return count > 1 && dialect.separator() != ' ';
-  }
-
-  private void matchHeader(int count) {
-    byte[] bytes = window.bytes();
-    List<String> names = new ArrayList<>();
-    for (int field = 0; field < count; field++) {
-      int from = dialect.valueStart(bytes, cuts[field] + 1);
-      int to = cuts[field + 1];
-      names.add(
-          bytes[from] == dialect.quote()
-              ? new String(unescaped(to - from), 0, unescape(from, to), UTF_8)
-              : new String(bytes, from, to - from, UTF_8));
-    }
-    String advice =
-        Utf8.isValid(bytes, cuts[0] + 1, cuts[count]) && !names.getFirst().contains("\0")
-            ? separatorAdvice(cuts[0] + 1)
-                + " If this line is a title, set the table option skip_rows. If it is data, set"
-                + " header = 'false'."
-            : " The line is not UTF-8. Set the table option encoding.";
-    long offset = window.offsetOf(cuts[0] + 1);
-    width = count;
-    fields = ColumnNames.match(names, format, advice, problem -> file.error(offset, problem));
-  }
-
-  private String separatorAdvice(int start) {
-    String line = new String(window.bytes(), start, window.lineEnd(start) - start, UTF_8);
-    for (char other : OTHER_SEPARATORS) {
-      if (other != dialect.separator() && line.indexOf(other) >= 0) {
-        String shown = ColumnNames.quote(String.valueOf(other));
-        return " If "
-            + shown
-            + " separates the fields, set the table option separator = "
-            + shown
-            + ".";
-      }
-    }
-    return "";
   }
 
   @Override
   protected boolean findRecord(long firstRecord) throws IOException {
     if (finder == null) {
+      if (!window.skipLine() || window.offset() >= end) {
+        return true;
+      }
       finder = new RecordFinder(file, dialect, window, firstRecord, end);
     }
     try {
@@ -149,83 +96,186 @@ public final class CsvReader extends TextReader {
   }
 
   @Override
-  protected boolean refill() {
-    return tokenizer.refill(window);
-  }
-
-  @Override
   protected void readRows(Batch batch, int maxRows) {
-    int rows = cut(maxRows);
-    for (int column = 0; column < fields.length; column++) {
-      fill(batch.column(column), column, rows);
+    int rows = window.position() == window.limit() ? 0 : cut(maxRows);
+    int[] needed = format.needed();
+    for (int column = 0; column < needed.length; column++) {
+      fill(batch.column(column), parsers[column], header.fields()[needed[column]], rows);
     }
     batch.setSize(rows);
+    if (!badRows.isEmpty()) {
+      drop(batch, badRows);
+      badRows.clear();
+    }
   }
 
   private int cut(int maxRows) {
     int stride = width + 1;
     int mostRows = Math.min(maxRows, MOST_CUTS / stride);
-    int room = stride * Math.min(mostRows, 1 + (window.limit() - window.position()) / width);
-    if (cuts.length < room + stride) {
-      cuts = new int[room + stride];
+    int room = stride * Math.min(mostRows, 1 + window.limit() - window.position());
+    if (cuts.length < room) {
+      cuts = new int[room];
     }
-    // In a file of one column, a blank line is how a null is written.
-    boolean skipsBlankLines = width > 1 || format.options().skipBlankLines();
     int rows = 0;
     while (rows < mostRows && window.offset() < end) {
       int start = window.position();
-      int count = tokenizer.read(window, cuts, rows * stride, width);
+      int at = rows * stride;
+      int count = tokenizer.read(window, cuts, at, width);
       if (count == 0) {
         break;
       }
-      if (count == 1 && skipsBlankLines && window.isBlank(start, cuts[rows * stride + 1])) {
-        continue;
+      if (count == width
+          && cuts[at + width] > start
+          && !tokenizer.spansLines()
+          && falseRows.judge(window.bytes(), cuts, at, width) == FalseRows.Kind.ROW) {
+        noteRow(rows++, start);
+      } else if (width == 1 && window.position() == window.limit() && !window.ended()) {
+        // It matters whether this is the last line.
+        window.moveTo(start);
+        break;
+      } else if (isRow(start, at, count)) {
+        noteRow(rows++, start);
       }
-      if (count != width) {
-        throw wrongWidth(start, count);
-      }
-      noteRow(rows++, start);
     }
     return rows;
   }
 
-  private RuntimeException wrongWidth(int start, int count) {
-    boolean header = format.options().header();
-    String line = new String(window.bytes(), start, window.lineEnd(start) - start, UTF_8);
-    return file.error(
-        window.offsetOf(start),
-        "%s has %d field%s, but the %s has %d.%s%s"
-            .formatted(
-                ColumnNames.quote(line),
-                count,
-                count == 1 ? "" : "s",
-                header ? "header" : "table",
-                width,
-                count > width ? " A value that holds the separator must be in quotes." : "",
-                header || count > width
-                    ? ""
-                    : separatorAdvice(start) + " For a title, set the table option skip_rows."));
+  /** Decides about any record that is out of the ordinary. */
+  private boolean isRow(int start, int at, int count) {
+    if (count == CsvTokenizer.MALFORMED) {
+      return reject(start, tokenizer.problem());
+    }
+    if (count == 1 && window.isBlank(start, cuts[at + 1])) {
+      // In a file of one column, a blank line is how a null is written.
+      boolean last = window.position() == window.limit();
+      return width == 1 && !options.skipBlankLines() && (!last || isEmptyRowData(start));
+    }
+    if (count != width && !mayLackLastFields(count)) {
+      return rejectEachLine(start, wrongWidth(start, count));
+    }
+    for (int field = count; field < width; field++) {
+      cuts[at + field + 1] = cuts[at + field] + 1;
+    }
+    if (tokenizer.spansLines() && !published && !options.trustsQuotes()) {
+      refuseStrayQuotes(start, at, count);
+    }
+    return switch (falseRows.judge(window.bytes(), cuts, at, count)) {
+      case ROW -> true;
+      case EMPTY -> isEmptyRowData(start);
+      case SAME_HEADER -> isHeaderData(start, true);
+      case OTHER_HEADER -> isHeaderData(start, false);
+    };
   }
 
-  private void fill(Vector vector, int column, int rows) {
-    int field = fields[column];
-    if (field == ColumnNames.MISSING) {
-      for (int row = 0; row < rows; row++) {
-        vector.appendNull();
-      }
-      return;
+  private boolean mayLackLastFields(int count) {
+    // One field of several is far more likely a wrong separator or a title.
+    return !options.header()
+        && options.missingColumnsAreNull()
+        && count < width
+        && (count > 1 || width == 2);
+  }
+
+  private boolean isEmptyRowData(int start) {
+    if (options.emptyRows() != Treatment.AUTO || published) {
+      return options.emptyRows() != Treatment.SKIP;
     }
-    ValueParser parser = parsers[column];
+    return !options.skipBlankLines()
+        && reject(
+            start,
+            "the row is empty. Set the table option empty_rows = 'skip' to leave such rows out, or"
+                + " 'data' to read them as nulls.");
+  }
+
+  private boolean isHeaderData(int start, boolean same) {
+    if (published || options.repeatedHeaders() == Treatment.DATA) {
+      return true;
+    }
+    boolean certain = options.header() && width > 1;
+    if (same && (certain || options.repeatedHeaders() == Treatment.SKIP)) {
+      return false;
+    }
+    // This is never set aside, since the rows after another header would be misread.
+    throw file.error(
+        window.offsetOf(start),
+        ColumnNames.quote(window.line(start))
+            + (same
+                ? " seems to be a header. Set the table option repeated_headers = 'skip' to leave"
+                      + " such lines out, or 'data' to read them."
+                : " seems to be a header with other columns, or in another order. Store its rows as"
+                      + " a file of their own, or if it is a row, set the table option"
+                      + " repeated_headers = 'data'."));
+  }
+
+  private void refuseStrayQuotes(int start, int at, int count) {
+    if (strayQuotes == null) {
+      strayQuotes = new StrayQuotes(dialect, format, header.fields());
+    }
+    if (strayQuotes.swallowRows(window.bytes(), cuts, at, count)) {
+      throw file.error(
+          window.offsetOf(start),
+          "a quoted value runs over lines that each look like a row.%s If it is one value, set quote = '%c'."
+              .formatted(CsvTokenizer.QUOTING_ADVICE, (char) dialect.quote()));
+    }
+  }
+
+  /** Any of a bad record's lines may have been meant as a row, so each one counts. */
+  private boolean rejectEachLine(int start, String problem) {
+    reject(start, problem);
+    int line = window.afterLineBreak(window.lineEnd(start));
+    for (; line < window.position(); line = window.afterLineBreak(window.lineEnd(line))) {
+      reject(line, "the line is inside the quotes of a bad record.");
+    }
+    return false;
+  }
+
+  private String wrongWidth(int start, int count) {
+    String advice = "";
+    if (count > width) {
+      advice = " A value that holds the separator must be in quotes.";
+      advice += options.header() ? "" : " Declare a column for every field.";
+    } else if (!options.header()) {
+      advice =
+          CsvHeader.separatorAdvice(window, start, dialect)
+              + " For a title, set the table option skip_rows. If older lines lack the last"
+              + " fields, set missing_columns = 'null'.";
+    }
+    return "%s has %d field%s, but the %s has %d.%s"
+        .formatted(
+            ColumnNames.quote(window.line(start)),
+            count,
+            count == 1 ? "" : "s",
+            options.header() ? "header" : "table",
+            width,
+            advice);
+  }
+
+  private void fill(Vector vector, ValueParser parser, int field, int rows) {
+    vector.reserve(rows);
+    while (vector.size() < rows) {
+      if (field == ColumnNames.MISSING) {
+        vector.appendNull();
+      } else {
+        fillUntilBadValue(vector, parser, field, rows);
+      }
+    }
+  }
+
+  private void fillUntilBadValue(Vector vector, ValueParser parser, int field, int rows) {
     byte[] bytes = window.bytes();
     int stride = width + 1;
-    vector.reserve(rows);
-    int at = field;
+    int at = vector.size() * stride + field;
     try {
       for (int stop = rows * stride; at < stop; at += stride) {
         append(bytes, dialect.valueStart(bytes, cuts[at] + 1), cuts[at + 1], parser, vector);
       }
     } catch (BadValueException e) {
-      throw file.error(window.offsetOf(cuts[at] + 1), e.getMessage());
+      int row = at / stride;
+      if (!badRows.get(row)) {
+        reject(cuts[row * stride] + 1, e.getMessage());
+        badRows.set(row);
+      }
+      vector.resize(row);
+      vector.appendNull();
     }
   }
 
@@ -237,29 +287,15 @@ public final class CsvReader extends TextReader {
     } else if (!vector.isText() && isNullText(bytes, from + 1, to - 1)) {
       vector.appendNull();
     } else {
-      parser.append(unescaped(to - from), 0, unescape(from, to), vector);
+      if (unquoted.length < to - from) {
+        unquoted = new byte[2 * (to - from)];
+      }
+      parser.append(unquoted, 0, dialect.unquote(bytes, from, to, unquoted), vector);
     }
   }
 
   private boolean isNullText(byte[] bytes, int from, int to) {
     return to - from == nullText.length
         && Arrays.equals(bytes, from, to, nullText, 0, nullText.length);
-  }
-
-  private byte[] unescaped(int capacity) {
-    if (unescaped.length < capacity) {
-      unescaped = new byte[2 * capacity];
-    }
-    return unescaped;
-  }
-
-  /** Copies a quoted field's value to {@link #unescaped}, and returns its length. */
-  private int unescape(int from, int to) {
-    byte[] bytes = window.bytes();
-    int length = 0;
-    for (int index = from + 1; index < to - 1; index += bytes[index] == dialect.quote() ? 2 : 1) {
-      unescaped[length++] = bytes[index];
-    }
-    return length;
   }
 }

@@ -1,6 +1,5 @@
 package dev.mayfly.formats.csv;
 
-import dev.mayfly.formats.text.TextFile;
 import dev.mayfly.formats.text.TextWindow;
 import dev.mayfly.formats.value.Words;
 
@@ -8,24 +7,31 @@ import dev.mayfly.formats.value.Words;
  * Finds the fields of a record without copying or decoding them.
  *
  * <p>A quote opens a value only at the start of a field. Inside, two quotes stand for one, and the
- * closing quote must end the field. {@link QuoteStates} must accept whatever this accepts.
+ * closing quote must end the field. A record that breaks these rules ends with its first line.
  */
 final class CsvTokenizer {
-  private static final String QUOTING_ADVICE =
+  /** What {@link #read} returns for a record with bad quotes. */
+  static final int MALFORMED = -1;
+
+  static final String QUOTING_ADVICE =
       " If quotes are ordinary characters in this file, set the table option quote = 'none'.";
 
-  private final TextFile file;
   private final CsvDialect dialect;
   private final byte separator;
   private final long separators;
   private final int quote;
+  private final long quotes;
+  private final long escapes;
+  private boolean spansLines;
+  private String problem = "";
 
-  CsvTokenizer(TextFile file, CsvDialect dialect) {
-    this.file = file;
+  CsvTokenizer(CsvDialect dialect) {
     this.dialect = dialect;
     this.separator = dialect.separator();
     this.separators = Words.ONES * separator;
     this.quote = dialect.quote();
+    this.quotes = Words.ONES * quote;
+    this.escapes = Words.ONES * dialect.escape();
   }
 
   /**
@@ -33,7 +39,8 @@ final class CsvTokenizer {
    * strictly between {@code cuts[at + f]} and {@code cuts[at + f + 1]}, quotes included. Only the
    * first {@code room} fields are noted.
    *
-   * @return the number of fields, or zero if the record is not all in the window
+   * @return the number of fields, {@link #MALFORMED}, or zero if the record is not all in the
+   *     window
    */
   int read(TextWindow window, int[] cuts, int at, int room) {
     byte[] bytes = window.bytes();
@@ -41,33 +48,39 @@ final class CsvTokenizer {
     int end = start - 1;
     int fields = 0;
     cuts[at] = end;
+    spansLines = false;
     do {
       end = dialect.valueStart(bytes, end + 1);
-      end = bytes[end] == quote ? quotedEnd(window, end) : plainEnd(bytes, end);
+      if (bytes[end] != quote) {
+        end = plainEnd(bytes, end);
+      } else if ((end = quotedEnd(window, end)) == MALFORMED) {
+        return pass(window, window.lineEnd(start), MALFORMED);
+      }
       if (++fields <= room) {
         cuts[at + fields] = end;
       }
     } while (bytes[end] == separator);
+    return pass(window, end, fields);
+  }
+
+  private static int pass(TextWindow window, int end, int result) {
     int next = window.afterLineBreak(end);
     if (next < 0) {
       return 0;
     }
-    window.checkRecordSize(start, end);
+    window.checkRecordSize(window.position(), end);
     window.moveTo(next);
-    return fields;
+    return result;
   }
 
-  /** Fills the window after {@link #read} gave zero, or returns false at the end of the file. */
-  boolean refill(TextWindow window) {
-    if (window.fill()) {
-      return true;
-    }
-    if (window.position() < window.limit()) {
-      throw file.error(
-          window.offset(),
-          "a quote opens and never closes, so the file may be cut off." + QUOTING_ADVICE);
-    }
-    return false;
+  /** Whether a value of the last record holds a line break. */
+  boolean spansLines() {
+    return spansLines;
+  }
+
+  /** What is wrong with the last record, if it was malformed. */
+  String problem() {
+    return problem + QUOTING_ADVICE;
   }
 
   // Tests eight bytes at once for the separator and for control characters up to CR. Borrows can
@@ -92,31 +105,64 @@ final class CsvTokenizer {
     }
   }
 
+  /**
+   * From inside a value, returns the index of the quote that closes it. A result of {@code stop} or
+   * more says where to go on looking. The byte at {@code stop} must be in the window, or its limit.
+   */
+  int closingQuote(byte[] bytes, int from, int stop) {
+    int index = from;
+    while (index < stop) {
+      long word = Words.at(bytes, index);
+      long marks = ((word ^ quotes) - Words.ONES) | ((word ^ escapes) - Words.ONES);
+      long found = (marks | (word - Words.ONES * ('\r' + 1))) & ~word & Words.HIGH_BITS;
+      index += Long.numberOfTrailingZeros(found) >>> 3;
+      if (index >= stop) {
+        return stop;
+      } else if (found == 0) {
+        continue;
+      } else if (dialect.escapes(bytes, index)) {
+        index++;
+      } else if (bytes[index] == quote) {
+        return index;
+      }
+      spansLines |= CsvDialect.isLineBreak(bytes[index++]);
+    }
+    return index;
+  }
+
   /** Returns the index after the closing quote, or the limit if that is not in the window. */
   private int quotedEnd(TextWindow window, int start) {
     byte[] bytes = window.bytes();
     int limit = window.limit();
-    int index = start + 1;
-    while (index < limit && (bytes[index] != quote || bytes[index + 1] == quote)) {
-      index += bytes[index] == quote ? 2 : 1;
-    }
+    int index = closingQuote(bytes, start + 1, limit);
     if (index - start > dialect.maxQuotedSize() && window.lineEnd(start) < index) {
-      throw file.error(
-          window.offsetOf(start),
+      return malformed(
           "a quoted value runs over several lines and more than "
               + dialect.maxQuotedSize()
-              + " bytes. Close its quote, or raise the table option max_quoted_size."
-              + QUOTING_ADVICE);
+              + " bytes. Close its quote, or raise the table option max_quoted_size.");
     }
     if (index >= limit) {
-      return limit;
+      return window.ended()
+          ? malformed("a quote opens and never closes, so the file may be cut off.")
+          : limit;
     }
-    if (!dialect.endsField(bytes[index + 1])) {
-      throw file.error(
-          window.offsetOf(start),
-          "a quoted value is followed by '%c' instead of the separator '%c'. Write a quote inside a value twice, or set the table option separator (or skip_rows, for a title).%s"
-              .formatted((char) (bytes[index + 1] & 0xff), (char) separator, QUOTING_ADVICE));
-    }
-    return index + 1;
+    return dialect.endsField(bytes[index + 1]) ? index + 1 : followedBy(bytes, index);
+  }
+
+  private int followedBy(byte[] bytes, int closing) {
+    return malformed(
+        "a quoted value is followed by '%c' instead of the separator '%c'. %s"
+            .formatted(
+                (char) (bytes[closing + 1] & 0xff),
+                (char) separator,
+                bytes[closing - 1] == '\\'
+                    ? "For \\\" inside a value, set the table option escape = '\\'."
+                    : "Write a quote inside a value twice, or set the table option separator (or"
+                          + " skip_rows, for a title)."));
+  }
+
+  private int malformed(String what) {
+    problem = what;
+    return MALFORMED;
   }
 }

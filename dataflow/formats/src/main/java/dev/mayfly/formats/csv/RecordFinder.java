@@ -3,25 +3,20 @@ package dev.mayfly.formats.csv;
 import dev.mayfly.formats.text.TextFile;
 import dev.mayfly.formats.text.TextWindow;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the first record at or after a line start, without guessing whether that line is part of a
- * quoted value. It tries three ways, the cheapest first:
+ * quoted value.
  *
- * <ol>
- *   <li>Look ahead, through bytes that the task needs anyway, for proof that it is not.
- *   <li>Follow every possible state from ever further back, until only one is left.
- *   <li>Tokenize from the file's first record.
- * </ol>
- *
- * <p>The first two rule out only readings under which a record that starts <em>before</em> the
- * answer is malformed. So they can be wrong only about a malformed file, and then the task that
- * owns the first bad record has a true start and fails the job.
+ * <p>A line surely starts a record if no value can close after it, or none can have opened before
+ * it. That nearly always holds for the line itself, as the bytes that the task needs anyway show.
+ * If not, this looks for such a line from ever further back, and tokenizes from there. It passes
+ * bad quotes just as the reader does, so the answer is the same for a malformed file too.
  */
 final class RecordFinder {
   private static final int FIRST_LOOK_BACK = 2 << 10;
   private static final int STEP_BYTES = 1 << 20;
+  private static final long NEVER = -1;
 
   private final TextFile file;
   private final CsvDialect dialect;
@@ -30,9 +25,13 @@ final class RecordFinder {
   private final long line;
   private final long expectedEnd;
   private long lookBack;
+  private boolean atRecord;
 
-  /** Null while tokenizing from the first record. */
-  private @Nullable QuoteStates states;
+  /** No line up to here is worth another look ahead, since a value could close here. */
+  private long possibleClose = NEVER;
+
+  /** The latest offset at which a value can have opened. */
+  private long possibleOpen;
 
   private TextWindow window;
 
@@ -41,11 +40,13 @@ final class RecordFinder {
       TextFile file, CsvDialect dialect, TextWindow window, long firstRecord, long expectedEnd) {
     this.file = file;
     this.dialect = dialect;
-    this.tokenizer = new CsvTokenizer(file, dialect);
+    this.tokenizer = new CsvTokenizer(dialect);
     this.window = window;
     this.firstRecord = firstRecord;
     this.line = window.offset();
     this.expectedEnd = expectedEnd;
+    this.possibleOpen = line;
+    this.atRecord = dialect.quote() == CsvDialect.NO_QUOTE;
   }
 
   /** The window in use, which the caller closes. It is at the record once that is found. */
@@ -55,74 +56,72 @@ final class RecordFinder {
 
   /** Does a bounded amount of work, and returns true when the record is found. */
   boolean step() throws IOException {
-    if (lookBack > 0) {
-      return states == null ? tokenize() : follow(states);
+    for (long stop = window.offset() + STEP_BYTES; !atRecord; passLine()) {
+      if (window.offset() - possibleOpen > dialect.maxQuotedSize() || !valueMayCloseAhead()) {
+        atRecord = true;
+        break;
+      }
+      if (window.offset() >= line) {
+        lookFurtherBack();
+        return false;
+      }
+      if (window.offset() >= stop) {
+        return false;
+      }
     }
-    if (dialect.quote() == CsvDialect.NO_QUOTE || !mayContinueQuotedValue()) {
-      return true;
-    }
-    restart(FIRST_LOOK_BACK);
-    return false;
+    return tokenize();
   }
 
-  private boolean mayContinueQuotedValue() {
-    int quote = dialect.quote();
+  private boolean valueMayCloseAhead() {
     int ahead = 0;
-    while (ahead <= dialect.maxQuotedSize() && window.buffer(ahead + 2)) {
-      byte[] bytes = window.bytes();
-      int index = window.position() + ahead;
-      int stop = Math.min(window.limit() - 1, window.position() + dialect.maxQuotedSize() + 1);
-      while (index < stop && bytes[index] != quote) {
-        index++;
+    while (possibleClose < window.offset()) {
+      if (ahead > dialect.maxQuotedSize() || !window.buffer(ahead + 2)) {
+        return false;
       }
+      int stop = Math.min(window.limit() - 1, window.position() + dialect.maxQuotedSize() + 1);
+      int index = tokenizer.closingQuote(window.bytes(), window.position() + ahead, stop);
       if (index < stop) {
-        if (bytes[index + 1] != quote) {
-          return dialect.endsField(bytes[index + 1]);
-        }
-        index += 2;
+        possibleClose = window.offsetOf(index);
+        return dialect.endsField(window.bytes()[index + 1]);
       }
       ahead = index - window.position();
     }
-    return false;
+    return true;
   }
 
-  private void restart(long distance) throws IOException {
-    lookBack = distance;
-    long origin = Math.max(firstRecord, line - distance);
-    states = origin == firstRecord ? null : new QuoteStates(dialect, origin);
-    window.close();
-    window = file.open(origin, expectedEnd);
-  }
-
-  private boolean follow(QuoteStates possible) throws IOException {
-    for (long stop = window.offset() + STEP_BYTES; window.offset() < stop; ) {
-      int after = window.bufferLine();
-      for (int i = window.position(); i < after; i++) {
-        possible.accept(window.bytes()[i]);
-      }
-      boolean outside = possible.mayBeOutsideQuotes();
-      boolean inside = possible.mayBeInsideQuotes();
-      if (after < 0 || !(outside || inside)) {
-        // The file is malformed, and the tokenizer can say where.
-        restart(line + 1);
-        return false;
-      }
-      window.moveTo(after);
-      if (window.offset() >= line && outside) {
-        if (inside) {
-          restart(lookBack * 8);
-        }
-        return !inside;
+  private void passLine() {
+    int after = window.bufferLine();
+    byte[] bytes = window.bytes();
+    int start = window.position();
+    for (int i = start; i < after; i++) {
+      if (bytes[i] == dialect.quote()
+          && (i == start || bytes[i - 1] == dialect.separator() || bytes[i - 1] == ' ')) {
+        possibleOpen = window.offsetOf(i);
       }
     }
-    return false;
+    window.moveTo(after);
+  }
+
+  private void lookFurtherBack() throws IOException {
+    lookBack = Math.max(FIRST_LOOK_BACK, lookBack * 8);
+    long origin = Math.max(firstRecord, line - lookBack);
+    window.close();
+    window = file.open(origin, expectedEnd);
+    atRecord = origin == firstRecord;
+    if (!atRecord) {
+      window.skipLine();
+    }
+    possibleOpen = window.offset();
+    possibleClose = NEVER;
   }
 
   private boolean tokenize() {
     int[] unusedCuts = new int[1];
     long stop = Math.min(line, window.offset() + STEP_BYTES);
     while (window.offset() < stop) {
-      if (tokenizer.read(window, unusedCuts, 0, 0) == 0 && !tokenizer.refill(window)) {
+      if (tokenizer.read(window, unusedCuts, 0, 0) == 0
+          && !window.fill()
+          && window.position() == window.limit()) {
         return true;
       }
     }

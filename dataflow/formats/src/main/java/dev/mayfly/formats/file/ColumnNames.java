@@ -17,7 +17,7 @@ public final class ColumnNames {
   private ColumnNames() {}
 
   /**
-   * Returns the index in {@code names} of each needed column, or {@link #MISSING}.
+   * Returns the index in {@code names} of each declared column, or {@link #MISSING}.
    *
    * @param advice other likely causes of a missing column
    * @param error adds the place to a problem
@@ -48,11 +48,7 @@ public final class ColumnNames {
                       ? ""
                       : " To read it as null, set the table option missing_columns = 'null'."));
     }
-    int[] needed = new int[format.needed().length];
-    for (int column = 0; column < needed.length; column++) {
-      needed[column] = found[format.needed()[column]];
-    }
-    return needed;
+    return found;
   }
 
   private static int find(
@@ -69,7 +65,8 @@ public final class ColumnNames {
     return found;
   }
 
-  private static String show(List<String> names) {
+  /** Lists names in a message. */
+  public static String show(List<String> names) {
     List<String> shown = names.stream().limit(MOST_NAMES_SHOWN).map(ColumnNames::quote).toList();
     return String.join(", ", shown) + (names.size() > shown.size() ? ", ..." : "");
   }

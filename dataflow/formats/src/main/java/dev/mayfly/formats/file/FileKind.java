@@ -1,15 +1,16 @@
 package dev.mayfly.formats.file;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.formats.TableOptions;
 import java.util.Locale;
 
-/** A file's format and compression, which come from its name alone. */
+/** A file's format and compression. */
 public record FileKind(Syntax syntax, Compression compression) {
   /** How rows are written. */
   public enum Syntax {
     CSV,
     TSV,
-    JSON_LINES,
+    JSONL,
     PARQUET
   }
 
@@ -20,30 +21,37 @@ public record FileKind(Syntax syntax, Compression compression) {
     ZSTD
   }
 
-  /** Reads the kind from the end of a key, in any letter case. */
-  public static FileKind of(String key) {
+  /** Takes what the options leave open from the end of a key, in any letter case. */
+  public static FileKind of(String key, TableOptions options) {
     String name = key.toLowerCase(Locale.ROOT);
-    Compression compression =
+    Compression named =
         switch (extension(name)) {
           case "gz", "gzip" -> Compression.GZIP;
           case "zst", "zstd" -> Compression.ZSTD;
           default -> Compression.NONE;
         };
-    if (compression != Compression.NONE) {
+    if (named != Compression.NONE) {
       name = name.substring(0, name.lastIndexOf('.'));
     }
-    Syntax syntax =
-        switch (extension(name)) {
-          case "csv" -> Syntax.CSV;
-          case "tsv", "tab" -> Syntax.TSV;
-          case "jsonl", "ndjson", "json" -> Syntax.JSON_LINES;
-          case "parquet" -> Syntax.PARQUET;
-          default -> throw unknown(key);
-        };
-    if (syntax == Syntax.PARQUET && compression != Compression.NONE) {
+    Syntax syntax = options.format() == null ? syntax(key, extension(name)) : options.format();
+    if (syntax != Syntax.PARQUET) {
+      return new FileKind(syntax, options.compression() == null ? named : options.compression());
+    }
+    if (named != Compression.NONE && options.format() == null) {
       throw unknown(key);
     }
-    return new FileKind(syntax, compression);
+    // Parquet names the compression of each page itself.
+    return new FileKind(syntax, Compression.NONE);
+  }
+
+  private static Syntax syntax(String key, String extension) {
+    return switch (extension) {
+      case "csv" -> Syntax.CSV;
+      case "tsv", "tab" -> Syntax.TSV;
+      case "jsonl", "ndjson", "json" -> Syntax.JSONL;
+      case "parquet" -> Syntax.PARQUET;
+      default -> throw unknown(key);
+    };
   }
 
   private static String extension(String name) {
@@ -54,8 +62,8 @@ public record FileKind(Syntax syntax, Compression compression) {
   private static BadInputException unknown(String key) {
     return new BadInputException(
         key
-            + ": can't tell the format from the name. It must end in .parquet, or in .csv, .tsv,"
-            + " .jsonl, .ndjson or .json with an optional .gz or .zst. Rename the file, or leave it"
-            + " out with a glob such as *.csv in the location.");
+            + ": can't tell the format from the name, which should end in .parquet, or in .csv,"
+            + " .tsv, .jsonl, .ndjson or .json with an optional .gz or .zst. Set the table option"
+            + " format, or leave the file out with a glob such as *.csv in the location.");
   }
 }

@@ -6,16 +6,17 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Vector;
-import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.file.FileRange;
+import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
 import dev.mayfly.formats.text.TextReader;
 import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.Utf8;
 import dev.mayfly.formats.value.ValueParser;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -26,7 +27,10 @@ import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
 import tools.jackson.core.util.JsonRecyclerPools;
 
-/** Reads one object a line. An absent key is null, and a key that names no column is skipped. */
+/**
+ * Reads objects that each lie within a line. An absent key is null, and a key that names no column
+ * is skipped.
+ */
 public final class JsonLinesReader extends TextReader {
   private static final JsonFactory JSON =
       JsonFactory.builder()
@@ -37,6 +41,7 @@ public final class JsonLinesReader extends TextReader {
           .recyclerPool(JsonRecyclerPools.threadLocalPool())
           .build();
   private static final int MOST_REMEMBERED_KEYS = 10_000;
+  private static final int LARGEST_STRAY_FILE = 1 << 20;
   private static final String SHAPE = " JSON Lines has one whole object on each line.";
 
   private final Schema declared;
@@ -46,30 +51,76 @@ public final class JsonLinesReader extends TextReader {
   /** JSON fixes how a number is spelled, whatever the table's options say. */
   private final ValueParser[] numberParsers;
 
-  private final Map<String, Integer> columnsByKey = new HashMap<>();
+  private final Map<String, Integer> columnsByKey = new LinkedHashMap<>();
 
-  /** For each declared column, the offset of the last line that gave it. */
+  /** For each declared column, the number of the last object that gave it, or zero. */
   private final long[] lastSeen;
 
-  private JsonLinesReader(FileRange range, TableFormat format) {
-    super(range, format);
+  private final String key;
+  private long objects;
+
+  private JsonLinesReader(FileRange range, TableFormat format, Findings findings) {
+    super(range, format, findings);
     this.declared = format.declared();
+    this.key = range.file().key();
     this.needed = format.needed();
     this.stringParsers = ValueParser.forNeeded(format, false);
     this.numberParsers = ValueParser.forNeeded(format, true);
     this.lastSeen = new long[declared.size()];
   }
 
-  public static RowReader open(FileRange range, TableFormat format) {
-    return new JsonLinesReader(range, format);
+  public static RowReader open(FileRange range, TableFormat format, Findings findings) {
+    return new JsonLinesReader(range, format, findings);
+  }
+
+  /**
+   * With {@code missing_columns}, an object may lack every column. A small file of nothing else is
+   * something like a manifest that lies among the data.
+   */
+  @Override
+  protected void readHead() {
+    if (!format.options().missingColumnsAreNull() || declared.size() == 0) {
+      return;
+    }
+    for (int wanted = 1 << 10; wanted <= LARGEST_STRAY_FILE; wanted *= 32) {
+      boolean whole = !window.buffer(wanted);
+      if (headNamesAColumn()) {
+        return;
+      }
+      if (whole && !columnsByKey.isEmpty()) {
+        throw file.error(
+            0,
+            "none of the file's keys, which are %s, names a column of the table. Leave it out with a glob in the location, or declare one of them."
+                .formatted(keysSeen()));
+      }
+    }
+  }
+
+  private boolean headNamesAColumn() {
+    try (JsonParser json = parser(window.position(), window.limit())) {
+      while (json.nextToken() == JsonToken.START_OBJECT) {
+        for (String name = json.nextName(); name != null; name = json.nextName()) {
+          if (columnOf(name) >= 0) {
+            return true;
+          }
+          json.nextToken();
+          json.skipChildren();
+        }
+      }
+      return false;
+    } catch (JacksonException e) {
+      // The window ends inside an object, or reading the rows will report the damage.
+      return window.ended();
+    }
   }
 
   @Override
-  protected void readHead() {}
-
-  // JSON escapes line breaks in strings, so every line starts a record.
-  @Override
   protected boolean findRecord(long firstRecord) {
+    int next;
+    do {
+      next = ObjectBreaks.next(window, ObjectBreaks.end(window, window.position()));
+    } while (next < 0 && window.fill());
+    window.moveTo(next < 0 ? window.limit() : next);
     return true;
   }
 
@@ -77,69 +128,102 @@ public final class JsonLinesReader extends TextReader {
   protected void readRows(Batch batch, int maxRows) {
     while (batch.size() < maxRows && window.offset() < end) {
       int start = window.position();
-      int lineEnd = window.lineEnd(start);
-      int next = window.afterLineBreak(lineEnd);
+      int stop = ObjectBreaks.end(window, start);
+      int next = ObjectBreaks.next(window, stop);
       if (next < 0) {
-        return;
+        break;
       }
-      window.checkRecordSize(start, lineEnd);
-      if (!window.isBlank(start, lineEnd)) {
-        noteRow(batch.size(), start);
-        readLine(batch, start, lineEnd);
+      window.checkRecordSize(start, stop);
+      int before = batch.size();
+      try {
+        readRecord(batch, start, stop);
+      } catch (BadValueException e) {
+        truncate(batch, before);
+        reject(start, e.getMessage());
+      }
+      if (batch.size() > maxRows && before > 0) {
+        truncate(batch, before);
+        break;
       }
       window.moveTo(next);
     }
+    for (int index = 0; index < needed.length && batch.size() > 0; index++) {
+      if (lastSeen[needed[index]] > 0) {
+        findings.found(declared.name(needed[index]));
+      } else {
+        findings.absent(
+            declared.name(needed[index]), () -> key + " has the keys " + keysSeen() + ".");
+      }
+    }
   }
 
-  private void readLine(Batch batch, int start, int lineEnd) {
-    byte[] bytes = window.bytes();
-    if (!Utf8.isValid(bytes, start, lineEnd)) {
-      throw error("the line is not UTF-8. Set the table option encoding.");
+  private String keysSeen() {
+    return ColumnNames.show(List.copyOf(columnsByKey.keySet()));
+  }
+
+  private static void truncate(Batch batch, int rows) {
+    for (int column = 0; column < batch.width(); column++) {
+      batch.column(column).resize(rows);
     }
-    try (JsonParser json =
-        JSON.createParser(ObjectReadContext.empty(), bytes, start, lineEnd - start)) {
-      if (json.nextToken() != JsonToken.START_OBJECT) {
-        throw error("the line is not a JSON object." + SHAPE);
-      }
-      readObject(json, batch, start);
-      if (json.nextToken() != null) {
-        throw error("the line goes on after its object." + SHAPE);
+    batch.setSize(rows);
+  }
+
+  private JsonParser parser(int from, int to) {
+    return JSON.createParser(ObjectReadContext.empty(), window.bytes(), from, to - from);
+  }
+
+  /** A record is nearly always one object, but no break can be found before an empty one. */
+  private void readRecord(Batch batch, int start, int stop) {
+    if (!Utf8.isValid(window.bytes(), start, stop)) {
+      throw new BadValueException("the line is not UTF-8. Set the table option encoding.");
+    }
+    int first = batch.size();
+    try (JsonParser json = parser(start, stop)) {
+      for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
+        if (token != JsonToken.START_OBJECT) {
+          throw new BadValueException("the line holds something other than a JSON object." + SHAPE);
+        }
+        if (batch.size() - first == Batch.ROWS) {
+          throw new BadValueException("the line has too many empty objects in a row." + SHAPE);
+        }
+        noteRow(batch.size(), start);
+        readObject(json, batch, start);
       }
     } catch (JacksonException e) {
-      throw error("the line is not valid JSON (" + e.getOriginalMessage() + ")." + SHAPE);
-    } catch (BadValueException e) {
-      throw error(e.getMessage());
-    }
-    batch.setSize(batch.size() + 1);
-    for (int column = 0; column < needed.length; column++) {
-      if (batch.column(column).size() < batch.size()) {
-        batch.column(column).appendNull();
-      }
+      throw new BadValueException(
+          "the line is not valid JSON (" + e.getOriginalMessage() + ")." + SHAPE);
     }
   }
 
   private void readObject(JsonParser json, Batch batch, int start) {
-    long line = window.offset() + 1;
+    long object = ++objects;
     String stranger = null;
-    boolean matched = false;
-    for (String key = json.nextName(); key != null; key = json.nextName()) {
+    boolean matched = declared.size() == 0;
+    for (String name = json.nextName(); name != null; name = json.nextName()) {
       JsonToken token = json.nextToken();
-      int column = columnOf(key);
+      int column = columnOf(name);
       if (column < 0) {
-        stranger = key;
-      } else if (lastSeen[column] == line) {
-        throw error("the object has more than one key named " + declared.name(column) + ".");
+        stranger = name;
+      } else if (lastSeen[column] == object) {
+        throw new BadValueException(
+            "the object has more than one key named " + declared.name(column) + ".");
       } else {
-        lastSeen[column] = line;
+        lastSeen[column] = object;
         matched = true;
         readValue(json, token, column, batch, start);
       }
       json.skipChildren();
     }
     if (!matched && stranger != null && !format.options().missingColumnsAreNull()) {
-      throw error(
-          "no key of the object, such as %s, names a column of the table. To read it as nulls, set the table option missing_columns = 'null'."
-              .formatted(ColumnNames.quote(stranger)));
+      throw new BadValueException(
+          "no key of the object, such as %s, names a column of the table, such as %s. To read it as nulls, set the table option missing_columns = 'null'."
+              .formatted(ColumnNames.quote(stranger), declared.name(0)));
+    }
+    batch.setSize(batch.size() + 1);
+    for (int column = 0; column < needed.length; column++) {
+      if (batch.column(column).size() < batch.size()) {
+        batch.column(column).appendNull();
+      }
     }
   }
 
@@ -195,10 +279,5 @@ public final class JsonLinesReader extends TextReader {
       }
     }
     return text.getBytes(UTF_8);
-  }
-
-  /** The window is still at the line being read. */
-  private BadInputException error(String problem) {
-    return file.error(window.offset(), problem);
   }
 }

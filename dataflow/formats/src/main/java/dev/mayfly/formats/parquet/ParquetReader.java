@@ -14,6 +14,7 @@ import dev.mayfly.formats.value.BadValueException;
 import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NoSuchElementException;
 import org.apache.parquet.format.ColumnChunk;
@@ -94,7 +95,8 @@ public final class ParquetReader implements RowReader {
 
   private void plan(Footer footer) {
     List<String> names = footer.fields().stream().map(field -> field.element().getName()).toList();
-    int[] found = ColumnNames.match(names, format, "", this::error);
+    int[] fields = ColumnNames.match(names, format, "", this::error);
+    int[] found = Arrays.stream(format.needed()).map(column -> fields[column]).toArray();
     int piece = Math.clamp(BYTES_IN_FLIGHT / (found.length + 1), SMALLEST_PIECE, LARGEST_PIECE);
     for (int index = 0; index < found.length; index++) {
       Column column = format.declared().columns().get(format.needed()[index]);

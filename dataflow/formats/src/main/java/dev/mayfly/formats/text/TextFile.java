@@ -25,16 +25,23 @@ public final class TextFile {
   /** Asked for beyond a range's end, so that its last record seldom needs another request. */
   private static final int OVERLAP = 1024;
 
-  private static final int WINDOW_SIZE = 256 << 10;
+  static final int WINDOW_SIZE = 256 << 10;
 
   private final FileRange range;
   private final Compression compression;
   private final Charset charset;
 
+  /** Counting costs time, so only a scan that may set records aside does it as it goes. */
+  private final boolean countsLines;
+
+  private long knownOffset;
+  private long knownLine = 1;
+
   TextFile(FileRange range, TableOptions options) {
     this.range = range;
-    this.compression = FileKind.of(range.file().key()).compression();
+    this.compression = FileKind.of(range.file().key(), options).compression();
     this.charset = Charset.forName(options.encoding());
+    this.countsLines = options.maxBadRecords() > 0;
   }
 
   /** Whether offsets are those of the stored file, so that reading can start at any of them. */
@@ -44,11 +51,16 @@ public final class TextFile {
 
   /** Opens a window at an offset, which must be zero unless the file is {@link #seekable}. */
   public TextWindow open(long offset, long expectedEnd) {
+    return open(offset, expectedEnd, countsLines);
+  }
+
+  private TextWindow open(long offset, long expectedEnd, boolean counting) {
     long size = range.file().size();
     long end = seekable() ? Math.min(size, Math.max(offset, expectedEnd) + OVERLAP) : size;
     RangeStream stored = new RangeStream(range.source(), range.file(), offset, end);
     int capacity = Math.clamp((end - offset) * (seekable() ? 1 : 8) + 1, OVERLAP, WINDOW_SIZE);
-    return new TextWindow(this, stored, offset, seekable() ? end : Long.MAX_VALUE, capacity);
+    return new TextWindow(
+        this, stored, offset, seekable() ? end : Long.MAX_VALUE, capacity, counting);
   }
 
   InputStream decode(InputStream stored) throws IOException {
@@ -70,7 +82,10 @@ public final class TextFile {
     String problem =
         cause instanceof CharacterCodingException
             ? "is not " + charset + " text. Set the table option encoding"
-            : "is cut off, damaged or not compressed as its name says (" + cause + ")";
+            : "is cut off, damaged or not compressed as its name or the table option compression"
+                  + " says ("
+                + cause
+                + ")";
     return new BadInputException(
         "%s, within its first %d bytes, %s.".formatted(range.file().key(), storedOffset, problem),
         cause);
@@ -81,30 +96,37 @@ public final class TextFile {
     return new BadInputException(place(offset) + ": " + problem);
   }
 
-  /** Names the line at an offset. Scans count no lines, so this reads the file again up to it. */
+  /** Names the line at an offset. */
   public String place(long offset) {
-    String key = range.file().key();
+    long line = lineAt(offset);
+    return range.file().key() + (line == 0 ? " byte " + offset : " line " + line);
+  }
+
+  /** Returns the line of an index in a window that keeps count, or zero as {@link #lineAt} does. */
+  long lineOf(TextWindow window, int index) {
+    if (knownOffset != window.origin()) {
+      knownOffset = window.origin();
+      knownLine = lineAt(knownOffset);
+    }
+    return knownLine == 0 ? 0 : knownLine + window.linesBefore(index);
+  }
+
+  /** Reads the file again up to an offset, and returns its line, or zero if that takes too long. */
+  private long lineAt(long offset) {
     long deadline = System.nanoTime() + LINE_COUNTING_LIMIT.toNanos();
-    try (TextWindow window = open(0, offset)) {
-      long line = 1;
-      byte previous = 0;
-      while (window.offset() < offset) {
-        if (!window.fill() || System.nanoTime() - deadline > 0) {
-          return key + " byte " + offset;
+    try (TextWindow window = open(0, offset, true)) {
+      // One byte always stays unread, since a carriage return can't be judged without the next.
+      while (window.offsetOf(window.limit()) <= offset && !window.ended()) {
+        window.moveTo(Math.max(0, window.limit() - 1));
+        window.fill();
+        if (System.nanoTime() - deadline > 0) {
+          return 0;
         }
-        int count = (int) Math.min(window.limit() - window.position(), offset - window.offset());
-        byte[] bytes = window.bytes();
-        int end = window.position() + count;
-        for (int i = window.position(); i < end; i++) {
-          line += bytes[i] == '\r' || (bytes[i] == '\n' && previous != '\r') ? 1 : 0;
-          previous = bytes[i];
-        }
-        window.moveTo(end);
       }
-      return key + " line " + line;
+      return 1 + window.linesBefore((int) Math.min(window.limit(), offset - window.offsetOf(0)));
     } catch (IOException | UncheckedIOException | BadInputException e) {
-      // The error being reported matters more than its line.
-      return key + " byte " + offset;
+      // What is being reported matters more than its line.
+      return 0;
     }
   }
 }

@@ -3,9 +3,12 @@ package dev.mayfly.formats.text;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.file.FileRange;
+import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * What CSV and JSON Lines share: reading a file's head, getting to the range's first record or the
@@ -24,6 +27,7 @@ public abstract class TextReader implements RowReader {
 
   protected final TableFormat format;
   protected final TextFile file;
+  protected final Findings findings;
   protected TextWindow window;
 
   /** Records that start at or after this offset belong to another task. */
@@ -35,7 +39,8 @@ public abstract class TextReader implements RowReader {
   private long firstRecord;
   private int[] rowStarts = new int[64];
 
-  protected TextReader(FileRange range, TableFormat format) {
+  protected TextReader(FileRange range, TableFormat format, Findings findings) {
+    this.findings = findings;
     this.range = range;
     this.format = format;
     this.cursor = range.cursor();
@@ -48,7 +53,7 @@ public abstract class TextReader implements RowReader {
   protected abstract void readHead();
 
   /**
-   * Takes a bounded step from the start of a line towards the first record at or after it.
+   * Takes a bounded step from the byte before the range towards its first record.
    *
    * @return true once the window is there
    */
@@ -56,11 +61,6 @@ public abstract class TextReader implements RowReader {
 
   /** Reads records that are wholly in the window and start before {@link #end}, without filling. */
   protected abstract void readRows(Batch batch, int maxRows);
-
-  /** Adds to the window, or returns false at the end of the file. */
-  protected boolean refill() {
-    return window.fill();
-  }
 
   @Override
   public final boolean read(Batch batch, int maxRows) throws IOException {
@@ -79,7 +79,7 @@ public abstract class TextReader implements RowReader {
     cursor = window.offset();
     readRows(batch, maxRows);
     if (window.offset() == cursor) {
-      if (cursor >= end || !refill()) {
+      if (cursor >= end || (!window.fill() && window.position() == window.limit())) {
         return false;
       }
       readRows(batch, maxRows);
@@ -103,10 +103,9 @@ public abstract class TextReader implements RowReader {
     } else if (resuming) {
       reopen(cursor);
     } else if (range.from() > firstRecord) {
-      // The byte before the range tells whether a line starts exactly at it.
+      // The byte before the range tells whether a record starts exactly at it.
       reopen(range.from() - 1);
       phase = Phase.FINDING;
-      return window.skipLine() && window.offset() < end;
     }
     return true;
   }
@@ -126,8 +125,10 @@ public abstract class TextReader implements RowReader {
       window.moveTo(BYTE_ORDER_MARK.length);
     } else if (first == 0xfffe || first == 0xfeff) {
       throw file.error(0, "the file is UTF-16. Set the table option encoding = 'UTF-16'.");
+    } else if (first == 0x28b5) {
+      throw file.error(0, "the text is zstd data. Set the table option compression = 'zstd'.");
     } else if (first == 0x1f8b) {
-      throw file.error(0, "the text is gzip data. Add .gz to the file's name.");
+      throw file.error(0, "the text is gzip data. Set the table option compression = 'gzip'.");
     }
   }
 
@@ -135,14 +136,50 @@ public abstract class TextReader implements RowReader {
   private boolean skipToCursor() {
     long stop = Math.min(cursor, window.offset() + SKIP_STEP_BYTES);
     while (window.offsetOf(window.limit()) < stop) {
-      window.moveTo(window.limit());
+      // A carriage return can't be counted as a line's end without the byte after it.
+      window.moveTo(Math.max(window.position(), window.limit() - 1));
       if (!window.fill()) {
         // Only the line feed that a window adds to an unfinished last line can lie beyond.
+        window.moveTo(window.limit());
         return true;
       }
     }
     window.moveTo(window.position() + (int) (stop - window.offset()));
     return stop == cursor;
+  }
+
+  /**
+   * Sets aside the record at an index of the window, or fails if the table allows no more.
+   *
+   * @return false, for callers that ask whether the record is a row
+   */
+  protected final boolean reject(int index, String problem) {
+    long offset = window.offsetOf(index);
+    int allowed = format.options().maxBadRecords();
+    if (!findings.allowsBadRecord()) {
+      throw file.error(
+          offset,
+          allowed == 0
+              ? problem
+              : problem
+                  + " That is more bad records than max_bad_records = "
+                  + allowed
+                  + " allows.");
+    }
+    findings.setAside(range.file().key(), offset, file.lineOf(window, index), problem);
+    return false;
+  }
+
+  /** Takes rows out of a batch. */
+  protected final void drop(Batch batch, BitSet dropped) {
+    int[] kept = IntStream.range(0, batch.size()).filter(row -> !dropped.get(row)).toArray();
+    Batch copy = batch.emptyCopy();
+    copy.appendRows(batch, kept, 0, kept.length);
+    batch.clear();
+    batch.appendRange(copy, 0, kept.length);
+    for (int row = 0; row < kept.length; row++) {
+      rowStarts[row] = rowStarts[kept[row]];
+    }
   }
 
   /** Notes where in the window a row of this batch starts. */

@@ -1,5 +1,7 @@
 package dev.mayfly.formats.text;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.RangeStream;
 import java.io.Closeable;
@@ -24,18 +26,30 @@ public final class TextWindow implements Closeable {
 
   private final TextFile file;
   private final RangeStream stored;
+  private final long origin;
   private final long expectedEnd;
+  private final boolean countsLines;
   private @Nullable InputStream decoded;
   private byte[] bytes;
   private long base;
   private int position;
   private int limit;
   private boolean ended;
+  private int counted;
+  private long lines;
 
-  TextWindow(TextFile file, RangeStream stored, long offset, long expectedEnd, int capacity) {
+  TextWindow(
+      TextFile file,
+      RangeStream stored,
+      long offset,
+      long expectedEnd,
+      int capacity,
+      boolean countsLines) {
     this.file = file;
     this.stored = stored;
     this.base = offset;
+    this.origin = offset;
+    this.countsLines = countsLines;
     this.expectedEnd = expectedEnd;
     this.bytes = new byte[capacity + PADDING];
     bytes[0] = '\n';
@@ -69,6 +83,31 @@ public final class TextWindow implements Closeable {
     return base + index;
   }
 
+  /** Whether the file's last byte is in the window. */
+  public boolean ended() {
+    return ended;
+  }
+
+  /** The offset at which the window was opened. */
+  long origin() {
+    return origin;
+  }
+
+  /** Counts the line breaks from the origin to an index. The window must keep count. */
+  long linesBefore(int index) {
+    for (; counted < index; counted++) {
+      lines += endsLine(counted) ? 1 : 0;
+    }
+    while (counted > index) {
+      lines -= endsLine(--counted) ? 1 : 0;
+    }
+    return lines;
+  }
+
+  private boolean endsLine(int index) {
+    return bytes[index] == '\n' || (bytes[index] == '\r' && bytes[index + 1] != '\n');
+  }
+
   long storedOffset() {
     return stored.offset();
   }
@@ -80,6 +119,10 @@ public final class TextWindow implements Closeable {
     }
     int unread = limit - position;
     checkRecordSize(position, limit - 1);
+    if (countsLines) {
+      linesBefore(position);
+      counted = 0;
+    }
     System.arraycopy(bytes, position, bytes, 0, unread);
     base += position;
     position = 0;
@@ -105,7 +148,8 @@ public final class TextWindow implements Closeable {
     if (decoded == null) {
       decoded = file.decode(stored);
     }
-    int capacity = bytes.length - PADDING;
+    // A buffer that once had to grow is not filled again, or it would not stay in the cache.
+    int capacity = Math.min(bytes.length - PADDING, Math.max(wanted, TextFile.WINDOW_SIZE));
     long deadline = System.nanoTime() + PATIENCE_NANOS;
     while (limit < wanted
         || (limit < capacity && base + limit < expectedEnd && System.nanoTime() - deadline < 0)) {
@@ -132,6 +176,11 @@ public final class TextWindow implements Closeable {
       end++;
     }
     return end;
+  }
+
+  /** Returns the text from an index to the end of its line. */
+  public String line(int start) {
+    return new String(bytes, start, lineEnd(start) - start, UTF_8);
   }
 
   /** Returns the index after the line break at {@code end}, or -1 if more bytes must tell. */

@@ -27,12 +27,17 @@ final class TimeParser extends ValueParser {
   private static final int SECONDS_LENGTH = "2027-01-05 13:00:00".length();
   private static final int MICROS_LENGTH = "2027-01-05 13:00:00.123456".length();
 
+  private static final String ZONE_ADVICE =
+      " If its zone's name is unknown or has several meanings, as CST and IST do, set time_zones,"
+          + " such as 'CST=-06:00'.";
+
   /** Makes a sum of fields negative, and can't overflow in one. */
   private static final int NOT_DIGITS = -1_000_000;
 
   private final boolean dateOnly;
   private final boolean round;
   private final @Nullable String pattern;
+  private final @Nullable ZoneNames zones;
   private @Nullable DateTimeFormatter formatter;
 
   TimeParser(Column column, TableOptions options) {
@@ -40,6 +45,8 @@ final class TimeParser extends ValueParser {
     this.dateOnly = column.type().kind() == Kind.DATE;
     this.round = options.roundExcessDigits();
     this.pattern = dateOnly ? options.dateFormat() : options.timestampFormat();
+    this.zones =
+        pattern != null && ZoneNames.areIn(pattern) ? new ZoneNames(options.zones()) : null;
   }
 
   @Override
@@ -117,7 +124,8 @@ final class TimeParser extends ValueParser {
           pattern == null
               ? "is not a real date written as yyyy-MM-dd%s. Set the table option %s, such as 'dd/MM/yyyy%1$s' or 'M/d/yyyy%1$s'."
                   .formatted(clock, option)
-              : "does not match the table option %s = '%s'.".formatted(option, pattern));
+              : "does not match the table option %s = '%s'.%s"
+                  .formatted(option, pattern, zones == null ? "" : ZONE_ADVICE));
     }
     LocalTime clock = time.toLocalTime();
     if (dateOnly) {
@@ -135,7 +143,7 @@ final class TimeParser extends ValueParser {
     if (formatter == null) {
       formatter = newFormatter();
     }
-    TemporalAccessor parsed = formatter.parse(text);
+    TemporalAccessor parsed = formatter.parse(zones == null ? text : zones.replaceIn(text));
     LocalTime time = parsed.query(TemporalQueries.localTime());
     if (time == null
         && Arrays.stream(ChronoField.values())
@@ -155,7 +163,7 @@ final class TimeParser extends ValueParser {
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     if (pattern != null) {
       // Strict resolving takes yyyy only together with an era.
-      builder.appendPattern(pattern).parseDefaulting(ChronoField.ERA, 1);
+      builder.appendPattern(ZoneNames.withoutNames(pattern)).parseDefaulting(ChronoField.ERA, 1);
     } else {
       builder
           .appendPattern("uuuu-M-d[['T'][ ]H:mm[:ss")

@@ -81,7 +81,10 @@ final class Compiler {
   private Flow scan(Plan.Scan scan) {
     TableFormat format =
         new TableFormat(
-            scan.table(), Stages.toArray(scan.columns()), TableOptions.parse(scan.options()));
+            scan.location(),
+            scan.table(),
+            Stages.toArray(scan.columns()),
+            TableOptions.parse(scan.options()));
     return new Flow(
             new TableSource.Spec(format),
             scan.schema().types(),

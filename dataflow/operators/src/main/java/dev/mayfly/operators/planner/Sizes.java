@@ -5,6 +5,7 @@ import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.formats.TableFiles;
+import dev.mayfly.formats.TableOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -35,7 +36,7 @@ final class Sizes {
   private final Catalog catalog;
   private final Tuning tuning;
   private final int slots;
-  private final Map<String, TableFiles> tables = new HashMap<>();
+  private final Map<List<?>, TableFiles> tables = new HashMap<>();
 
   Sizes(Catalog catalog, Tuning tuning) {
     this.catalog = catalog;
@@ -43,13 +44,14 @@ final class Sizes {
     this.slots = Math.max(1, catalog.slots());
   }
 
-  /** A location is listed once, so that every scan of it sees the same files. */
+  /** A table is listed once, so that every scan of it sees the same files. */
   private TableFiles files(Plan.Scan scan) {
     return tables.computeIfAbsent(
-        scan.location(),
-        location -> {
+        List.of(scan.location(), scan.options()),
+        _ -> {
           try {
-            return TableFiles.of(catalog.resolve(location));
+            TableOptions options = TableOptions.parse(scan.options());
+            return TableFiles.of(catalog.resolve(scan.location(), options.hiddenFiles()), options);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

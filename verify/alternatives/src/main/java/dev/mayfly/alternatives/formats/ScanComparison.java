@@ -60,9 +60,11 @@ public final class ScanComparison {
 
   private void mayfly(Path file) throws IOException {
     TableOptions options = TableOptions.parse(Map.of("header", "false"));
-    TableFormat format = new TableFormat(Schema.parse(COLUMNS), NEEDED, options);
+    TableFormat format = new TableFormat("clicks", Schema.parse(COLUMNS), NEEDED, options);
     Task task =
-        TableFiles.of(List.of(new InputFile(file.toString(), Files.size(file), ""))).whole();
+        TableFiles.of(
+                List.of(new InputFile(file.toString(), Files.size(file), "")), TableOptions.DEFAULT)
+            .whole();
     try (Scan scan = format.open(ScanComparison::read, task.payload(), 0, task.end(), null)) {
       for (Batch batch = scan.next(Batch.ROWS); batch != null; batch = scan.next(Batch.ROWS)) {
         rows += batch.size();

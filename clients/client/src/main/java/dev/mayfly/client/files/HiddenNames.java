@@ -1,0 +1,39 @@
+package dev.mayfly.client.files;
+
+import java.util.regex.Pattern;
+
+/**
+ * Tells what tools leave beside a table from rows whose name happens to start with an underscore.
+ */
+final class HiddenNames {
+  /** A name that starts with {@code .} or {@code _}, but not a partition such as {@code _day=3}. */
+  private static final Pattern HIDDEN =
+      Pattern.compile("(?<![^/])(\\.|_(?![^/]*=))|_\\$folder\\$$");
+
+  private static final Pattern MARKER =
+      Pattern.compile(
+          """
+          (?ix) _\\$folder\\$$ | (?<![^/]) (
+            \\.[^/]*/ | \\._ | __MACOSX/
+            | _+(success|committed|started|(common_)?metadata|manifest|schema|temporary|tmp|temp
+                 |staging|impala_insert_staging|checkpoints?|logs?|symlink_format_manifest)(?![a-z])
+          )\
+          """);
+
+  /** A format's extension, or a number after an underscore, as in {@code _2027-01-04}. */
+  private static final Pattern LIKE_DATA =
+      Pattern.compile(
+          "(?i)\\.(csv|tsv|tab|jsonl?|ndjson|parquet|gz|gzip|zst|zstd)$|(?<![^/])_[^/]*\\d(?!.*\\.crc$)");
+
+  private HiddenNames() {}
+
+  /** Whether some name in a key is hidden, from an index on. */
+  static boolean isHidden(String key, int from) {
+    return HIDDEN.matcher(key).find(from);
+  }
+
+  /** Whether a hidden key could be meant as part of a table. */
+  static boolean mayHoldRows(String key, int from) {
+    return !MARKER.matcher(key).find(from) && LIKE_DATA.matcher(key).find(from);
+  }
+}

@@ -1,0 +1,154 @@
+package dev.mayfly.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.file.RowReader;
+import dev.mayfly.formats.value.BadValueException;
+import dev.mayfly.formats.value.ValueParser;
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The declared columns whose values one file takes from the {@code key=value} folders above it. */
+public final class FolderColumns {
+  private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
+
+  private final InputFile file;
+  private final TableFormat format;
+
+  /** By the index of the declared column. */
+  private final Map<Integer, String> texts = new HashMap<>();
+
+  private FolderColumns(InputFile file, TableFormat format) {
+    this.file = file;
+    this.format = format;
+  }
+
+  /** Of two folders for one column, the inner one counts. */
+  public static FolderColumns of(InputFile file, TableFormat format) {
+    FolderColumns folders = new FolderColumns(file, format);
+    for (String name : file.folder().split("/", -1)) {
+      int sign = name.indexOf('=');
+      int column = sign > 0 ? format.declared().find(unescape(name.substring(0, sign))) : -1;
+      if (column >= 0) {
+        folders.texts.put(column, unescape(name.substring(sign + 1)));
+      }
+    }
+    return folders;
+  }
+
+  /** Hive and Spark write {@code %3A} for a colon, but leave a plus sign as it is. */
+  private static String unescape(String text) {
+    return text.indexOf('%') < 0
+        ? text
+        : URLDecoder.decode(
+            text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
+  }
+
+  /** Whether a folder gives this declared column. */
+  public boolean has(int column) {
+    return texts.containsKey(column);
+  }
+
+  /** Appends the value of a column that a folder gives. */
+  public void append(int column, Vector out) {
+    String text = texts.getOrDefault(column, "");
+    if (text.isEmpty() || text.equals(HIVE_NULL) || text.equals(format.options().nullText())) {
+      out.appendNull();
+      return;
+    }
+    Schema.Column declared = format.declared().columns().get(column);
+    byte[] bytes = text.getBytes(UTF_8);
+    try {
+      ValueParser.of(declared, TableOptions.DEFAULT, true).append(bytes, 0, bytes.length, out);
+    } catch (BadValueException notIso) {
+      try {
+        ValueParser.of(declared, format.options(), false).append(bytes, 0, bytes.length, out);
+      } catch (BadValueException e) {
+        throw new BadInputException("the folder " + file.folder() + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /** What is left for the file itself to give. */
+  TableFormat rest() {
+    if (texts.isEmpty()) {
+      return format;
+    }
+    List<Integer> stored =
+        IntStream.range(0, format.declared().size()).filter(each -> !has(each)).boxed().toList();
+    int[] needed =
+        Arrays.stream(format.needed()).filter(each -> !has(each)).map(stored::indexOf).toArray();
+    return new TableFormat(
+        format.location(), format.declared().select(stored), needed, format.options());
+  }
+
+  /** Completes the rows from a reader of {@link #rest}. */
+  RowReader addTo(RowReader reader) {
+    return texts.isEmpty() ? reader : new Completed(reader);
+  }
+
+  private final class Completed implements RowReader {
+    private final RowReader stored;
+    private final int[] needed = format.needed();
+    private final int[] fromFile =
+        IntStream.range(0, needed.length).filter(index -> !has(needed[index])).toArray();
+
+    /** One row, with the values that the folders give. */
+    private final Batch values = format.newBatch();
+
+    private int[] firstRow = {};
+
+    Completed(RowReader stored) {
+      this.stored = stored;
+      for (int index = 0; index < needed.length; index++) {
+        append(needed[index], values.column(index));
+      }
+    }
+
+    @Override
+    public boolean read(Batch batch, int maxRows) throws IOException {
+      Batch part = batch.select(fromFile);
+      boolean more = stored.read(part, maxRows);
+      if (firstRow.length < part.size()) {
+        firstRow = new int[part.size()];
+      }
+      for (int index = 0; index < needed.length; index++) {
+        if (has(needed[index])) {
+          batch.column(index).appendRows(values.column(index), firstRow, 0, part.size());
+        }
+      }
+      batch.setSize(part.size());
+      return more;
+    }
+
+    @Override
+    public long cursor() {
+      return stored.cursor();
+    }
+
+    @Override
+    public long progress() {
+      return stored.progress();
+    }
+
+    @Override
+    public String place(int row) {
+      return stored.place(row);
+    }
+
+    @Override
+    public void close() throws IOException {
+      stored.close();
+    }
+  }
+}
