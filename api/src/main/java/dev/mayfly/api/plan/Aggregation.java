@@ -9,7 +9,7 @@ import java.io.Serializable;
  *
  * @param type BIGINT for a count and the argument's for MIN and MAX. A SUM or AVG of doubles is
  *     DOUBLE, and one of exact numbers is any numeric type, rounded half up (an integral AVG,
- *     towards zero).
+ *     towards zero). A variance is DOUBLE.
  */
 public record Aggregation(Function function, Expr argument, Type type) implements Serializable {
   /** The aggregate functions. */
@@ -18,14 +18,23 @@ public record Aggregation(Function function, Expr argument, Type type) implement
     SUM,
     MIN,
     MAX,
-    AVG
+    AVG,
+    VAR_POP,
+    VAR_SAMP,
+    APPROX_COUNT_DISTINCT;
+
+    /** Whether the result of no values is 0, and not null. */
+    public boolean counts() {
+      return this == COUNT || this == APPROX_COUNT_DISTINCT;
+    }
   }
 
   public Aggregation {
     Type input = argument.type();
     boolean valid =
         switch (function) {
-          case COUNT -> type.equals(Type.BIGINT);
+          case COUNT, APPROX_COUNT_DISTINCT -> type.equals(Type.BIGINT);
+          case VAR_POP, VAR_SAMP -> input.isNumeric() && type.equals(Type.DOUBLE);
           case MIN, MAX -> type.equals(input);
           case SUM, AVG ->
               input.isExact() ? type.isNumeric() : input.isNumeric() && type.equals(input);
@@ -39,13 +48,13 @@ public record Aggregation(Function function, Expr argument, Type type) implement
     boolean decimal = input.kind() == Type.Kind.DECIMAL;
     Type type =
         switch (function) {
-          case COUNT -> Type.BIGINT;
+          case COUNT, APPROX_COUNT_DISTINCT -> Type.BIGINT;
           case MIN, MAX -> input;
           case SUM ->
               decimal
                   ? Type.decimal(Type.MAX_PRECISION, input.scale())
                   : input.isIntegral() ? Type.BIGINT : input;
-          case AVG -> Type.DOUBLE;
+          case AVG, VAR_POP, VAR_SAMP -> Type.DOUBLE;
         };
     return new Aggregation(function, argument, type);
   }

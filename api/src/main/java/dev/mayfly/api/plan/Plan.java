@@ -208,6 +208,36 @@ public sealed interface Plan {
     }
   }
 
+  /**
+   * Yields each row with one more column for each call. Rows with equal keys form a partition.
+   *
+   * @param order the order within a partition. Rows that are equal in it are peers.
+   * @param ties the order among peers. The other columns break the ties that are left.
+   */
+  record Window(
+      Plan input,
+      List<Integer> keys,
+      List<SortKey> order,
+      List<SortKey> ties,
+      List<WindowCall> calls)
+      implements Plan {
+    public Window {
+      keys = List.copyOf(keys);
+      order = List.copyOf(order);
+      ties = List.copyOf(ties);
+      calls = List.copyOf(calls);
+    }
+
+    @Override
+    public Schema schema() {
+      return input
+          .schema()
+          .concat(
+              new Schema(
+                  calls.stream().map(call -> new Schema.Column("window", call.type())).toList()));
+    }
+  }
+
   private static Schema named(List<String> names, List<Type> types) {
     return new Schema(
         IntStream.range(0, names.size())

@@ -110,7 +110,14 @@ final class RandomPlans {
             3,
             () -> {
               Expr argument = value(schema);
-              Aggregation.Function function = pick(List.of(Aggregation.Function.values()));
+              Aggregation.Function function =
+                  pick(
+                      List.of(
+                          Aggregation.Function.COUNT,
+                          Aggregation.Function.SUM,
+                          Aggregation.Function.MIN,
+                          Aggregation.Function.MAX,
+                          Aggregation.Function.AVG));
               boolean adds =
                   function == Aggregation.Function.SUM || function == Aggregation.Function.AVG;
               return Aggregation.of(

@@ -52,6 +52,7 @@ final class Reference {
       case Plan.Aggregate aggregate -> aggregate(aggregate);
       case Plan.FlatMap map -> flatMap(map);
       case Plan.Fold fold -> fold(fold, fold.folder());
+      case Plan.Window _ -> throw new IllegalArgumentException("Only SQL has windows");
     };
   }
 
@@ -139,6 +140,8 @@ final class Reference {
       return null;
     }
     return switch (aggregation.function()) {
+      case VAR_POP, VAR_SAMP, APPROX_COUNT_DISTINCT ->
+          throw new IllegalArgumentException("Only SQL has " + aggregation.function());
       case COUNT -> (long) values.size();
       case MIN -> Collections.min(values, Reference::compare);
       case MAX -> Collections.max(values, Reference::compare);

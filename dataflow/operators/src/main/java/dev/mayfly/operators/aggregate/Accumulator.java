@@ -41,6 +41,9 @@ interface Accumulator {
       case COUNT -> new Count();
       case SUM -> sum(input);
       case AVG -> new Average(sum(input));
+      case VAR_POP -> new Variance(input, 0);
+      case VAR_SAMP -> new Variance(input, 1);
+      case APPROX_COUNT_DISTINCT -> new DistinctSketch();
       case MIN -> new Extreme(input, -1);
       case MAX -> new Extreme(input, 1);
     };

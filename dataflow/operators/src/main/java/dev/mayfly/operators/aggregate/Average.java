@@ -6,13 +6,12 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.operators.expression.Numbers;
 import dev.mayfly.operators.expression.Selection;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Divides an exact sum by a count. Its state is the count's and then the sum's. */
-final class Average implements Accumulator {
+final class Average implements Reversible {
   private final Count count = new Count();
   private final Sum sum;
 
@@ -46,6 +45,12 @@ final class Average implements Accumulator {
   }
 
   @Override
+  public void remove(int group, Vector values, int row) {
+    count.remove(group, values, row);
+    sum.remove(group, values, row);
+  }
+
+  @Override
   public void merge(int[] groups, int rows, Batch states, int column) {
     count.merge(groups, rows, states, column);
     sum.merge(groups, rows, states, column + 1);
@@ -67,11 +72,11 @@ final class Average implements Accumulator {
     BigDecimal total = sum.exact(group);
     BigDecimal divisor = BigDecimal.valueOf(count.get(group));
     RoundingMode rounding = type.isIntegral() ? RoundingMode.DOWN : RoundingMode.HALF_UP;
-    Numbers.append(
-        result,
-        type.isExact()
-            ? total.divide(divisor, type.scale(), rounding)
-            : total.divide(divisor, MathContext.DECIMAL128));
+    if (type.isExact()) {
+      Numbers.append(result, total.divide(divisor, type.scale(), rounding));
+    } else {
+      result.appendDouble(Numbers.quotient(total, divisor));
+    }
   }
 
   @Override

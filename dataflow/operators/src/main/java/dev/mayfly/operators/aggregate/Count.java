@@ -8,7 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Counts values that are not null. */
-final class Count implements Accumulator {
+final class Count implements Reversible {
   private long[] counts = {};
 
   long get(int group) {
@@ -36,6 +36,11 @@ final class Count implements Accumulator {
     for (int row = 0; row < rows; row++) {
       counts[groups[row]] += nulls != null && nulls[row] ? 0 : 1;
     }
+  }
+
+  @Override
+  public void remove(int group, Vector values, int row) {
+    counts[group]--;
   }
 
   @Override

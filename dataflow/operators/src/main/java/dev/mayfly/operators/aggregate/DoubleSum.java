@@ -49,7 +49,7 @@ final class DoubleSum extends Sum {
     }
   }
 
-  private void add(int group, double value) {
+  void add(int group, double value) {
     seen[group] = true;
     double sum = sums[group] + value;
     if (!Double.isFinite(value) || !isFinite(group)) {
@@ -74,6 +74,11 @@ final class DoubleSum extends Sum {
   private static double roundingError(double left, double right, double sum) {
     double rightPart = sum - left;
     return (left - (sum - rightPart)) + (right - rightPart);
+  }
+
+  @Override
+  public void remove(int group, Vector values, int row) {
+    add(group, -values.getDouble(row));
   }
 
   @Override

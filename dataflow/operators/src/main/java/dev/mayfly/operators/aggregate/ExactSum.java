@@ -61,6 +61,17 @@ final class ExactSum extends Sum {
   }
 
   @Override
+  public void remove(int group, Vector values, int row) {
+    long value = values.getLong(row);
+    long sum = sums[group] - value;
+    if (values.getHigh(row) != value >> 63 || ((sums[group] ^ value) & (sums[group] ^ sum)) < 0) {
+      addRest(group, values.getDecimal(row).negate());
+    } else {
+      sums[group] = sum;
+    }
+  }
+
+  @Override
   public void merge(int[] groups, int rows, Batch states, int column) {
     add(groups, rows, states.column(column));
     mergeRests(groups, rows, states.column(column + 1));

@@ -11,7 +11,7 @@ import java.util.Map;
  * An exact sum: machine words that take nearly every addition, and a BigDecimal for what they
  * cannot hold. Its state ends with that rest, as text that is nearly always empty.
  */
-abstract class Sum implements Accumulator {
+abstract class Sum implements Reversible {
   private static final int REST_BYTES = 200;
 
   private final Map<Integer, BigDecimal> rests = new HashMap<>();

@@ -5,15 +5,11 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import java.math.BigDecimal;
-import java.math.MathContext;
 import java.math.RoundingMode;
 
 /** Exact arithmetic runs on longs, and repeats a batch with BigDecimal if they are not enough. */
 final class Arithmetic implements ScalarFunction {
   private static final String BY_ZERO = "Division by zero";
-
-  /** A double holds every whole number below this. */
-  private static final double EXACT_DOUBLES = 0x1p53;
 
   private final Expr.Operator operator;
   private final Type type;
@@ -122,25 +118,10 @@ final class Arithmetic implements ScalarFunction {
         });
   }
 
-  /** The double that is nearest to the quotient of two exact numbers. */
   private void quotient(Vector[] arguments, int row, Vector result) {
-    double left = whole(arguments[0], row, arguments[1].type().scale());
-    double right = whole(arguments[1], row, arguments[0].type().scale());
-    refuseDivisor(right == 0);
-    if (Math.abs(left) < EXACT_DOUBLES && Math.abs(right) < EXACT_DOUBLES) {
-      result.appendDouble(left / right + 0.0);
-    } else {
-      BigDecimal divisor = arguments[1].getDecimal(row);
-      refuseDivisor(divisor.signum() == 0);
-      Numbers.append(result, arguments[0].getDecimal(row).divide(divisor, MathContext.DECIMAL128));
-    }
-  }
-
-  /** An unscaled value with some zeros after it, or infinity if that is not quick to compute. */
-  private static double whole(Vector values, int row, int zeros) {
-    return values.highs() != null || zeros > Decimals.LONG_DIGITS
-        ? Double.POSITIVE_INFINITY
-        : (double) values.getLong(row) * (double) Decimals.powerOfTen(zeros);
+    BigDecimal divisor = arguments[1].getDecimal(row);
+    refuseDivisor(divisor.signum() == 0);
+    result.appendDouble(Numbers.quotient(arguments[0].getDecimal(row), divisor));
   }
 
   private void ofDoubles(Vector[] arguments, int row, Vector result) {

@@ -4,10 +4,13 @@ import dev.mayfly.api.data.Decimals;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import java.math.BigDecimal;
+import java.math.MathContext;
 import java.math.RoundingMode;
 
 /** Stores numbers in vectors of any numeric type. */
 public final class Numbers {
+  private static final int DOUBLE_DIGITS = 15;
+
   private Numbers() {}
 
   /**
@@ -27,6 +30,17 @@ public final class Numbers {
     } else {
       throw new ArithmeticException(value + " does not fit in " + type);
     }
+  }
+
+  /** The double that is nearest to a quotient. */
+  public static double quotient(BigDecimal dividend, BigDecimal divisor) {
+    int scale = Math.max(dividend.scale(), divisor.scale());
+    BigDecimal left = dividend.movePointRight(scale);
+    BigDecimal right = divisor.movePointRight(scale);
+    // Doubles hold such whole numbers exactly, and divide many times faster.
+    return Math.max(left.precision(), right.precision()) <= DOUBLE_DIGITS
+        ? (double) left.longValue() / (double) right.longValue() + 0.0
+        : dividend.divide(divisor, MathContext.DECIMAL128).doubleValue();
   }
 
   /** Whether an unscaled value is within an exact type's range. */

@@ -47,7 +47,7 @@ final class ColumnPruning {
       case Plan.Aggregate aggregate -> pruneAggregate(aggregate, wanted);
       case Plan.Join join -> pruneJoin(join, wanted);
       case Plan.Sort sort -> pruneSort(sort, wanted);
-      case Plan.Values _, Plan.FlatMap _, Plan.Fold _ ->
+      case Plan.Values _, Plan.FlatMap _, Plan.Fold _, Plan.Window _ ->
           Plans.select(Plans.mapInputs(plan, ColumnPruning::apply), wanted);
     };
   }

@@ -1,7 +1,6 @@
 package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -24,6 +23,7 @@ import dev.mayfly.operators.sort.Sort;
 import dev.mayfly.operators.state.Blocks;
 import dev.mayfly.operators.table.TableSource;
 import dev.mayfly.operators.table.ValuesSource;
+import dev.mayfly.operators.window.Window;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
@@ -75,6 +75,7 @@ final class Compiler {
       case Plan.UnionAll union -> union(union);
       case Plan.Sort sort -> sort(sort);
       case Plan.Fold fold -> fold(fold);
+      case Plan.Window window -> window(window);
     };
   }
 
@@ -219,25 +220,37 @@ final class Compiler {
 
   private Flow fold(Plan.Fold fold) {
     requireSerializable(fold.folder());
-    Schema schema = fold.input().schema();
-    List<Expr> columns = new ArrayList<>(Plans.identity(schema.types()));
-    fold.keys().stream().distinct().forEach(key -> columns.set(key, asKey(columns.get(key))));
-    Flow flow = compile(fold.input(), fold.keys()).project(columns);
-    if (!sizes.staysInOneTask(flow) && !flow.isGroupedBy(fold.keys())) {
-      long bytes = sizes.bytes(fold.input());
-      int partitions = fold.keys().isEmpty() ? 1 : sizes.partitions(bytes);
-      flow = stages.shuffle(flow, new Stages.Shuffle(fold.keys(), partitions, bytes, null));
+    return sortedByKeys(fold.input(), fold.keys(), fold.order())
+        .then(
+            new Fold.Spec(fold.folder(), fold.keys(), fold.input().schema(), fold.schema()),
+            fold.schema().types())
+        .partitionBy(List.of())
+        .named("fold");
+  }
+
+  private Flow window(Plan.Window window) {
+    List<SortKey> order = Stream.concat(window.order().stream(), window.ties().stream()).toList();
+    Flow flow = sortedByKeys(window.input(), window.keys(), order);
+    return flow.then(
+            new Window.Spec(flow.types(), window.keys(), window.order(), window.calls()),
+            window.schema().types())
+        .named("window");
+  }
+
+  /** Brings the rows of each key to one task, where they follow one another in an order. */
+  private Flow sortedByKeys(Plan input, List<Integer> keys, List<SortKey> within) {
+    List<Expr> columns = new ArrayList<>(Plans.identity(input.schema().types()));
+    keys.stream().distinct().forEach(key -> columns.set(key, asKey(columns.get(key))));
+    Flow flow = compile(input, keys).project(columns);
+    if (!sizes.staysInOneTask(flow) && !flow.isGroupedBy(keys)) {
+      long bytes = sizes.bytes(input);
+      int partitions = keys.isEmpty() ? 1 : sizes.partitions(bytes);
+      flow = stages.shuffle(flow, new Stages.Shuffle(keys, partitions, bytes, null));
     }
     List<SortKey> order =
-        Stream.concat(
-                fold.keys().stream().map(key -> new SortKey(key, false, false)),
-                fold.order().stream())
+        Stream.concat(keys.stream().map(key -> new SortKey(key, false, false)), within.stream())
             .toList();
     return flow.then(new Sort.Spec(flow.types(), order, 0, Plan.Sort.NO_LIMIT), flow.types())
-        .then(
-            new Fold.Spec(fold.folder(), fold.keys(), schema, fold.schema()), fold.schema().types())
-        .partitionBy(List.of())
-        .named("fold")
         .unsplittable();
   }
 

@@ -91,7 +91,7 @@ final class EagerAggregation {
               : null;
       case MIN, MAX -> isLeft(argument) ? aggregation.withArgument(inner(aggregation)) : null;
       case SUM -> splitSum(aggregation);
-      case AVG -> null;
+      default -> null;
     };
   }
 

@@ -36,6 +36,8 @@ public final class Plans {
       case Plan.Sort p -> new Plan.Sort(change.apply(p.input()), p.keys(), p.offset(), p.limit());
       case Plan.Fold p ->
           new Plan.Fold(change.apply(p.input()), p.keys(), p.order(), p.folder(), p.schema());
+      case Plan.Window p ->
+          new Plan.Window(change.apply(p.input()), p.keys(), p.order(), p.ties(), p.calls());
     };
   }
 

@@ -68,6 +68,7 @@ final class Sizes {
       case Plan.Project project -> bytes(project.input());
       case Plan.FlatMap map -> bytes(map.input());
       case Plan.Fold fold -> bytes(fold.input());
+      case Plan.Window window -> bytes(window.input());
       case Plan.Join join ->
           bytes(join.left()) + (join.kind().yieldsRight() ? bytes(join.right()) : 0);
       case Plan.Aggregate aggregate ->

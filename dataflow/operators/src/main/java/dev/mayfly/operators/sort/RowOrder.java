@@ -7,7 +7,7 @@ import dev.mayfly.operators.expression.Comparing;
 import java.util.List;
 
 /** Orders rows by keys and then by every column, so that only identical rows tie. */
-final class RowOrder {
+public final class RowOrder {
   private final SortKey[] keys;
 
   RowOrder(List<SortKey> keys) {
@@ -16,15 +16,10 @@ final class RowOrder {
 
   int compare(Batch left, int leftRow, Batch right, int rightRow) {
     for (SortKey key : keys) {
-      Vector first = left.column(key.column());
-      Vector second = right.column(key.column());
-      int order = Boolean.compare(first.isNull(leftRow), second.isNull(rightRow));
+      int order =
+          compare(key, left.column(key.column()), leftRow, right.column(key.column()), rightRow);
       if (order != 0) {
-        return key.nullsFirst() ? -order : order;
-      }
-      order = Comparing.compare(first, leftRow, second, rightRow);
-      if (order != 0) {
-        return key.descending() ? -order : order;
+        return order;
       }
     }
     int order = 0;
@@ -35,5 +30,15 @@ final class RowOrder {
       order = order != 0 ? order : Comparing.compareStrictly(first, leftRow, second, rightRow);
     }
     return order;
+  }
+
+  /** Compares two values in the direction of one key. */
+  public static int compare(SortKey key, Vector left, int leftRow, Vector right, int rightRow) {
+    int order = Boolean.compare(left.isNull(leftRow), right.isNull(rightRow));
+    if (order != 0) {
+      return key.nullsFirst() ? -order : order;
+    }
+    order = Comparing.compare(left, leftRow, right, rightRow);
+    return key.descending() ? -order : order;
   }
 }

@@ -73,6 +73,7 @@ public record OuterColumns(int depth) {
       case Plan.Aggregate p -> Stream.concat(inputsOf(p).stream(), exprs(p.input()));
       case Plan.UnionAll p -> p.inputs().stream().flatMap(OuterColumns::exprs);
       case Plan.Sort p -> exprs(p.input());
+      case Plan.Window p -> exprs(p.input());
       case Plan.Scan _, Plan.Values _, Plan.FlatMap _, Plan.Fold _ -> Stream.empty();
     };
   }

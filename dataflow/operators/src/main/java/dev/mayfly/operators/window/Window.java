@@ -1,0 +1,145 @@
+package dev.mayfly.operators.window;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.api.plan.WindowCall;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.Setup;
+import dev.mayfly.operators.state.StateWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Adds the values of window calls to rows that are sorted by their keys and then in order. */
+public final class Window implements Operator {
+  /** The most cursors that one call moves apart, and those of the partition itself. */
+  private static final int CURSORS = 2;
+
+  /** What the planner ships. */
+  public record Spec(
+      List<Type> types, List<Integer> keys, List<SortKey> order, List<WindowCall> calls)
+      implements Operator.Spec {
+    @Override
+    public Operator open(Operator input, Setup setup) throws IOException {
+      return new Window(this, input, setup);
+    }
+
+    @Override
+    public boolean needsMemory() {
+      return true;
+    }
+  }
+
+  private final Spec spec;
+  private final Operator input;
+  private final Tape tape;
+  private final Partition partition;
+  private final List<Computation> computations = new ArrayList<>();
+  private final Batch output;
+  private boolean inputEnded;
+
+  private Window(Spec spec, Operator input, Setup setup) throws IOException {
+    this.spec = spec;
+    this.input = input;
+    this.tape =
+        new Tape(spec.types(), setup, setup.memory() / 2, CURSORS * (1 + spec.calls().size()));
+    this.partition = new Partition(tape, spec.keys(), setup);
+    List<Type> types = new ArrayList<>(spec.types());
+    for (WindowCall call : spec.calls()) {
+      computations.add(open(call, setup));
+      types.add(call.type());
+    }
+    this.output = new Batch(types);
+    this.inputEnded = setup.saved() != null && setup.saved().readBoolean();
+  }
+
+  private Computation open(WindowCall call, Setup setup) throws IOException {
+    return switch (call) {
+      case WindowCall.Size size -> new Positions.Size(frame(size.frame(), setup));
+      case WindowCall.DenseRank _ -> new Positions.DenseRank(partition, spec.order(), setup);
+      case WindowCall.Pick pick ->
+          new Positions.Pick(pick, frame(pick.frame(), setup), tape.cursor());
+      case WindowCall.PickNotNull pick ->
+          new Positions.PickNotNull(pick, frame(pick.frame(), setup), partition, setup);
+      case WindowCall.Concatenation text ->
+          new SlidingText(text, frame(text.frame(), setup), partition, setup);
+      case WindowCall.Aggregate(WindowCall.Frame frame, Aggregation aggregation) -> {
+        boolean extreme =
+            aggregation.function() == Aggregation.Function.MIN
+                || aggregation.function() == Aggregation.Function.MAX;
+        long share = setup.memory() / 2 / spec.calls().size();
+        yield extreme && !frame.start().equals(WindowCall.Edge.FIRST)
+            ? new SlidingExtreme(aggregation, frame(frame, setup), partition, setup, share)
+            : new SlidingAggregate(aggregation, frame(frame, setup), partition, setup);
+      }
+    };
+  }
+
+  private Frame frame(WindowCall.Frame frame, Setup setup) throws IOException {
+    return new Frame(frame, partition, spec.order(), setup);
+  }
+
+  @Override
+  public void save(StateWriter out) throws IOException {
+    tape.save(out);
+    partition.save(out);
+    for (Computation computation : computations) {
+      computation.save(out);
+    }
+    out.writeBoolean(inputEnded);
+  }
+
+  @Override
+  public @Nullable Batch next(int wanted) throws Exception {
+    if (!partition.isReady(inputEnded)) {
+      if (inputEnded) {
+        return null;
+      }
+      Batch rows = input.next(Batch.ROWS);
+      inputEnded = rows == null;
+      if (rows != null && rows.size() > 0) {
+        tape.append(rows);
+      }
+    }
+    output.clear();
+    partition.startStep();
+    while (output.size() < wanted
+        && output.usedBytes() < Batch.BYTES
+        && partition.isReady(inputEnded)
+        && advance()) {
+      writeRow();
+      partition.nextRow();
+    }
+    return output;
+  }
+
+  private boolean advance() throws IOException {
+    for (Computation computation : computations) {
+      if (!computation.advance()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void writeRow() throws IOException {
+    Tape.Cursor current = partition.current();
+    int column = 0;
+    for (; column < spec.types().size(); column++) {
+      output.column(column).appendFrom(current.column(column), current.row());
+    }
+    for (Computation computation : computations) {
+      computation.write(output.column(column++));
+    }
+    output.setSize(output.size() + 1);
+  }
+
+  @Override
+  public String place(int row) {
+    return "the window's row " + output.row(Schema.of(), row);
+  }
+}

@@ -1,0 +1,33 @@
+# Decimal quotients, and the engine for patterns
+
+## Quotients
+
+A quotient or an average of decimals had six places. So `sum(bytes / 1073741824.0)` over 1,000 rows
+of 500 bytes was 0 instead of 0.000466, and `1 / 3.0 * 3` was 0.999999. Nothing warned.
+
+| Option | Why not |
+|---|---|
+| More places, such as 18 | It moves the fault to smaller numbers. A product of two quotients has 36 places and room for two digits, and every value takes the 128-bit slow path of sums |
+| Carry a fraction to the end of the expression | A sum of fractions has no bounded state, and a subquery's column is the middle of an expression too |
+| Refuse a quotient without a cast | It refuses TPC-H and most reports |
+| A `DOUBLE`, as in DuckDB | Chosen |
+
+Only the last was built. A double's error is relative, so a small quotient keeps its 15 digits. We
+divide the exact operands and round once, which gives `0.3 / 0.1 = 3`; converting them first gives
+2.9999999999999996. The price is that a quotient with more than 15 digits loses the rest. For that
+case a cast to `DECIMAL` directly around the division rounds the exact quotient.
+
+## Patterns
+
+`java.util.regex` reads `[[:digit:]]` as the characters of ":digit", overflows the stack on a group
+that repeats over 60 KB, and takes exponential time on `^(a+)+$`.
+
+| Option | Why not |
+|---|---|
+| Translate POSIX classes for Java's engine | It leaves the other two faults |
+| Java's engine with a budget of steps, then RE2/J | Two engines must agree on every pattern |
+| RE2/J | Chosen. It has DuckDB's syntax and no dependencies |
+
+Look-around, back-references and possessive repeats are now refused, before the job is submitted if
+the pattern is a constant. RE2/J writes counted repeats out with no limit, so we refuse a pattern that
+would pass 100,000 characters.
