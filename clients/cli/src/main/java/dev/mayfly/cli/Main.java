@@ -1,5 +1,6 @@
 package dev.mayfly.cli;
 
+import dev.mayfly.cli.operate.AcceptLossCommand;
 import dev.mayfly.cli.files.GetCommand;
 import dev.mayfly.cli.files.PruneCommand;
 import dev.mayfly.cli.files.PutCommand;
@@ -134,6 +135,7 @@ public final class Main {
     commands.put("web", WebCommand.class);
     commands.put("user", UserCommand.class);
     commands.put("member", MemberCommand.class);
+    commands.put("accept-loss", AcceptLossCommand.class);
     commands.put("init", InitCommand.class);
     commands.put("create-bucket", CreateBucketCommand.class);
     commands.put("prepare", PrepareCommand.class);

@@ -10,6 +10,7 @@ import java.util.OptionalLong;
  * _mayfly/jobs/JOB/lists/STAGE-SHA256     segment lists, written by the leader
  * _mayfly/jobs/JOB/TOKEN-WORKER/N.EXT     state and segments of one attempt, output included
  * _mayfly/logs/JOB/TOKEN-WORKER-N.log     what job code printed
+ * _mayfly/markers/SEQUENCE-CLUSTER-NONCE  how far the log had got: see {@link MarkerKey}
  * </pre>
  */
 public final class Layout {

@@ -1,5 +1,6 @@
 package dev.mayfly.protocol;
 
+import java.util.HexFormat;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
@@ -37,6 +38,11 @@ public final class Tickets {
     }
     return Optional.of(
         new Ticket(Long.parseLong(parts[0]), Instant.ofEpochMilli(Long.parseLong(parts[1]))));
+  }
+
+  /** Names the cluster without giving away its secret. */
+  public String clusterId() {
+    return HexFormat.of().formatHex(Base64.getUrlDecoder().decode(signature("cluster")), 0, 6);
   }
 
   private String signature(String claims) {

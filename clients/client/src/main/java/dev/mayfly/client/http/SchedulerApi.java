@@ -109,6 +109,24 @@ public final class SchedulerApi {
     return get("/v1/cluster", ClusterStatus.class);
   }
 
+  /**
+   * Returns if all that was read from the bucket before this call was current. It is refused as
+   * {@code STALE} if the log or the bucket has lost history.
+   */
+  public void requireCurrent() throws IOException {
+    var _ = leader.call(Request.get("/v1/vouch"));
+  }
+
+  /** Returns once a bucket that lacks what was written before this call would be noticed. */
+  public void markBucket() throws IOException {
+    var _ = leader.call(Request.write("POST", "/v1/vouch", Map.of()));
+  }
+
+  /** Lets the cluster go on without the history that it has lost. For administrators. */
+  public void acceptLoss() throws IOException {
+    var _ = leader.call(Request.write("POST", "/v1/accept-loss", Map.of()));
+  }
+
   /** Finds the API of the member that leads. */
   public URI leader() throws IOException {
     return leader.call(Request.get("/v1/cluster")).member();

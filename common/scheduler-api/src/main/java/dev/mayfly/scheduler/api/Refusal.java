@@ -21,6 +21,8 @@ public record Refusal(Reason reason, String message, int retryAfterSeconds) {
     CONFLICT(409),
     /** The job read a version of its own output that is no longer the newest. Plan it again. */
     OUTDATED(409),
+    /** The log or the bucket has lost history, and an operator must act. */
+    STALE(409),
     EXPIRED(410),
     TOO_LARGE(413),
     OVERLOADED(429),

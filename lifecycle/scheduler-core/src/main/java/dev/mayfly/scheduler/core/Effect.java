@@ -1,5 +1,7 @@
 package dev.mayfly.scheduler.core;
 
+import org.jspecify.annotations.Nullable;
+import dev.mayfly.protocol.MarkerKey;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ObjectRef;
@@ -29,6 +31,9 @@ public sealed interface Effect {
 
   /** A request is durable. */
   record Answer(long request, JobStatus status) implements Effect {}
+
+  /** The log and the bucket agree, in answer to an {@link Event.Vouch}. */
+  record Vouched(long request) implements Effect {}
 
   /** A request is refused. */
   record Refuse(long request, Refusal refusal) implements Effect {}
@@ -69,6 +74,12 @@ public sealed interface Effect {
       OutputSpec output,
       List<ObjectRef> files)
       implements StorageWork {}
+
+  /** Finds the manifests of one job at a path. */
+  record FindManifest(String path, String job) implements StorageWork {}
+
+  /** Lists the markers, and makes sure before it leaves out the one that is expected. */
+  record ListMarkers(@Nullable MarkerKey expected) implements StorageWork {}
 
   /** Lists the keys under a prefix. */
   record ListKeys(String prefix) implements StorageWork {}

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core;
 
+import java.util.Set;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.JobSpec;
@@ -77,6 +78,18 @@ public sealed interface Event {
 
   /** Notes that a job's result is being pruned. The driver has checked whose path it is. */
   record Prune(long request, String job) implements Event {}
+  /** Compares the log with the bucket. Answered with {@link Effect.Vouched} or a refusal. */
+  record Vouch(long request, Kind kind) implements Event {
+    /** What else to do. */
+    public enum Kind {
+      /** Nothing. */
+      LOOK,
+      /** Write a marker, so that the loss of what the bucket holds now would be noticed. */
+      MARK,
+      /** Give up what is lost. */
+      ACCEPT_LOSS
+    }
+  }
 
   /** An {@link Effect.Chore} has ended. Each gets exactly one of these. */
   record ChoreEnded(long chore, ChoreResult result) implements Event {}
@@ -97,6 +110,14 @@ public sealed interface Event {
    * @param seen the newest manifest at the output path
    */
   record Checked(List<String> lostKeys, PublishedVersion seen) implements ChoreResult {}
+
+  /**
+   * What a job has published.
+   *
+   * @param version of its newest manifest, or zero if it has none
+   * @param files every key that its manifests name, or may name if one cannot be read
+   */
+  record Found(long version, Set<String> files) implements ChoreResult {}
 
   /** The chore failed, or its outcome is unknown. The core asks again later. */
   record Failed(String reason) implements ChoreResult {}

@@ -10,6 +10,7 @@ public enum Metric {
   FENCED_MESSAGES("kind", false, "Messages refused because their lease had ended"),
   JOBS_ENDED("state", false, "Jobs by how they ended"),
   REFUSED_REQUESTS("reason", false, "Reservations, submits and cancels that were refused"),
+  LOSSES("step", false, "Losses of history in the log or the bucket, found and accepted"),
   WORKER_STORAGE_REQUESTS("kind", false, "Storage reads and writes that workers reported"),
   QUEUE_WAIT("start", true, "How long a runnable task waited for its grant");
 

@@ -33,6 +33,7 @@ public final class SchedulerCore {
   public static final int LOG_FORMAT = 1;
 
   private final Settings settings;
+  private final String cluster;
   private final RandomGenerator random;
   private final Consumer<Effect> effects;
   private final List<Change> changes = new ArrayList<>();
@@ -45,8 +46,11 @@ public final class SchedulerCore {
 
   /**
    * Starts with an empty state. Job ids come from {@code random}, so production needs a secure one.
+   *
+   * @param cluster the id in this cluster's markers, of letters and digits
    */
-  public SchedulerCore(Settings settings, RandomGenerator random, Consumer<Effect> effects) {
+  public SchedulerCore(Settings settings, String cluster, RandomGenerator random, Consumer<Effect> effects) {
+    this.cluster = cluster;
     this.settings = settings;
     this.random = random;
     this.effects = effects;
@@ -83,7 +87,7 @@ public final class SchedulerCore {
 
   /** Starts to lead. Every entry of earlier terms must have been applied. */
   public void lead(Instant now) {
-    leader = new Leader(state, timeline, settings, random, effects, now);
+    leader = new Leader(state, timeline, settings, cluster, random, effects, now);
   }
 
   /** Stops leading. The driver closes workers' connections, and fails requests that still wait. */
@@ -114,6 +118,11 @@ public final class SchedulerCore {
   /** The applied state, for checkers. */
   public State state() {
     return state;
+  }
+
+  /** What the log or the bucket has lost, if this member leads and has found a loss. */
+  public Optional<String> loss() {
+    return Optional.ofNullable(leader).map(Leader::loss);
   }
 
   public Optional<JobStatus> job(String id) {

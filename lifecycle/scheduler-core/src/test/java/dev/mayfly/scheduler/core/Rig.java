@@ -1,5 +1,8 @@
 package dev.mayfly.scheduler.core;
 
+import static java.util.stream.Collectors.toSet;
+import dev.mayfly.protocol.MarkerKey;
+import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.JobSpec;
@@ -36,6 +39,7 @@ final class Rig {
   static final Event.Caller BO = new Event.Caller("bo", false);
 
   final Set<String> objects = new LinkedHashSet<>();
+  final Set<String> markers = new TreeSet<>();
   final List<Effect.WriteManifest> manifests = new ArrayList<>();
   final List<Long> invocations = new ArrayList<>();
   final List<Effect.Applied> applied = new ArrayList<>();
@@ -75,8 +79,9 @@ final class Rig {
             6,
             4,
             10_000);
-    core = new SchedulerCore(settings, random, effects::add);
+    core = new SchedulerCore(settings, "ours", random, effects::add);
     core.lead(now);
+    settle();
   }
 
   static StageSpec.Builder stage(int tasks, Integer... inputs) {
@@ -156,11 +161,14 @@ final class Rig {
 
   /** Another member takes over from a snapshot. What was only proposed is lost. */
   void failOver() {
-    byte[] snapshot = core.snapshot();
+    restartFrom(core.snapshot());
+  }
+
+  void restartFrom(byte[] snapshot) {
     proposed.clear();
     invocations.clear();
     workers.forEach(worker -> worker.connection = 0);
-    core = new SchedulerCore(settings, random, effects::add);
+    core = new SchedulerCore(settings, "ours", random, effects::add);
     core.restore(snapshot);
     assertThat(core.snapshot()).isEqualTo(snapshot);
     core.lead(now);
@@ -211,6 +219,7 @@ final class Rig {
       case Effect.Close close -> on(close.connection()).forEach(worker -> worker.connection = 0);
       case Effect.Invoke(long invocation) -> invocations.add(invocation);
       case Effect.Answer answer -> answers.put(answer.request(), answer);
+      case Effect.Vouched vouched -> answers.put(vouched.request(), vouched);
       case Effect.Refuse refuse -> answers.put(refuse.request(), refuse);
       case Effect.Applied record -> applied.add(record);
       case Effect.Chore chore ->
@@ -239,11 +248,25 @@ final class Rig {
       case Effect.ListKeys(String prefix) -> {
         return new Event.Listed(objects.stream().filter(key -> key.startsWith(prefix)).toList());
       }
-      case Effect.Put put -> objects.add(put.key());
+      case Effect.ListMarkers _ -> {
+        return new Event.Listed(List.copyOf(markers));
+      }
+      case Effect.FindManifest find -> {
+        return manifests.stream()
+            .filter(manifest -> manifest.job().equals(find.job()))
+            .map(manifest -> new Event.Found(manifest.version(), manifest.files().stream().map(ObjectRef::getKey).collect(toSet())))
+            .findAny()
+            .orElse(new Event.Found(0, Set.of()));
+      }
+      case Effect.Put put -> holderOf(put.key()).add(put.key());
       case Effect.WriteManifest manifest -> manifests.add(manifest);
-      case Effect.Delete(List<String> keys) -> keys.forEach(objects::remove);
+      case Effect.Delete(List<String> keys) -> keys.forEach(key -> holderOf(key).remove(key));
       case Effect.AbortUploads _ -> {}
     }
     return new Event.Done();
+  }
+
+  private Set<String> holderOf(String key) {
+    return key.startsWith(MarkerKey.PREFIX) ? markers : objects;
   }
 }

@@ -73,7 +73,7 @@ final class Hub {
             usual.maxJobs(),
             usual.maxJobsPerAnalyst(),
             usual.maxTasks());
-    core = new SchedulerCore(settings, new Random(), this::perform);
+    core = new SchedulerCore(settings, "hub", new Random(), this::perform);
   }
 
   /** Takes the lead, and submits the trial's job. */

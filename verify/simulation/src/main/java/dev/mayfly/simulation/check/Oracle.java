@@ -154,7 +154,8 @@ public final class Oracle {
         ended(record.getForget().getJob()).forgotten = true;
         world.reach(Branch.JOB_FORGOTTEN);
       }
-      case FAIL, CHANGE_NOT_SET ->
+      case VOUCH -> {}
+      case FAIL, ADOPT, CHANGE_NOT_SET ->
           throw new Violation(
               Invariant.DURABLE_JOBS, "accepted to no effect: " + record.getChangeCase());
     }

@@ -1,5 +1,6 @@
 package dev.mayfly.simulation.check;
 
+import dev.mayfly.protocol.MarkerKey;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.Layout;
@@ -68,6 +69,9 @@ public final class OutputChecks implements Bucket.Watcher {
 
   @Override
   public void putting(String key, ByteString bytes) {
+    if (key.startsWith(MarkerKey.PREFIX)) {
+      return;
+    }
     Optional<JobAccount> owner = accounts.ownerOf(key);
     if (owner.isPresent()) {
       world.reachIf(isOfEndedAttempt(owner.get(), key), Branch.ZOMBIE_WROTE);
@@ -91,6 +95,10 @@ public final class OutputChecks implements Bucket.Watcher {
 
   @Override
   public void deleting(String key) {
+    if (key.startsWith(MarkerKey.PREFIX)) {
+      world.reach(Branch.MARKER_DELETED);
+      return;
+    }
     JobAccount job = accounts.ownerOf(key).orElse(null);
     Invariant.NOTHING_NEEDED_IS_DELETED.require(
         job != null && isDead(job, key), () -> key + " was deleted");

@@ -32,6 +32,8 @@ final class Trace {
           case EXPIRE -> record.getExpire().getJob();
           case SWEPT -> record.getSwept().getJob();
           case FORGET -> record.getForget().getJob();
+          case VOUCH -> record.getVouch().getStepCase().name();
+          case ADOPT -> record.getAdopt().getJob();
           case CHANGE_NOT_SET -> "";
         };
     return "log: " + record.getChangeCase().name() + " " + applied.outcome() + " " + detail;

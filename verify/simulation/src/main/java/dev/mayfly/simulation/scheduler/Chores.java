@@ -1,5 +1,6 @@
 package dev.mayfly.simulation.scheduler;
 
+import dev.mayfly.protocol.MarkerKey;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.ManifestKey;
@@ -37,10 +38,14 @@ final class Chores {
     Runnable failed = () -> ended.accept(new Event.Failed("storage failed"));
     switch (work) {
       case Effect.CheckOutput check -> storage.read(() -> check(check), ended, failed);
+      case Effect.FindManifest(String path, String job) ->
+          storage.read(() -> Listing.publishedBy(bucket, path, job), ended, failed);
+      case Effect.ListMarkers _ ->
+          storage.read(() -> new Event.Listed(bucket.list(MarkerKey.PREFIX)), ended, failed);
       case Effect.ListKeys(String prefix) ->
           storage.read(() -> new Event.Listed(bucket.list(prefix)), ended, failed);
       case Effect.Put(String key, ByteString bytes) -> {
-        world.reach(Branch.SEGMENT_LIST_STORED);
+        world.reachIf(!key.startsWith(MarkerKey.PREFIX), Branch.SEGMENT_LIST_STORED);
         storage.write(() -> put(key, bytes), done, failed);
       }
       case Effect.WriteManifest sealed -> storage.write(() -> publish(sealed), done, failed);

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 
 /** The three members, as workers and clients reach them. */
 public final class Cluster {
+  static final String ID = "simulated";
   static final List<String> ADDRESSES = List.of("scheduler:0", "scheduler:1", "scheduler:2");
 
   private final World world;

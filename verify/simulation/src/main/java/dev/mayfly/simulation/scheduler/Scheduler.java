@@ -1,5 +1,6 @@
 package dev.mayfly.simulation.scheduler;
 
+import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Redirect;
 import dev.mayfly.proto.ToWorker;
@@ -52,7 +53,7 @@ final class Scheduler implements StateMachine {
     world = around.world();
     oracle = around.oracle();
     node = new Node(world);
-    core = new SchedulerCore(around.settings(), world.newRandom(), this::perform);
+    core = new SchedulerCore(around.settings(), Cluster.ID, world.newRandom(), this::perform);
     replica = new Replica(world, group, id, node, disk, this);
     replica.start();
   }
@@ -91,6 +92,7 @@ final class Scheduler implements StateMachine {
     if (entry.body().getRecordsCount() > 0) {
       core.apply(entry.body(), now());
     }
+    Invariant.NO_FALSE_ALARM.require(core.loss().isEmpty(), () -> core.loss().orElseThrow());
     oracle.applied(index, entry, outcomes, core.state());
     if (index % ENTRIES_PER_COMPARISON == 0) {
       compareState();

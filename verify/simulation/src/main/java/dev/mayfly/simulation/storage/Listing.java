@@ -1,5 +1,7 @@
 package dev.mayfly.simulation.storage;
 
+import dev.mayfly.scheduler.core.Event;
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.ManifestKey;
@@ -25,6 +27,16 @@ public record Listing(String owner, long sealedAtMs, List<String> files) {
                     .setOwner(read(bucket, key).owner())
                     .build())
         .orElse(PublishedVersion.getDefaultInstance());
+  }
+
+  /** What one job has published at a path. */
+  public static Event.Found publishedBy(Bucket bucket, String path, String job) {
+    return bucket.list(path + "/").stream()
+        .flatMap(key -> ManifestKey.parse(path, key).stream())
+        .filter(key -> key.job().equals(job))
+        .findAny()
+        .map(key -> new Event.Found(key.version(), Set.copyOf(read(bucket, key).files())))
+        .orElse(new Event.Found(0, Set.of()));
   }
 
   public static Listing read(Bucket bucket, ManifestKey key) {

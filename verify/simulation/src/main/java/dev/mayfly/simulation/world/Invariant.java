@@ -13,6 +13,8 @@ public enum Invariant {
   MEMBERS_AGREE,
   NOTHING_NEEDED_IS_DELETED,
   KEYS_ARE_WRITTEN_ONCE,
+  /** No crash, partition or late write looks like a log or a bucket that went back in time. */
+  NO_FALSE_ALARM,
   JOBS_FINISH,
   HEALTHY_LEASES_LAST,
   ONLY_OUTPUT_REMAINS,

@@ -21,7 +21,7 @@ final class Chores {
   private static final long LONGEST_PAUSE_MS = 5000;
 
   private static final class Chore {
-    final Job job;
+    final @Nullable Job job;
     final StorageWork work;
     final BooleanSupplier wanted;
     final Consumer<ChoreResult> then;
@@ -29,7 +29,7 @@ final class Chores {
     long dueAtMs;
     @Nullable String problem;
 
-    Chore(Job job, StorageWork work, BooleanSupplier wanted, Consumer<ChoreResult> then) {
+    Chore(@Nullable Job job, StorageWork work, BooleanSupplier wanted, Consumer<ChoreResult> then) {
       this.job = job;
       this.work = work;
       this.wanted = wanted;
@@ -48,6 +48,11 @@ final class Chores {
   /** Calls {@code then} with the first success, unless the work is no longer wanted by then. */
   void run(Job job, StorageWork work, BooleanSupplier wanted, Consumer<ChoreResult> then) {
     start(new Chore(job, work, wanted, then));
+  }
+
+  /** As {@link #run}, for work that is always wanted, and that any job may be waiting for. */
+  void runForAll(StorageWork work, Consumer<ChoreResult> then) {
+    start(new Chore(null, work, () -> true, then));
   }
 
   private void start(Chore chore) {
@@ -80,7 +85,7 @@ final class Chores {
   /** What storage last said against a chore that the job still waits for. */
   Optional<String> problem(Job job) {
     return Stream.concat(running.values().stream(), paused.stream())
-        .filter(chore -> chore.job.equals(job) && chore.problem != null)
+        .filter(chore -> (chore.job == null || chore.job.equals(job)) && chore.problem != null)
         .findFirst()
         .map(chore -> chore.problem);
   }

@@ -33,6 +33,7 @@ final class Janitor {
 
   private final Term term;
   private final Chores chores;
+  private final Vouching vouching;
   private final Set<Job> busy = new HashSet<>();
   private final Set<Job> sweptSinceEnd = new HashSet<>();
   private final Map<Job, Long> sweptWhileRunningAtMs = new HashMap<>();
@@ -41,7 +42,8 @@ final class Janitor {
   /** Whether the last round left work undone. */
   private boolean behind;
 
-  Janitor(Term term, Chores chores) {
+  Janitor(Term term, Chores chores, Vouching vouching) {
+    this.vouching = vouching;
     this.term = term;
     this.chores = chores;
   }
@@ -54,6 +56,9 @@ final class Janitor {
       return;
     }
     behind = false;
+    if (!vouching.trusted()) {
+      return;
+    }
     int excess =
         term.state.jobs().size() - term.state.activeJobs().size() - term.settings.maxHistory();
     for (Job job : term.state.jobs()) {
@@ -151,8 +156,21 @@ final class Janitor {
           if (keys.isEmpty()) {
             then.run();
           } else {
-            chores.run(job, new Effect.Delete(keys), () -> true, _ -> then.run());
+            vouching.mark(() -> deleteUnpublished(job, keys, then));
           }
+        });
+  }
+
+  /** An object that a manifest names is not dead, whatever the log says. */
+  private void deleteUnpublished(Job job, List<String> keys, Runnable then) {
+    chores.run(
+        job,
+        new Effect.FindManifest(job.output(), job.id()),
+        () -> true,
+        found -> {
+          Set<String> published = ((Event.Found) found).files();
+          List<String> dead = keys.stream().filter(key -> !published.contains(key)).toList();
+          chores.run(job, new Effect.Delete(dead), () -> true, _ -> then.run());
         });
   }
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader;
 
+import org.jspecify.annotations.Nullable;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.SplitTask;
@@ -32,6 +33,8 @@ public final class Leader {
   private final Attempts attempts;
   private final Recovery recovery;
   private final Reception reception;
+  private final Vouching vouching;
+  private final Inquiries inquiries;
   private final Publisher publisher;
   private final Janitor janitor;
   private final Requests requests;
@@ -41,6 +44,7 @@ public final class Leader {
       State state,
       Timeline timeline,
       Settings settings,
+      String cluster,
       RandomGenerator random,
       Consumer<Effect> effects,
       Instant now) {
@@ -50,16 +54,20 @@ public final class Leader {
     attempts = new Attempts(term, workforce);
     recovery = new Recovery(term, workforce.stages, chores);
     reception = new Reception(term, workforce, attempts, recovery, timeline);
-    publisher = new Publisher(term, chores, recovery);
-    janitor = new Janitor(term, chores);
-    requests = new Requests(term, this::report);
+    vouching = new Vouching(term, chores, cluster);
+    Adoption adoption = new Adoption(term, chores);
+    inquiries = new Inquiries(term, vouching, adoption);
+    publisher = new Publisher(term, chores, recovery, vouching, adoption);
+    janitor = new Janitor(term, chores, vouching);
+    requests = new Requests(term, vouching, this::report);
+    vouching.start();
     for (Job job : state.activeJobs()) {
       if (job.state() != JobState.RESERVED) {
         begin(job);
       }
     }
     state.leases().forEach(attempts::granted);
-    workforce.dispatch();
+    dispatch();
   }
 
   /** Acts on one event. */
@@ -77,14 +85,23 @@ public final class Leader {
       case Event.Cancel request -> requests.cancel(request);
       case Event.Release request -> requests.release(request);
       case Event.Prune request -> requests.prune(request);
+      case Event.Vouch request -> inquiries.received(request);
       case Event.ChoreEnded(long chore, Event.ChoreResult result) -> chores.ended(chore, result);
     }
-    workforce.dispatch();
+    dispatch();
+  }
+
+  /** Work is wasted during a loss, since accepting it ends every unfinished job. */
+  private void dispatch() {
+    if (vouching.loss() == null) {
+      workforce.dispatch();
+    }
   }
 
   private void tick() {
     term.tick();
     chores.tick();
+    vouching.tick();
     workforce.tick();
     janitor.tick();
   }
@@ -103,13 +120,14 @@ public final class Leader {
       case EXPIRE -> janitor.decided(record.getExpire().getJob());
       case SWEPT -> janitor.decided(record.getSwept().getJob());
       case FORGET -> janitor.decided(record.getForget().getJob());
-      case COMMIT, END_LEASE, ROLL_BACK, SEAL, PUBLISH, FAIL, CHANGE_NOT_SET -> {}
+      case VOUCH -> vouching.decided(record);
+      case COMMIT, END_LEASE, ROLL_BACK, SEAL, PUBLISH, ADOPT, FAIL, CHANGE_NOT_SET -> {}
     }
   }
 
   /** Call after the last record of an entry, so that placement sees all that it freed. */
   public void entryApplied() {
-    workforce.dispatch();
+    dispatch();
   }
 
   private void follow(Change change) {
@@ -152,6 +170,11 @@ public final class Leader {
   /** The job's status, with what only the leader knows. */
   public JobStatus report(Job job) {
     return Reports.job(job, new Outlook(term, workforce, chores), term.wallMs());
+  }
+
+  /** What the log or the bucket has lost, if anything. */
+  public @Nullable String loss() {
+    return vouching.loss();
   }
 
   public List<WorkerStatus> workers() {

@@ -1,5 +1,7 @@
 package dev.mayfly.scheduler.core.leader;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.PublishJob;
 import dev.mayfly.proto.Seal;
@@ -9,15 +11,23 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.state.Job;
 
-/** Takes a finished job through: check its output, seal, write the manifest, log success. */
+/** Takes a finished job through: check its output, seal, write the manifest, write a marker, log success. */
 final class Publisher {
   private static final int MANIFEST_FORMAT = 1;
 
   private final Term term;
   private final Chores chores;
   private final Recovery recovery;
+  private final Vouching vouching;
+  private final Adoption adoption;
 
-  Publisher(Term term, Chores chores, Recovery recovery) {
+  /** Jobs of earlier leaders. A log that went back by a moment may not know that one published. */
+  private final Set<Job> inherited;
+
+  Publisher(Term term, Chores chores, Recovery recovery, Vouching vouching, Adoption adoption) {
+    this.vouching = vouching;
+    this.adoption = adoption;
+    inherited = new HashSet<>(term.state.activeJobs());
     this.term = term;
     this.chores = chores;
     this.recovery = recovery;
@@ -25,7 +35,19 @@ final class Publisher {
 
   /** Takes the next step, if there is one. Every step can be repeated. */
   void advance(Job job) {
-    if (job.readyToSeal()) {
+    vouching.whenTrusted(() -> step(job));
+  }
+
+  private void step(Job job) {
+    if (job.readyToSeal() && inherited.contains(job)) {
+      adoption.adopt(
+          job,
+          adopted -> {
+            if (!adopted && inherited.remove(job)) {
+              advance(job);
+            }
+          });
+    } else if (job.readyToSeal()) {
       check(job);
     } else if (job.state() == JobState.PUBLISHING) {
       writeManifest(job);
@@ -70,8 +92,10 @@ final class Publisher {
             job.spec().getOutput(),
             job.files()),
         () -> job.state() == JobState.PUBLISHING,
-        _ ->
-            term.propose(
-                LogRecord.newBuilder().setPublish(PublishJob.newBuilder().setJob(job.id()))));
+        _ -> vouching.mark(() -> publish(job)));
+  }
+
+  private void publish(Job job) {
+    term.propose(LogRecord.newBuilder().setPublish(PublishJob.newBuilder().setJob(job.id())));
   }
 }

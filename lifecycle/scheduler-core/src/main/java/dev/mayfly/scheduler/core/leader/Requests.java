@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader;
 
+import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.proto.CancelJob;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.MarkPruned;
@@ -31,12 +32,14 @@ final class Requests {
   private static final long MAX_PLAN_BYTES = 128L << 20;
 
   private final Term term;
+  private final Vouching vouching;
   private final Function<Job, JobStatus> report;
 
   /** The driver's number for each record that a client waits on. */
   private final Map<Long, Long> waiting = new HashMap<>();
 
-  Requests(Term term, Function<Job, JobStatus> report) {
+  Requests(Term term, Vouching vouching, Function<Job, JobStatus> report) {
+    this.vouching = vouching;
     this.term = term;
     this.report = report;
   }
@@ -106,12 +109,21 @@ final class Requests {
   }
 
   private void propose(long request, LogRecord.Builder record) {
+    String loss = vouching.loss();
+    if (loss != null) {
+      term.emit(new Effect.Refuse(request, new Refusal(Refusal.Reason.STALE, loss)));
+      return;
+    }
     long number = term.uniqueNumber();
     waiting.put(number, request);
     term.propose(record.setRequest(number));
   }
 
   void decided(LogRecord record, Verdict verdict) {
+    if (!record.hasReserve() && verdict.outcome() == Outcome.DONE) {
+      // The answer does not wait for this marker, which shows later if the log loses the request.
+      vouching.mark(() -> {});
+    }
     Long request = waiting.remove(record.getRequest());
     if (request == null) {
       return;

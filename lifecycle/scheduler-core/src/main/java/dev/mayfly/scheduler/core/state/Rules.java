@@ -9,6 +9,7 @@ public final class Rules {
   private final LeaseRules leases;
   private final TaskRules tasks;
   private final OutputRules output;
+  private final VouchingRules vouching;
 
   /** Every change that a record makes is passed to {@code changes}, which must only collect it. */
   public Rules(State state, Consumer<Change> changes) {
@@ -16,6 +17,7 @@ public final class Rules {
     admission = new AdmissionRules(state, changes, endings);
     leases = new LeaseRules(state, changes, endings);
     tasks = new TaskRules(state, changes, endings);
+    vouching = new VouchingRules(state, endings);
     output = new OutputRules(state, changes, endings);
   }
 
@@ -39,6 +41,8 @@ public final class Rules {
       case SWEPT -> output.markSwept(record.getSwept());
       case PRUNED -> output.markPruned(record.getPruned());
       case FORGET -> output.forget(record.getForget());
+      case VOUCH -> vouching.vouch(record.getVouch(), at);
+      case ADOPT -> vouching.adopt(record.getAdopt(), at);
       case CHANGE_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };

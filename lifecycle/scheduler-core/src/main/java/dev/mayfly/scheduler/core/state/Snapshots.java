@@ -31,6 +31,7 @@ public final class Snapshots {
           .setLastToken(state.lastToken)
           .setForgottenUntilMs(state.forgottenUntilMs)
           .setJobs(state.jobs().size())
+          .setMarkers(state.markers().save())
           .build()
           .writeDelimitedTo(out);
       for (Job job : state.jobs()) {
@@ -57,6 +58,7 @@ public final class Snapshots {
     }
     State state = new State();
     state.lastToken = saved.getLastToken();
+    state.markers().load(saved.getMarkers());
     state.forgottenUntilMs = saved.getForgottenUntilMs();
     for (int i = 0; i < saved.getJobs(); i++) {
       Job job = load(next(in, SavedJob.parser()));

@@ -18,6 +18,7 @@ public final class State {
   private final Set<Job> active = new LinkedHashSet<>();
   private final Map<SubmitKey, Job> byKey = new HashMap<>();
   private final Map<String, Lease> leaseByWorker = new LinkedHashMap<>();
+  private final Markers markers = new Markers();
 
   long lastToken;
 
@@ -62,6 +63,10 @@ public final class State {
 
   public Collection<Lease> leases() {
     return Collections.unmodifiableCollection(leaseByWorker.values());
+  }
+
+  public Markers markers() {
+    return markers;
   }
 
   /** The highest fencing token granted so far. */

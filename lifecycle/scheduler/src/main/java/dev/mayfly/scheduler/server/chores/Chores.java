@@ -1,5 +1,10 @@
 package dev.mayfly.scheduler.server.chores;
 
+import org.jspecify.annotations.Nullable;
+import dev.mayfly.protocol.MarkerKey;
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.util.List;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.scheduler.core.Effect;
@@ -49,7 +54,7 @@ public final class Chores implements AutoCloseable {
   public void start(Effect.Chore chore, Consumer<Event> report) {
     ExecutorService pool =
         switch (chore.work()) {
-          case Effect.Put _, Effect.CheckOutput _, Effect.WriteManifest _ -> awaited;
+          case Effect.Put _, Effect.CheckOutput _, Effect.WriteManifest _, Effect.FindManifest _, Effect.ListMarkers _ -> awaited;
           case Effect.ListKeys _, Effect.Delete _, Effect.AbortUploads _ -> cleanUp;
         };
     Consumer<Event.ChoreResult> end =
@@ -75,6 +80,12 @@ public final class Chores implements AutoCloseable {
       case Effect.CheckOutput(var path, var files) -> {
         return new Event.Checked(outputCheck.lost(files), outputCheck.published(path));
       }
+      case Effect.FindManifest(var path, var job) -> {
+        return outputCheck.publishedBy(job, path);
+      }
+      case Effect.ListMarkers(var expected) -> {
+        return new Event.Listed(markers(expected));
+      }
       case Effect.ListKeys(var prefix) -> {
         return new Event.Listed(store.list(prefix).stream().map(ObjectInfo::key).toList());
       }
@@ -84,6 +95,16 @@ public final class Chores implements AutoCloseable {
       case Effect.AbortUploads(var prefix) -> store.abortUploads(prefix);
     }
     return new Event.Done();
+  }
+
+  /** A store that is healing can leave an object out of a listing, so a miss is asked by name. */
+  private List<String> markers(@Nullable MarkerKey expected) throws IOException {
+    SortedSet<String> keys = new TreeSet<>();
+    store.list(MarkerKey.PREFIX).forEach(marker -> keys.add(marker.key()));
+    if (expected != null && !keys.contains(expected.toString())) {
+      store.head(expected.toString()).ifPresent(marker -> keys.add(marker.key()));
+    }
+    return List.copyOf(keys);
   }
 
   private static Manifest manifestOf(Effect.WriteManifest sealed) {

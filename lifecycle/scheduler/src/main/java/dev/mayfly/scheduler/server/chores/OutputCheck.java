@@ -1,5 +1,9 @@
 package dev.mayfly.scheduler.server.chores;
 
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.protocol.Layout;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
@@ -64,6 +68,23 @@ public final class OutputCheck {
         .setVersion(versions.getLast().version())
         .setOwner(owner)
         .build();
+  }
+
+  /** Returns what a job has published at its path. */
+  Event.Found publishedBy(String job, String path) throws IOException {
+    long version = 0;
+    Set<String> files = new HashSet<>();
+    for (ManifestKey key : manifests.versions(path)) {
+      if (key.job().equals(job)) {
+        version = key.version();
+        try {
+          manifests.read(key).files().forEach(file -> files.add(file.key()));
+        } catch (NotAManifestException mayYetBeRepaired) {
+          store.list(Layout.jobFolder(job)).forEach(object -> files.add(object.key()));
+        }
+      }
+    }
+    return new Event.Found(version, files);
   }
 
   /**

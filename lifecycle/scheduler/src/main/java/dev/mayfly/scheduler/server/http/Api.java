@@ -65,6 +65,7 @@ public final class Api implements Handler, AutoCloseable {
   private final Users users;
   private final Follower follower;
   private final MemberRoutes member;
+  private final VouchRoutes vouching;
   private final List<Route> routes;
   private final WebPage page = new WebPage();
   private final Semaphore budget = new Semaphore(BUDGET_BYTES);
@@ -75,6 +76,7 @@ public final class Api implements Handler, AutoCloseable {
     this.users = users;
     follower = new Follower(services.directory(), tls);
     member = new MemberRoutes(services.driver(), services.log(), services.directory());
+    vouching = new VouchRoutes(services.driver(), services.log());
     JobRoutes jobs = new JobRoutes(services.driver(), services.log(), services.outputs());
     routes =
         List.of(
@@ -88,6 +90,9 @@ public final class Api implements Handler, AutoCloseable {
             new Route("GET " + JOB + "/attempts", 0, onLeader(jobs::attempts)),
             new Route("GET /v1/workers", 0, onLeader(_ -> jobs.workers())),
             new Route("GET /v1/cluster", 0, onLeader(_ -> jobs.cluster())),
+            new Route("GET /v1/vouch", 0, evenIfStale(_ -> vouching.look())),
+            new Route("POST /v1/vouch", SMALL_BODY, evenIfStale(_ -> vouching.mark())),
+            new Route("POST /v1/accept-loss", SMALL_BODY, evenIfStale(vouching::acceptLoss)),
             new Route(
                 "POST /v1/members/replace", SMALL_BODY, call -> Json.ok(member.replace(call))),
             new Route(
@@ -99,6 +104,14 @@ public final class Api implements Handler, AutoCloseable {
   }
 
   private Function<Call, Response> onLeader(Function<Call, Object> action) {
+    return evenIfStale(
+        call -> {
+          vouching.requireCurrent();
+          return action.apply(call);
+        });
+  }
+
+  private Function<Call, Response> evenIfStale(Function<Call, Object> action) {
     return call ->
         services.driver().leads() ? Json.ok(action.apply(call)) : follower.answer(call.exchange());
   }

@@ -123,6 +123,8 @@ public final class AuditTrail implements AutoCloseable {
       case EXPIRE -> line.put("job", record.getExpire().getJob());
       case SWEPT -> line.put("job", record.getSwept().getJob());
       case FORGET -> line.put("job", record.getForget().getJob());
+      case VOUCH -> line.put("step", record.getVouch().getStepCase().name());
+      case ADOPT -> line.put("job", record.getAdopt().getJob());
       case CHANGE_NOT_SET -> {}
     }
   }

@@ -66,6 +66,7 @@ public final class Driver implements AutoCloseable {
    */
   public Driver(
       Settings settings,
+      String cluster,
       InstantSource clock,
       Outside outside,
       Metrics metrics,
@@ -75,7 +76,7 @@ public final class Driver implements AutoCloseable {
     this.outside = outside;
     this.metrics = metrics;
     this.audit = audit;
-    core = new SchedulerCore(settings, new SecureRandom(), this::perform);
+    core = new SchedulerCore(settings, cluster, new SecureRandom(), this::perform);
     loop = new Loop(metrics, this::flush, fatal);
     feed = new LogFeed(this, loop, fatal);
     loop.start();
@@ -145,6 +146,19 @@ public final class Driver implements AutoCloseable {
         current -> {
           current.waiters().awaitAnswer(number, answer);
           handle(request.apply(number));
+        });
+    return answer;
+  }
+
+  /** Has the leader compare the log with the bucket. Fails with a {@link RefusedException}. */
+  public CompletableFuture<Boolean> vouch(Event.Vouch.Kind kind) {
+    long number = lastRequest.incrementAndGet();
+    CompletableFuture<Boolean> answer = new CompletableFuture<>();
+    asLeader(
+        answer,
+        current -> {
+          current.waiters().awaitVouching(number, answer);
+          handle(new Event.Vouch(number, kind));
         });
     return answer;
   }
@@ -251,6 +265,7 @@ public final class Driver implements AutoCloseable {
       case Effect.Send(var connection, var message) -> reign().links().send(connection, message);
       case Effect.Close(var connection) -> reign().links().close(connection);
       case Effect.Answer(var request, var status) -> reign().waiters().answer(request, status);
+      case Effect.Vouched(var request) -> reign().waiters().vouched(request);
       case Effect.Refuse(var request, var refusal) -> reign().waiters().refuse(request, refusal);
       case Effect.Invoke invoke -> outside.invoker().accept(invoke, handlerFor(reign().term()));
       case Effect.Chore chore -> outside.chores().accept(chore, handlerFor(reign().term()));

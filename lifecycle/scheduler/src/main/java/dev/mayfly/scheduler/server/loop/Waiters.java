@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 /** The clients that wait in one term: for a request's answer, or for a job's end. Loop only. */
 final class Waiters {
   private final Map<Long, CompletableFuture<JobStatus>> requests = new HashMap<>();
+  private final Map<Long, CompletableFuture<Boolean>> inquiries = new HashMap<>();
   private final Map<String, List<CompletableFuture<JobStatus>>> watchers = new HashMap<>();
 
   void awaitAnswer(long request, CompletableFuture<JobStatus> answer) {
@@ -24,8 +25,20 @@ final class Waiters {
     }
   }
 
+  void awaitVouching(long request, CompletableFuture<Boolean> answer) {
+    inquiries.put(request, answer);
+  }
+
+  void vouched(long request) {
+    CompletableFuture<Boolean> answer = inquiries.remove(request);
+    if (answer != null) {
+      answer.complete(true);
+    }
+  }
+
   void refuse(long request, Refusal refusal) {
-    CompletableFuture<JobStatus> answer = requests.remove(request);
+    CompletableFuture<?> answer =
+        requests.containsKey(request) ? requests.remove(request) : inquiries.remove(request);
     if (answer != null) {
       answer.completeExceptionally(new RefusedException(refusal));
     }
@@ -52,6 +65,7 @@ final class Waiters {
 
   void failAll(RefusedException cause) {
     requests.values().forEach(answer -> answer.completeExceptionally(cause));
+    inquiries.values().forEach(answer -> answer.completeExceptionally(cause));
     watchers.values().forEach(ends -> ends.forEach(end -> end.completeExceptionally(cause)));
   }
 }

@@ -17,7 +17,7 @@ class DriverTest {
   private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
   private final Driver driver =
       new Driver(
-          Settings.DEFAULTS,
+          Settings.DEFAULTS, "cluster",
           InstantSource.system(),
           new Outside((_, _) -> {}, (_, _) -> {}),
           new Metrics(),

@@ -1,0 +1,243 @@
+package dev.mayfly.scheduler.core.leader;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.Marker;
+import dev.mayfly.proto.Vouch;
+import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.state.Markers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the log with the bucket, and ties the two together with markers. At most one look and
+ * one marker are under way, and all who ask meanwhile share the next.
+ */
+final class Vouching {
+  /** How often a loss is looked at again, since the right disk may have been put back. */
+  private static final long LOOK_AGAIN_MS = 5000;
+
+  /** Old markers are deleted this many at a time. */
+  private static final int STALE_MARKERS = 16;
+
+  /** Steps of a lost history may still be on their way, and must land below the new floor. */
+  private static final long GAP_AFTER_LOSS = 1000;
+
+  private final Term term;
+  private final Chores chores;
+  private final String cluster;
+  private final Markers markers;
+  private final Map<Long, Runnable> proposed = new HashMap<>();
+  private final List<Runnable> awaitingLook = new ArrayList<>();
+  private final List<Runnable> awaitingMarker = new ArrayList<>();
+  private final List<Runnable> awaitingTrust = new ArrayList<>();
+  private boolean looking;
+  private boolean marking;
+  private boolean tidying;
+  private long listings;
+  private long listedAtMs;
+
+  /** The newest listing that has been judged. */
+  private @Nullable Evidence judged;
+
+  private @Nullable String loss;
+
+  Vouching(Term term, Chores chores, String cluster) {
+    this.term = term;
+    this.chores = chores;
+    this.cluster = cluster;
+    markers = term.state.markers();
+  }
+
+  /** Takes this leadership's first look, and claims a bucket that has no marker of this log's. */
+  void start() {
+    look(() -> {});
+    if (markers.confirmed() == null) {
+      mark(() -> {});
+    }
+  }
+
+  /** What the last look found to be lost, in words for an operator. */
+  @Nullable String loss() {
+    return loss;
+  }
+
+  /** Whether this leader has looked, and found that the log and the bucket agree. */
+  boolean trusted() {
+    return judged != null && loss == null;
+  }
+
+  /** Runs a step now, or as soon as the log and the bucket are known to agree. */
+  void whenTrusted(Runnable step) {
+    awaitingTrust.add(step);
+    advance();
+  }
+
+  /** Calls back when {@link #loss} rests on a listing that began after this call. */
+  void look(Runnable then) {
+    awaitingLook.add(then);
+    advance();
+  }
+
+  /**
+   * Calls back once a log or a bucket that lacks anything from before this call would be noticed.
+   * It waits for as long as there is a loss.
+   */
+  void mark(Runnable then) {
+    awaitingMarker.add(then);
+    advance();
+  }
+
+  /** Logs that what is lost stays lost, and ties the log to the bucket anew. */
+  void acceptLoss(Runnable then) {
+    List<MarkerKey> listed = Objects.requireNonNull(judged).listed();
+    long highest = listed.isEmpty() ? 0 : listed.getLast().sequence();
+    log(
+        Vouch.newBuilder().setAcceptLoss(highest + GAP_AFTER_LOSS),
+        () -> look(() -> mark(then)));
+  }
+
+  void tick() {
+    if (loss != null && !looking && term.since(listedAtMs) >= LOOK_AGAIN_MS) {
+      look(() -> {});
+    }
+  }
+
+  /** The log has applied a {@link Vouch}. */
+  void decided(LogRecord record) {
+    Runnable then = proposed.remove(record.getRequest());
+    if (then != null) {
+      then.run();
+    }
+  }
+
+  private void advance() {
+    if (!looking && !awaitingLook.isEmpty()) {
+      looking = true;
+      List<Runnable> served = take(awaitingLook);
+      examine(
+          _ -> {
+            looking = false;
+            finish(served);
+          });
+    }
+    if (trusted() && !marking && !awaitingMarker.isEmpty()) {
+      marking = true;
+      writeMarker(take(awaitingMarker));
+    }
+    if (trusted()) {
+      take(awaitingTrust).forEach(Runnable::run);
+    }
+  }
+
+  private void finish(List<Runnable> served) {
+    served.forEach(Runnable::run);
+    advance();
+  }
+
+  private static List<Runnable> take(List<Runnable> waiting) {
+    List<Runnable> taken = List.copyOf(waiting);
+    waiting.clear();
+    return taken;
+  }
+
+  private void writeMarker(List<Runnable> served) {
+    log(
+        Vouch.newBuilder()
+            .setIntend(Marker.newBuilder().setCluster(cluster).setNonce(term.uniqueNumber())),
+        () -> {
+          MarkerKey marker = markers.newest();
+          chores.runForAll(
+              new Effect.Put(marker.toString(), ByteString.EMPTY),
+              _ -> examine(evidence -> confirm(marker, evidence, served)));
+        });
+  }
+
+  /**
+   * The listing must show the new marker beside the last one. Otherwise the bucket may have gone
+   * back just before the write, and confirming would hide that.
+   */
+  private void confirm(MarkerKey marker, Evidence evidence, List<Runnable> served) {
+    if (evidence.loss(markers, cluster).isPresent() || !evidence.listed().contains(marker)) {
+      endMarking(false, served);
+      return;
+    }
+    log(
+        Vouch.newBuilder().setConfirm(marker.sequence()),
+        () -> {
+          tidy(evidence);
+          endMarking(marker.equals(markers.confirmed()), served);
+        });
+  }
+
+  private void endMarking(boolean confirmed, List<Runnable> served) {
+    marking = false;
+    if (!confirmed) {
+      awaitingMarker.addAll(served);
+    }
+    finish(confirmed ? served : List.of());
+  }
+
+  private void tidy(Evidence evidence) {
+    List<String> stale =
+        evidence.listed().stream()
+            .filter(marker -> marker.sequence() < markers.floor())
+            .map(MarkerKey::toString)
+            .toList();
+    if (stale.size() >= STALE_MARKERS && !tidying) {
+      tidying = true;
+      chores.runForAll(new Effect.Delete(stale), _ -> tidying = false);
+    }
+  }
+
+  /** Lists the markers and judges them. */
+  private void examine(Consumer<Evidence> then) {
+    long number = ++listings;
+    listedAtMs = term.nowMs();
+    MarkerKey expected = markers.confirmed();
+    chores.runForAll(
+        new Effect.ListMarkers(expected),
+        result -> {
+          List<MarkerKey> listed =
+              ((Event.Listed) result)
+                  .keys().stream().flatMap(key -> MarkerKey.parse(key).stream()).toList();
+          Evidence evidence = new Evidence(number, expected, listed);
+          if (evidence.loss(markers, cluster).isEmpty()) {
+            judge(evidence, then);
+          } else {
+            // A deposed leader would take its successor's markers for a loss. It can log nothing.
+            log(Vouch.newBuilder().setSuspect(true), () -> judge(evidence, then));
+          }
+        });
+  }
+
+  private void judge(Evidence evidence, Consumer<Evidence> then) {
+    if (evidence.isOutdated(markers)) {
+      examine(then);
+      return;
+    }
+    if (judged == null || evidence.number() > judged.number()) {
+      judged = evidence;
+      String found = evidence.loss(markers, cluster).orElse(null);
+      if (found != null && loss == null) {
+        term.count(Metric.LOSSES, "found");
+      }
+      loss = found;
+    }
+    then.accept(evidence);
+  }
+
+  private void log(Vouch.Builder step, Runnable applied) {
+    long number = term.uniqueNumber();
+    proposed.put(number, applied);
+    term.propose(LogRecord.newBuilder().setRequest(number).setVouch(step));
+  }
+}

@@ -1,0 +1,84 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.Marker;
+import dev.mayfly.proto.SavedMarkers;
+import dev.mayfly.protocol.MarkerKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the log knows of the markers in the bucket. A marker is intended in the log, then written,
+ * then confirmed in the log. So the bucket never holds one that a current log did not intend, and a
+ * current bucket holds the last that was confirmed.
+ */
+public final class Markers {
+  /** Markers below this no longer say anything, and may be deleted. */
+  private long floor;
+
+  /** Every intent from the floor up, in order. */
+  private final List<MarkerKey> intended = new ArrayList<>();
+
+  /** Whether the marker at the floor was confirmed. Not so in a new log, or just after a loss. */
+  private boolean floorConfirmed;
+
+  public long floor() {
+    return floor;
+  }
+
+  /** The last marker that was confirmed. */
+  public @Nullable MarkerKey confirmed() {
+    return floorConfirmed ? intended.getFirst() : null;
+  }
+
+  /** The last marker that was intended. There must be one. */
+  public MarkerKey newest() {
+    return intended.getLast();
+  }
+
+  /** Whether a marker comes from a history that this log does not have. */
+  public boolean isUnknown(MarkerKey marker) {
+    return marker.sequence() >= floor && !intended.contains(marker);
+  }
+
+  Verdict intend(Marker marker) {
+    intended.add(new MarkerKey(next(), marker.getCluster(), marker.getNonce()));
+    return Verdict.DONE;
+  }
+
+  private long next() {
+    return intended.isEmpty() ? floor : newest().sequence() + 1;
+  }
+
+  Verdict confirm(long sequence) {
+    if (sequence < floor || sequence >= next()) {
+      return Verdict.REFUSED;
+    }
+    floor = sequence;
+    floorConfirmed = true;
+    intended.removeIf(marker -> marker.sequence() < sequence);
+    return Verdict.DONE;
+  }
+
+  /** Gives up every marker so far, and those below {@code sequence} that the log never knew. */
+  void restartAt(long sequence) {
+    floor = Math.max(next(), sequence);
+    floorConfirmed = false;
+    intended.clear();
+  }
+
+  SavedMarkers save() {
+    SavedMarkers.Builder saved =
+        SavedMarkers.newBuilder().setFloor(floor).setFloorConfirmed(floorConfirmed);
+    for (MarkerKey marker : intended) {
+      saved.addIntended(Marker.newBuilder().setCluster(marker.cluster()).setNonce(marker.nonce()));
+    }
+    return saved.build();
+  }
+
+  void load(SavedMarkers saved) {
+    floor = saved.getFloor();
+    floorConfirmed = saved.getFloorConfirmed();
+    saved.getIntendedList().forEach(this::intend);
+  }
+}

@@ -1,0 +1,55 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.AdoptManifest;
+import dev.mayfly.proto.Seal;
+import dev.mayfly.proto.Vouch;
+import dev.mayfly.scheduler.api.JobState;
+import java.util.List;
+
+/** The records about markers, and those that bring the log back into line with the bucket. */
+final class VouchingRules {
+  private final State state;
+  private final Endings endings;
+
+  VouchingRules(State state, Endings endings) {
+    this.state = state;
+    this.endings = endings;
+  }
+
+  Verdict vouch(Vouch vouch, long at) {
+    return switch (vouch.getStepCase()) {
+      case INTEND -> state.markers().intend(vouch.getIntend());
+      case CONFIRM -> state.markers().confirm(vouch.getConfirm());
+      case SUSPECT -> Verdict.DONE;
+      case ACCEPT_LOSS -> acceptLoss(vouch.getAcceptLoss(), at);
+      case STEP_NOT_SET ->
+          throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
+    };
+  }
+
+  /** An unfinished job may have been cancelled in the lost history, or have lost its input. */
+  private Verdict acceptLoss(long floor, long at) {
+    state.markers().restartAt(floor);
+    for (Job job : List.copyOf(state.activeJobs())) {
+      endings.failJob(
+          job, "the cluster lost part of its history while this job ran; submit it again", at);
+    }
+    return Verdict.DONE;
+  }
+
+  /** Readers can see the manifest, so the job has succeeded, whatever this log says of it. */
+  Verdict adopt(AdoptManifest adopt, long at) {
+    Job job = state.job(adopt.getJob());
+    if (job == null || job.state == JobState.SUCCEEDED) {
+      return Verdict.REFUSED;
+    }
+    job.seal = Seal.newBuilder().setVersion(adopt.getVersion()).setAtMs(at).build();
+    job.failure = null;
+    if (job.state.ended()) {
+      job.state = JobState.SUCCEEDED;
+    } else {
+      endings.endJob(job, JobState.SUCCEEDED, at);
+    }
+    return Verdict.DONE;
+  }
+}

@@ -1,0 +1,146 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.idOf;
+import static dev.mayfly.scheduler.core.Rig.refusalOf;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.core.Event.Vouch.Kind;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class VouchingTest {
+  private final Rig rig = new Rig(4);
+
+  private Effect ask(Kind kind) {
+    return rig.request(number -> new Event.Vouch(number, kind));
+  }
+
+  private void sweepForGood() {
+    rig.now = rig.now.plus(Duration.ofDays(8));
+    rig.passSeconds(5);
+  }
+
+  private void restoreMarkers(List<String> copy) {
+    rig.markers.clear();
+    rig.markers.addAll(copy);
+  }
+
+  @Test
+  void anOldLogDeletesNothingAndAdoptsWhatWasPublishedOnceTheLossIsAccepted() {
+    String published = rig.submit(ANA, stage(1));
+    String unfinished = idOf(rig.reserve(ANA, "elsewhere"));
+    ScriptedWorker worker = rig.dial();
+    byte[] midJob = rig.core.snapshot();
+    String file = worker.finish();
+    String dead = Layout.jobFolder(published) + "upload/jar";
+    rig.objects.add(dead);
+
+    rig.restartFrom(midJob);
+    assertThat(refusalOf(ask(Kind.LOOK)).message()).contains("log is older");
+    assertThat(refusalOf(rig.reserve(ANA, "new")).reason()).isEqualTo(Refusal.Reason.STALE);
+    rig.passSeconds(200);
+    assertThat(rig.objects).contains(file, dead);
+
+    assertThat(ask(Kind.ACCEPT_LOSS)).isInstanceOf(Effect.Vouched.class);
+    assertThat(rig.status(published).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rig.status(unfinished).failure().message()).contains("lost part of its history");
+    rig.failOver();
+    sweepForGood();
+    assertThat(rig.objects).containsExactly(file);
+    assertThat(rig.manifests).hasSize(1);
+  }
+
+  @Test
+  void filesOfAJobThatAnOldLogOnlyKnowsAsReservedAreNeverDeleted() {
+    String job = idOf(rig.reserve(ANA, "out"));
+    byte[] reserved = rig.core.snapshot();
+    List<String> markers = List.copyOf(rig.markers);
+    rig.plan(ANA, job, stage(1));
+    String file = rig.dial().finish();
+
+    rig.restartFrom(reserved);
+    restoreMarkers(markers);
+    assertThat(ask(Kind.LOOK)).isInstanceOf(Effect.Vouched.class);
+    sweepForGood();
+    sweepForGood();
+    sweepForGood();
+    assertThat(rig.core.job(job)).as("forgotten").isEmpty();
+    assertThat(rig.objects).containsExactly(file);
+  }
+
+  @Test
+  void aJobThatPublishedJustBeforeItsLogWentBackDoesNotPublishAgain() {
+    String job = rig.submit(ANA, stage(1));
+    byte[] submitted = rig.core.snapshot();
+    rig.storageFails = work -> work instanceof Effect.Put;
+    String file = rig.dial().finish();
+    assertThat(rig.status(job).state()).as("with no marker").isEqualTo(JobState.PUBLISHING);
+    assertThat(rig.status(job).waitingFor()).contains("SlowDown");
+
+    rig.storageFails = _ -> false;
+    rig.restartFrom(submitted);
+    rig.dial().finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+    sweepForGood();
+    assertThat(rig.manifests).hasSize(1);
+    assertThat(rig.objects).containsExactly(file);
+  }
+
+  @Test
+  void anOldBucketIsNotHiddenByTheNextMarkerAndMayBePutRight() {
+    List<String> old = List.copyOf(rig.markers);
+    String job = rig.submit(ANA, stage(1));
+    List<String> current = List.copyOf(rig.markers);
+    restoreMarkers(old);
+    rig.dial().finish();
+
+    assertThat(rig.core.loss().orElseThrow()).contains("bucket is older");
+    rig.failOver();
+    rig.passSeconds(20);
+    assertThat(refusalOf(ask(Kind.MARK)).message()).contains("bucket is older");
+    assertThat(rig.status(job).state()).isEqualTo(JobState.PUBLISHING);
+
+    restoreMarkers(current);
+    rig.passSeconds(6);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aBucketThatIsTakenOverStopsItsOwnerAndItsLateMarkersHarmNobody() {
+    List<String> before = List.copyOf(rig.markers);
+    rig.markers.add(new MarkerKey(7, "theirs", 1).toString());
+    assertThat(refusalOf(ask(Kind.LOOK)).message()).contains("another cluster (theirs");
+
+    assertThat(ask(Kind.ACCEPT_LOSS)).isInstanceOf(Effect.Vouched.class);
+    rig.markers.add(new MarkerKey(8, "theirs", 2).toString());
+    assertThat(ask(Kind.LOOK)).isInstanceOf(Effect.Vouched.class);
+
+    restoreMarkers(before);
+    assertThat(refusalOf(ask(Kind.LOOK)).message()).contains("bucket is older");
+  }
+
+  @Test
+  void storageThatIsAwayIsNotStaleAndOldMarkersAreDeleted() {
+    rig.storageFails = _ -> true;
+    rig.failOver();
+    String job = rig.submit(ANA, stage(1));
+    rig.passSeconds(20);
+    assertThat(rig.core.loss()).isEmpty();
+
+    rig.storageFails = _ -> false;
+    rig.passSeconds(6);
+    rig.dial().finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+    for (int i = 0; i < 100; i++) {
+      assertThat(ask(Kind.MARK)).isInstanceOf(Effect.Vouched.class);
+    }
+    assertThat(rig.markers).hasSizeLessThan(20);
+  }
+}

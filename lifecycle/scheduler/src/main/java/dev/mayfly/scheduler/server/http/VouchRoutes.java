@@ -1,0 +1,82 @@
+package dev.mayfly.scheduler.server.http;
+
+import static dev.mayfly.scheduler.server.http.Call.await;
+
+import dev.mayfly.replication.ReplicatedLog;
+import dev.mayfly.scheduler.core.Event.Vouch.Kind;
+import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.server.loop.Driver;
+import dev.mayfly.scheduler.server.loop.RefusedException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the leader from answering as if the log and the bucket were current when one is not. */
+final class VouchRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(VouchRoutes.class);
+
+  /** Requests share a look this recent, so that polling costs storage a few listings a second. */
+  private static final Duration FRESH = Duration.ofMillis(250);
+
+  /** Storage that does not answer is not stale, and people need a job's status most of all then. */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  private static final Map<String, Boolean> CURRENT = Map.of("current", true);
+
+  private record Look(Instant began, CompletableFuture<Boolean> ended) {}
+
+  private final Driver driver;
+  private final ReplicatedLog log;
+  private @Nullable Look recent;
+
+  VouchRoutes(Driver driver, ReplicatedLog log) {
+    this.driver = driver;
+    this.log = log;
+  }
+
+  /** Refuses if a recent look found a loss, or the last one did and storage is now away. */
+  void requireCurrent() {
+    Look look = recentLook();
+    var _ = await(look.ended().copy(), Duration.between(driver.now(), look.began().plus(PATIENCE)));
+    await(driver.query(SchedulerCore::loss))
+        .ifPresent(
+            loss -> {
+              throw new RefusedException(Refusal.Reason.STALE, loss);
+            });
+  }
+
+  private synchronized Look recentLook() {
+    Instant now = driver.now();
+    if (recent == null || (recent.ended().isDone() && now.isAfter(recent.began().plus(FRESH)))) {
+      recent = new Look(now, driver.vouch(Kind.LOOK).handle((_, _) -> true));
+    }
+    return recent;
+  }
+
+  /** Vouches for all that the caller has read from the bucket so far. */
+  Object look() {
+    await(driver.vouch(Kind.LOOK));
+    if (!await(log.readBarrier())) {
+      throw RefusedException.unavailable("this member could not confirm that it leads");
+    }
+    return CURRENT;
+  }
+
+  /** Sees to it that a bucket without what the caller has written so far would be noticed. */
+  Object mark() {
+    await(driver.vouch(Kind.MARK));
+    return CURRENT;
+  }
+
+  Object acceptLoss(Call call) {
+    call.requireAdmin();
+    LOG.warn("{} accepts any loss of the log's or the bucket's history", call.caller().analyst());
+    await(driver.vouch(Kind.ACCEPT_LOSS));
+    return CURRENT;
+  }
+}
