@@ -1,6 +1,5 @@
 package dev.mayfly.cli;
 
-import dev.mayfly.cli.operate.AcceptLossCommand;
 import dev.mayfly.cli.files.GetCommand;
 import dev.mayfly.cli.files.PruneCommand;
 import dev.mayfly.cli.files.PutCommand;
@@ -11,6 +10,7 @@ import dev.mayfly.cli.jobs.SqlCommand;
 import dev.mayfly.cli.jobs.StatusCommand;
 import dev.mayfly.cli.jobs.SubmitCommand;
 import dev.mayfly.cli.jobs.WaitCommand;
+import dev.mayfly.cli.operate.AcceptLossCommand;
 import dev.mayfly.cli.operate.CreateBucketCommand;
 import dev.mayfly.cli.operate.DoctorCommand;
 import dev.mayfly.cli.operate.DownCommand;

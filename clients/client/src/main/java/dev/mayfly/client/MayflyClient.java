@@ -31,13 +31,16 @@ public final class MayflyClient implements AutoCloseable {
   private static final Duration QUIET_POLL = Duration.ofSeconds(10);
 
   private final SchedulerApi api;
+  private final Vouching vouching;
   private final S3Store store;
   private final Submitter submitter;
   private final Consumer<String> notices;
 
-  private MayflyClient(SchedulerApi api, S3Store store, Consumer<String> notices) {
+  private MayflyClient(
+      SchedulerApi api, Vouching vouching, S3Store store, Consumer<String> notices) {
     this.notices = notices;
     this.api = api;
+    this.vouching = vouching;
     this.store = store;
     this.submitter = new Submitter(api, store);
   }
@@ -57,6 +60,7 @@ public final class MayflyClient implements AutoCloseable {
     var patience = new Patience(STORAGE_STALL, limits.outage());
     return new MayflyClient(
         new SchedulerApi(profile, limits, notices),
+        new Vouching(new SchedulerApi(profile, WaitLimits.BRIEF, notices), notices),
         new S3Store(StorageSettings.fromEnvironment(profile.environment()), patience),
         notices);
   }
@@ -114,12 +118,37 @@ public final class MayflyClient implements AutoCloseable {
 
   /** Stores a file as {@code PREFIX/NAME}, or a folder's contents under {@code PREFIX/}. */
   public List<Uploads.Uploaded> put(Path local, String prefix) throws IOException {
-    return Uploads.put(store, local, prefix);
+    return writing(() -> Uploads.put(store, local, prefix));
+  }
+
+  /** Changes a bucket that is current, so that a later loss of the change would be noticed. */
+  public <T> T writing(Parallel.Call<T> change) throws IOException {
+    boolean reachable = vouching.requireCurrent();
+    T result = change.run();
+    if (reachable) {
+      vouching.markBucket();
+    }
+    return result;
+  }
+
+  /** Returns what a read of the bucket gave, unless the cluster has lost history. */
+  public <T> T reading(Parallel.Call<T> read) throws IOException {
+    try {
+      return read.run();
+    } finally {
+      // Afterwards, so that it vouches for this read. A loss also explains a read that failed.
+      var _ = vouching.requireCurrent();
+    }
+  }
+
+  /** The newest manifest at an output path, which must have one. */
+  public Manifest newest(String output) throws IOException {
+    return reading(() -> Downloads.newest(store, output));
   }
 
   /** Copies the newest result at an output path: every file verified, or none at all. */
   public List<Path> download(String output, Path folder) throws IOException {
-    return Downloads.download(store, Downloads.newest(store, output), folder);
+    return Downloads.download(store, newest(output), folder);
   }
 
   /**
@@ -131,12 +160,14 @@ public final class MayflyClient implements AutoCloseable {
     String path = OutputPaths.normalise(output);
     Manifests manifests = new Manifests(store);
     long oldestKept = manifests.oldestKept(path, keep);
+    api.requireCurrent();
     api.allowPrune(new PruneRequest(path, oldestKept));
     return manifests.pruneBelow(path, oldestKept);
   }
 
   /** Copies what a job's code printed. The text is the job's own, escapes and all. */
   public void logs(String job, Appendable out) throws IOException {
+    var _ = vouching.requireCurrent();
     JobLogs.read(store, job, piece -> out.append(piece.text()));
   }
 

@@ -52,13 +52,46 @@ public final class Manifests {
     }
   }
 
-  /** The oldest of the newest {@code keep} versions of a path, or zero if it has none. */
+  /**
+   * The oldest of the newest {@code keep} versions of a path, or zero if it has none. If there are
+   * older ones, it reads the data of those that are kept until it finds a good version.
+   *
+   * @throws IOException also if none of them is good
+   */
   public long oldestKept(String path, int keep) throws IOException {
     if (keep < 1) {
       throw new IllegalArgumentException("pruning keeps at least the newest version");
     }
     List<ManifestKey> versions = versions(path);
-    return versions.isEmpty() ? 0 : versions.get(Math.max(0, versions.size() - keep)).version();
+    int old = Math.max(0, versions.size() - keep);
+    if (old > 0) {
+      requireOneGood(versions.subList(old, versions.size()));
+    }
+    return versions.isEmpty() ? 0 : versions.get(old).version();
+  }
+
+  private void requireOneGood(List<ManifestKey> kept) throws IOException {
+    List<String> problems = new ArrayList<>();
+    for (ManifestKey key : kept.reversed()) {
+      Optional<String> damaged = damageIn(key);
+      // A prune that deleted this version meanwhile has found a newer one to be good.
+      if (damaged.isEmpty() || store.head(key.toString()).isEmpty()) {
+        return;
+      }
+      problems.add("version %d is damaged (%s)".formatted(key.version(), damaged.get()));
+    }
+    throw new IOException(
+        "nothing was pruned, since no good version of '%s' would be left: %s; publish it again, or keep more"
+            .formatted(kept.getFirst().path(), String.join(", ", problems)));
+  }
+
+  private Optional<String> damageIn(ManifestKey key) throws IOException {
+    try {
+      return Checksums.firstDamaged(store, read(key))
+          .map(file -> file + " is missing or does not match its checksum");
+    } catch (NoSuchObjectException | NotAManifestException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
   }
 
   /**

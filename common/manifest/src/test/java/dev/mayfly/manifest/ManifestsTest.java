@@ -21,6 +21,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ManifestsTest {
+  /** Its CRC-32C has every bit set. */
+  private static final byte[] FILE = {-1, -1, -1, -1};
+
   private final MemoryStore store = new MemoryStore();
   private final Manifests manifests = new Manifests(store);
 
@@ -40,7 +43,7 @@ class ManifestsTest {
   private Manifest publish(String path, long version) throws IOException {
     String job = "job" + version + "of" + path.length();
     Manifest manifest = manifest(path, version, job, Layout.jobFolder(job) + "1-w/0.csv");
-    store.put(manifest.files().getFirst().key(), new byte[4]);
+    store.put(manifest.files().getFirst().key(), FILE);
     manifests.write(manifest);
     return manifest;
   }
@@ -175,6 +178,23 @@ class ManifestsTest {
               }
               return method.invoke(store, arguments);
             });
+  }
+
+  @Test
+  void pruningNeverDeletesTheLastGoodVersion() throws IOException {
+    Manifest first = publish("out", 1);
+    Manifest good = publish("out", 2);
+    String damaged = publish("out", 3).files().getFirst().key();
+    String missing = publish("out", 4).files().getFirst().key();
+    store.put(damaged, new byte[FILE.length]);
+    store.delete(List.of(missing));
+    List<ObjectInfo> before = store.list("");
+
+    assertThatThrownBy(() -> manifests.prune("out", 2))
+        .hasMessageContainingAll("no good version", damaged, missing);
+    assertThat(store.list("")).isEqualTo(before);
+    assertThat(manifests.prune("out", 3)).containsExactly(first);
+    assertThat(manifests.versions("out")).contains(good.key());
   }
 
   @Test

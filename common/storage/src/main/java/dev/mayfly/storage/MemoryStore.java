@@ -18,10 +18,11 @@ public final class MemoryStore implements ObjectStore {
   private record Stored(ObjectInfo info, byte[] bytes) {}
 
   @Override
-  public void put(String key, byte[] bytes) throws IOException {
+  public String put(String key, byte[] bytes) throws IOException {
     String etag = '"' + SigV4.sha256Hex(bytes).substring(0, 32) + '"';
     objects.put(
         Keys.check(key), new Stored(new ObjectInfo(key, bytes.length, etag), bytes.clone()));
+    return etag;
   }
 
   @Override
@@ -42,9 +43,10 @@ public final class MemoryStore implements ObjectStore {
       }
 
       @Override
-      public void commit() throws IOException {
-        put(key, open().toByteArray());
+      public String commit() throws IOException {
+        String etag = put(key, open().toByteArray());
         ended = true;
+        return etag;
       }
 
       @Override

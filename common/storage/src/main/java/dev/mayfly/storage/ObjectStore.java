@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * and retry passing faults, so an exception from a write means that its outcome is unknown.
  */
 public interface ObjectStore {
-  /** Stores an object durably and atomically. */
-  void put(String key, byte[] bytes) throws IOException;
+  /** Stores an object durably and atomically, and returns its ETag. */
+  String put(String key, byte[] bytes) throws IOException;
 
   /** Starts an object of any size, which is sent in parts with bounded memory. */
   Upload upload(String key) throws IOException;
@@ -66,7 +66,7 @@ public interface ObjectStore {
      */
     public void stage() throws IOException {}
 
-    /** Makes the object durable and visible. */
-    public abstract void commit() throws IOException;
+    /** Makes the object durable and visible, and returns its ETag. */
+    public abstract String commit() throws IOException;
   }
 }

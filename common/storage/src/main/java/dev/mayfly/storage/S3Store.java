@@ -64,8 +64,11 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   }
 
   @Override
-  public void put(String key, byte[] bytes) throws IOException {
-    transport.call(new S3Request("PUT", Keys.check(key)).data(bytes, bytes.length));
+  public String put(String key, byte[] bytes) throws IOException {
+    return transport
+        .call(new S3Request("PUT", Keys.check(key)).data(bytes, bytes.length))
+        .reply()
+        .header("etag");
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.mayfly.storage;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -68,20 +69,23 @@ final class S3Upload extends ObjectStore.Upload {
   }
 
   @Override
-  public void commit() throws IOException {
+  public String commit() throws IOException {
+    String etag;
     if (uploadId == null) {
       checkOpen();
       ended = true;
-      transport.call(new S3Request("PUT", key).data(buffer, buffered));
+      etag =
+          transport.call(new S3Request("PUT", key).data(buffer, buffered)).reply().header("etag");
     } else {
       if (!staged) {
         stage();
       }
       staged = false;
-      complete(Objects.requireNonNull(uploadId));
+      etag = complete(Objects.requireNonNull(uploadId));
       uploadId = null;
     }
     close();
+    return etag;
   }
 
   @Override
@@ -159,16 +163,15 @@ final class S3Upload extends ObjectStore.Upload {
     buffered = 0;
   }
 
-  private void complete(String id) throws IOException {
+  private String complete(String id) throws IOException {
     S3Request complete = new S3Request("POST", key).parameter("uploadId", id);
     complete.xml("CompleteMultipartUpload", partList).workMillis =
         sentBytes / COMPLETION_BYTES_PER_MILLI;
     try {
-      transport.call(complete);
+      return Xml.text(transport.call(complete).text(), "ETag");
     } catch (S3Exception e) {
-      if (!e.is("NoSuchUpload") || !isStored()) {
-        throw explained(e);
-      }
+      Optional<String> stored = e.is("NoSuchUpload") ? storedEtag() : Optional.empty();
+      return stored.orElseThrow(() -> explained(e));
     }
   }
 
@@ -180,11 +183,13 @@ final class S3Upload extends ObjectStore.Upload {
         : refusal;
   }
 
-  private boolean isStored() throws IOException {
+  private Optional<String> storedEtag() throws IOException {
     try {
-      return transport.call(new S3Request("HEAD", key)).reply().header(MARK_HEADER).equals(mark);
+      return Optional.of(transport.call(new S3Request("HEAD", key)).reply())
+          .filter(reply -> reply.header(MARK_HEADER).equals(mark))
+          .map(reply -> reply.header("etag"));
     } catch (S3Exception refused) {
-      return false;
+      return Optional.empty();
     }
   }
 }

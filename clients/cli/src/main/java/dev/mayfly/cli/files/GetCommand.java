@@ -26,7 +26,7 @@ public final class GetCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
-      Manifest manifest = Downloads.newest(client.store(), output);
+      Manifest manifest = client.newest(output);
       List<Path> files =
           OrderlyExit.around(() -> Downloads.download(client.store(), manifest, local));
       Result result =

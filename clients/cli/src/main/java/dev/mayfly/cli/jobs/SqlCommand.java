@@ -88,8 +88,8 @@ public final class SqlCommand extends SubmittingCommand {
 
   private Optional<Schema> publishedColumns(String location) throws IOException {
     try (MayflyClient client = connect()) {
-      return new Manifests(client.store())
-          .newest(location.replaceAll("^/+|/+$", ""))
+      return client
+          .reading(() -> new Manifests(client.store()).newest(location.replaceAll("^/+|/+$", "")))
           .map(Manifest::columns)
           .filter(columns -> !columns.isEmpty())
           .map(

@@ -57,7 +57,7 @@ public final class DoctorCommand extends ReportingCommand {
       }
       boolean storage = check("storage", () -> storage(client));
       boolean leader = check("leader", () -> fleet(client.api().cluster()));
-      if (storage && leader) {
+      if (storage && leader && check("log and bucket", () -> agreement(client))) {
         check("probe job", () -> new Probe(client).run(limit));
       }
     }
@@ -107,6 +107,11 @@ public final class DoctorCommand extends ReportingCommand {
       throw new IOException("an object of 1 byte came back with " + length);
     }
     return "wrote, read and deleted an object";
+  }
+
+  private static String agreement(MayflyClient client) throws IOException {
+    client.api().requireCurrent();
+    return "neither has lost any history";
   }
 
   private static String fleet(ClusterStatus cluster) {

@@ -1,15 +1,15 @@
 package dev.mayfly.scheduler.core;
 
-import org.jspecify.annotations.Nullable;
-import dev.mayfly.protocol.MarkerKey;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.OutputSpec;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Something that the core asks its driver to do. The driver must not call back into the core. */
 public sealed interface Effect {
@@ -60,7 +60,7 @@ public sealed interface Effect {
   /** Stores an object. */
   record Put(String key, ByteString bytes) implements StorageWork {}
 
-  /** Checks that files exist with their sizes, and finds the newest manifest at a path. */
+  /** Checks that files are as they were written, and finds the newest manifest at a path. */
   record CheckOutput(String path, List<ObjectRef> files) implements StorageWork {}
 
   /** Writes a sealed job's manifest. Its key and bytes must depend on these fields alone. */

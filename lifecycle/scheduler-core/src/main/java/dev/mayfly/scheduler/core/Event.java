@@ -1,12 +1,12 @@
 package dev.mayfly.scheduler.core;
 
-import java.util.Set;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Something that happened to the leader. Events must be handled in the order in which they arrived,
@@ -78,6 +78,7 @@ public sealed interface Event {
 
   /** Notes that a job's result is being pruned. The driver has checked whose path it is. */
   record Prune(long request, String job) implements Event {}
+
   /** Compares the log with the bucket. Answered with {@link Effect.Vouched} or a refusal. */
   record Vouch(long request, Kind kind) implements Event {
     /** What else to do. */
@@ -106,7 +107,7 @@ public sealed interface Event {
   /**
    * What storage holds of a job's output.
    *
-   * @param lostKeys files that storage is sure are missing, or that have another size
+   * @param lostKeys files that storage is sure are missing, or that have other bytes
    * @param seen the newest manifest at the output path
    */
   record Checked(List<String> lostKeys, PublishedVersion seen) implements ChoreResult {}

@@ -49,7 +49,8 @@ public final class SchedulerCore {
    *
    * @param cluster the id in this cluster's markers, of letters and digits
    */
-  public SchedulerCore(Settings settings, String cluster, RandomGenerator random, Consumer<Effect> effects) {
+  public SchedulerCore(
+      Settings settings, String cluster, RandomGenerator random, Consumer<Effect> effects) {
     this.cluster = cluster;
     this.settings = settings;
     this.random = random;

@@ -1,8 +1,6 @@
 package dev.mayfly.scheduler.core;
 
 import static java.util.stream.Collectors.toSet;
-import dev.mayfly.protocol.MarkerKey;
-import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.JobSpec;
@@ -12,6 +10,7 @@ import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
+import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -254,7 +254,11 @@ final class Rig {
       case Effect.FindManifest find -> {
         return manifests.stream()
             .filter(manifest -> manifest.job().equals(find.job()))
-            .map(manifest -> new Event.Found(manifest.version(), manifest.files().stream().map(ObjectRef::getKey).collect(toSet())))
+            .map(
+                manifest ->
+                    new Event.Found(
+                        manifest.version(),
+                        manifest.files().stream().map(ObjectRef::getKey).collect(toSet())))
             .findAny()
             .orElse(new Event.Found(0, Set.of()));
       }

@@ -108,7 +108,8 @@ final class Scheduler implements AutoCloseable {
     LambdaInvoker invoker = own(new LambdaInvoker(platform(), settings, this::invocation));
     Outside outside = new Outside(invoker::invoke, own(new Chores(store))::start);
     AuditTrail audit = options.audit == null ? null : own(new AuditTrail(options.audit));
-    Driver driver = own(new Driver(settings, tickets.clusterId(), clock, outside, metrics, audit, fatal));
+    Driver driver =
+        own(new Driver(settings, tickets.clusterId(), clock, outside, metrics, audit, fatal));
     ReplicatedLog log = own(ReplicatedLog.open(logSettings(), driver.listener()));
     openLog.complete(log);
     own(

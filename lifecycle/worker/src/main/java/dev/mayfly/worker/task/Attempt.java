@@ -162,7 +162,15 @@ public final class Attempt implements AutoCloseable {
     int objects = writes.objectCount() - objectsBefore;
     return batch
         .durable()
-        .thenApply(_ -> new Saved(sequel, checkpoint, activity.takeUsage(), pause, bytes, objects));
+        .thenApply(
+            segments ->
+                new Saved(
+                    sequel,
+                    checkpoint.toBuilder().clearSegments().addAllSegments(segments).build(),
+                    activity.takeUsage(),
+                    pause,
+                    bytes,
+                    objects));
   }
 
   /** Describes why the attempt failed. This may read storage, to rule out a corrupt object. */

@@ -41,9 +41,10 @@ final class Writes {
   /**
    * The objects that were finished between two checkpoints.
    *
-   * @param durable completes when they all are
+   * @param segments as they are known before storage has answered
+   * @param durable completes when they all are, with the segments as they are to be committed
    */
-  record Batch(List<ObjectRef> segments, CompletableFuture<Void> durable) {}
+  record Batch(List<ObjectRef> segments, CompletableFuture<List<ObjectRef>> durable) {}
 
   @FunctionalInterface
   private interface Transfer {
@@ -57,7 +58,7 @@ final class Writes {
   private final Semaphore window;
   private final Set<Writer> open = new HashSet<>();
   private final Map<String, CompletableFuture<Void>> uploads = new HashMap<>();
-  private final List<ObjectRef> segments = new ArrayList<>();
+  private final List<Writer> segments = new ArrayList<>();
   private int created;
   private int finished;
   private long handedOver;
@@ -123,12 +124,12 @@ final class Writes {
     }
     // A failed upload stays, so no later checkpoint can pass over it.
     uploads.values().removeIf(upload -> upload.isDone() && !upload.isCompletedExceptionally());
-    Batch batch =
-        new Batch(
-            List.copyOf(segments),
-            CompletableFuture.allOf(uploads.values().toArray(new CompletableFuture<?>[0])));
+    List<Writer> taken = List.copyOf(segments);
     segments.clear();
-    return batch;
+    return new Batch(
+        taken.stream().map(Writer::ref).toList(),
+        CompletableFuture.allOf(uploads.values().toArray(new CompletableFuture<?>[0]))
+            .thenApply(_ -> taken.stream().map(Writer::ref).toList()));
   }
 
   /** Discards the objects that were never finished. */
@@ -163,6 +164,8 @@ final class Writes {
     private int count;
     private long size;
     private boolean done;
+    private ObjectRef ref = ObjectRef.getDefaultInstance();
+    private volatile String etag = "";
 
     /** The last of this object's transfers, which run one after another. */
     private volatile CompletableFuture<Void> tail = CompletableFuture.completedFuture(null);
@@ -218,7 +221,7 @@ final class Writes {
     public StoredObject finish(long rows) throws IOException {
       checkOpen();
       byte[] rest = count == buffer.length ? buffer : Arrays.copyOf(buffer, count);
-      enqueue(size == 0 ? () -> sandbox.store().put(key, rest) : () -> commit(rest));
+      enqueue(size == 0 ? () -> etag = sandbox.store().put(key, rest) : () -> commit(rest));
       done = true;
       buffer = new byte[0];
       StoredObject object = new StoredObject(key, size, (int) crc.getValue(), rows);
@@ -227,10 +230,16 @@ final class Writes {
         uploads.put(key, tail);
         finished++;
         if (segment) {
-          segments.add(ObjectRefs.toRef(object).toBuilder().addAllBlockCrc32C(blockCrcs).build());
+          ref = ObjectRefs.toRef(object).toBuilder().addAllBlockCrc32C(blockCrcs).build();
+          segments.add(this);
         }
       }
       return object;
+    }
+
+    /** Only output carries its ETag. Every other segment is checked by the task that reads it. */
+    ObjectRef ref() {
+      return publishes ? ref.toBuilder().setEtag(etag).build() : ref;
     }
 
     private void checkOpen() throws IOException {
@@ -303,7 +312,7 @@ final class Writes {
     private void commit(byte[] rest) throws IOException {
       try (ObjectStore.Upload whole = upload()) {
         whole.write(rest);
-        whole.commit();
+        etag = whole.commit();
       }
       upload = null;
     }

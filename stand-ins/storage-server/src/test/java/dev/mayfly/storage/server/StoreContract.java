@@ -33,7 +33,7 @@ abstract class StoreContract {
         upload.write(new byte[size]);
         upload.stage();
         assertThat(store().head("staged/" + size)).isEmpty();
-        upload.commit();
+        assertThat(upload.commit()).isEqualTo(store().list("staged/" + size).getFirst().etag());
       }
       assertThat(store().get("staged/" + size)).hasSize(size);
     }
@@ -43,7 +43,8 @@ abstract class StoreContract {
   void returnsWhatWasPut() throws IOException {
     for (int size : new int[] {0, 1, 8_193, 131_073, 3_000_000}) {
       String key = "sizes/" + size;
-      store().put(key, random(size));
+      String etag = store().put(key, random(size));
+      assertThat(store().list(key).getFirst().etag()).isEqualTo(etag);
       assertThat(store().get(key)).isEqualTo(random(size));
       assertThat(store().list(key)).contains(store().head(key).orElseThrow());
       assertThat(store().head(key).orElseThrow().size()).isEqualTo(size);

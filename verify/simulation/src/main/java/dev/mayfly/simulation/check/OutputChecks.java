@@ -1,10 +1,10 @@
 package dev.mayfly.simulation.check;
 
-import dev.mayfly.protocol.MarkerKey;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.simulation.job.Row;
 import dev.mayfly.simulation.storage.Bucket;

@@ -1,9 +1,9 @@
 package dev.mayfly.simulation.scheduler;
 
-import dev.mayfly.protocol.MarkerKey;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.simulation.storage.Bucket;

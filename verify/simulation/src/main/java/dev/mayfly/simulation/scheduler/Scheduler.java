@@ -1,6 +1,5 @@
 package dev.mayfly.simulation.scheduler;
 
-import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Redirect;
 import dev.mayfly.proto.ToWorker;
@@ -17,6 +16,7 @@ import dev.mayfly.simulation.log.Replica;
 import dev.mayfly.simulation.log.StateMachine;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Connection;
+import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.Node;
 import dev.mayfly.simulation.world.World;
 import java.time.Instant;

@@ -1,12 +1,12 @@
 package dev.mayfly.simulation.storage;
 
-import dev.mayfly.scheduler.core.Event;
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.core.Event;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A manifest, cut down to what the promises are about. */
 public record Listing(String owner, long sealedAtMs, List<String> files) {

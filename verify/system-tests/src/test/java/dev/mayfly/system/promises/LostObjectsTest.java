@@ -7,7 +7,6 @@ import dev.mayfly.client.submit.Submission;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.RunningJob;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -112,7 +110,7 @@ class LostObjectsTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"DELETED", "CUT_SHORT"})
+  @EnumSource
   void unsealedOutputIsComputedAgain(Damage damage) throws Exception {
     Counting counting = Counting.of(folder, 3).holdingFrom(2);
 
@@ -120,18 +118,6 @@ class LostObjectsTest {
 
     assertThat(job.awaitExact(counting).counts().rollbacks()).isOne();
     assertThat(job.audit().results()).hasSize(4);
-  }
-
-  /** The check before the seal reads no data, so only the reader's checksum can find this. */
-  @Test
-  void outputWithFlippedBitsIsNeverDelivered() throws Exception {
-    RunningJob job = damageOutput(Damage.BITS_FLIPPED, Counting.of(folder, 3).holdingFrom(2));
-    String output = job.await("it ends", status -> status.state().ended()).output();
-
-    Path local = folder.resolve("flipped");
-    Command.run(cluster.folder(), "get", output, local).assertFailedWith("checksum");
-
-    assertThat(local.toFile().list()).isNullOrEmpty();
   }
 
   @ParameterizedTest

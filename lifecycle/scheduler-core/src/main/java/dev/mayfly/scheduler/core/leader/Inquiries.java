@@ -77,9 +77,13 @@ final class Inquiries {
         };
     proceed.run();
     for (Job job : doubtful) {
-      adoption.adopt(
+      adoption.find(
           job,
-          _ -> {
+          () -> true,
+          version -> {
+            if (version > 0) {
+              adoption.adopt(job, version);
+            }
             left.remove(job);
             proceed.run();
           });

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.leader;
 
-import org.jspecify.annotations.Nullable;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.SplitTask;
@@ -24,6 +23,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One leadership: routes events and applied records to the parts that act on them. */
 public final class Leader {

@@ -1,7 +1,5 @@
 package dev.mayfly.scheduler.core.leader;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.PublishJob;
 import dev.mayfly.proto.Seal;
@@ -10,8 +8,13 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.state.Job;
+import java.util.HashSet;
+import java.util.Set;
 
-/** Takes a finished job through: check its output, seal, write the manifest, write a marker, log success. */
+/**
+ * Takes a finished job through: check its output, seal, write the manifest, write a marker, log
+ * success.
+ */
 final class Publisher {
   private static final int MANIFEST_FORMAT = 1;
 
@@ -40,10 +43,14 @@ final class Publisher {
 
   private void step(Job job) {
     if (job.readyToSeal() && inherited.contains(job)) {
-      adoption.adopt(
+      adoption.find(
           job,
-          adopted -> {
-            if (!adopted && inherited.remove(job)) {
+          () -> inherited.contains(job),
+          version -> {
+            if (version > 0) {
+              vouching.mark(() -> adoption.adopt(job, version));
+            } else {
+              inherited.remove(job);
               advance(job);
             }
           });

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.leader;
 
-import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.proto.CancelJob;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.MarkPruned;
@@ -14,6 +13,7 @@ import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Verdict;
 import java.util.HashMap;

@@ -100,9 +100,7 @@ final class Vouching {
   void acceptLoss(Runnable then) {
     List<MarkerKey> listed = Objects.requireNonNull(judged).listed();
     long highest = listed.isEmpty() ? 0 : listed.getLast().sequence();
-    log(
-        Vouch.newBuilder().setAcceptLoss(highest + GAP_AFTER_LOSS),
-        () -> look(() -> mark(then)));
+    log(Vouch.newBuilder().setAcceptLoss(highest + GAP_AFTER_LOSS), () -> look(() -> mark(then)));
   }
 
   void tick() {

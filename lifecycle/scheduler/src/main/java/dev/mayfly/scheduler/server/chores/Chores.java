@@ -1,24 +1,24 @@
 package dev.mayfly.scheduler.server.chores;
 
-import org.jspecify.annotations.Nullable;
-import dev.mayfly.protocol.MarkerKey;
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.util.List;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
+import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +54,12 @@ public final class Chores implements AutoCloseable {
   public void start(Effect.Chore chore, Consumer<Event> report) {
     ExecutorService pool =
         switch (chore.work()) {
-          case Effect.Put _, Effect.CheckOutput _, Effect.WriteManifest _, Effect.FindManifest _, Effect.ListMarkers _ -> awaited;
+          case Effect.Put _,
+              Effect.CheckOutput _,
+              Effect.WriteManifest _,
+              Effect.FindManifest _,
+              Effect.ListMarkers _ ->
+              awaited;
           case Effect.ListKeys _, Effect.Delete _, Effect.AbortUploads _ -> cleanUp;
         };
     Consumer<Event.ChoreResult> end =

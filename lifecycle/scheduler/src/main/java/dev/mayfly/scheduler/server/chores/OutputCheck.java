@@ -1,32 +1,39 @@
 package dev.mayfly.scheduler.server.chores;
 
-import dev.mayfly.scheduler.core.Event;
-import dev.mayfly.protocol.Layout;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
+import dev.mayfly.manifest.Checksums;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.manifest.NotAManifestException;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Finds out what storage holds of a job's output, and at its output path. Thread-safe. */
 public final class OutputCheck {
   private static final int PARALLEL_CALLS = 32;
+
+  /** Output within these limits is quick to read, which finds damage that storage has missed. */
+  private static final long WORTH_READING_BYTES = 16 << 20;
+
+  private static final int WORTH_READING_FILES = 64;
 
   /** Fewer neighbours than this are cheaper to ask about one by one than to list. */
   private static final int WORTH_LISTING = 16;
@@ -88,15 +95,25 @@ public final class OutputCheck {
   }
 
   /**
-   * Returns the keys of files that are missing or have another size. A listing can clear a file,
-   * but only asking for it by name can condemn it, since that makes its task run again.
+   * Returns the keys of files that are missing or damaged. A few small files are simply read. Of
+   * more, a listing can clear a file by its size and ETag. Only asking for a file by name can
+   * condemn it, since that makes its task run again.
    */
   List<String> lost(List<ObjectRef> files) throws IOException {
+    boolean small =
+        files.size() <= WORTH_READING_FILES
+            && files.stream().mapToLong(ObjectRef::getSize).sum() <= WORTH_READING_BYTES;
     Map<String, List<ObjectRef>> neighbourhoods =
         files.stream().collect(groupingBy(OutputCheck::neighbourhood));
     List<ObjectRef> doubtful =
-        inParallel(neighbourhoods.entrySet(), group -> unlisted(group.getKey(), group.getValue()));
-    return inParallel(doubtful, this::absent).stream().map(ObjectRef::getKey).sorted().toList();
+        small
+            ? files
+            : inParallel(
+                neighbourhoods.entrySet(), group -> unlisted(group.getKey(), group.getValue()));
+    return inParallel(doubtful, file -> isWhole(file, small) ? List.of() : List.of(file)).stream()
+        .map(ObjectRef::getKey)
+        .sorted()
+        .toList();
   }
 
   private static String neighbourhood(ObjectRef file) {
@@ -108,16 +125,26 @@ public final class OutputCheck {
     if (files.size() < WORTH_LISTING) {
       return files;
     }
-    Map<String, Long> sizes =
-        store.list(prefix).stream().collect(toMap(ObjectInfo::key, ObjectInfo::size));
-    return files.stream()
-        .filter(file -> sizes.getOrDefault(file.getKey(), -1L) != file.getSize())
-        .toList();
+    Map<String, ObjectInfo> listed =
+        store.list(prefix).stream().collect(toMap(ObjectInfo::key, object -> object));
+    return files.stream().filter(file -> !looksWhole(file, listed.get(file.getKey()))).toList();
   }
 
-  private List<ObjectRef> absent(ObjectRef file) throws IOException {
-    boolean whole = store.head(file.getKey()).filter(o -> o.size() == file.getSize()).isPresent();
-    return whole ? List.of() : List.of(file);
+  private static boolean looksWhole(ObjectRef file, @Nullable ObjectInfo stored) {
+    return stored != null
+        && stored.size() == file.getSize()
+        && (file.getEtag().isEmpty() || file.getEtag().equals(stored.etag()));
+  }
+
+  /** Some stores give a repeat of a write a new ETag, so only the checksum proves damage. */
+  private boolean isWhole(ObjectRef file, boolean mustRead) throws IOException {
+    ObjectInfo stored = store.head(file.getKey()).orElse(null);
+    if (stored == null || stored.size() != file.getSize()) {
+      return false;
+    }
+    return (!mustRead && looksWhole(file, stored))
+        || Checksums.match(
+            store, file.getKey(), file.getSize(), Integer.toUnsignedLong(file.getCrc32C()));
   }
 
   private static <T> List<ObjectRef> inParallel(Collection<T> subjects, Lookup<T> lookup)

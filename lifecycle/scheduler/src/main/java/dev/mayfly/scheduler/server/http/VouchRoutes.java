@@ -3,9 +3,9 @@ package dev.mayfly.scheduler.server.http;
 import static dev.mayfly.scheduler.server.http.Call.await;
 
 import dev.mayfly.replication.ReplicatedLog;
+import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.scheduler.core.SchedulerCore;
-import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.time.Duration;

@@ -28,8 +28,8 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
-  public void put(String key, byte[] bytes) throws IOException {
-    act("put", () -> store.put(key, bytes));
+  public String put(String key, byte[] bytes) throws IOException {
+    return call("put", () -> store.put(key, bytes));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.server.chores;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.server.metrics.MeteredStore;
 import dev.mayfly.scheduler.server.metrics.Metrics;
@@ -15,24 +16,32 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class OutputCheckTest {
   @ParameterizedTest
-  @CsvSource({"1, 3, 3", "1, 15000, 260", "5000000, 15000, 160"})
-  void findsMissingAndResizedFilesInFewCalls(long firstToken, int count, int mostCalls)
+  @CsvSource({"1, 5, 9", "1, 15000, 260", "5000000, 15000, 160"})
+  void findsMissingResizedAndDamagedFilesInFewCalls(long firstToken, int count, int mostCalls)
       throws IOException {
     MemoryStore store = new MemoryStore();
     List<ObjectRef> files = new ArrayList<>();
     for (long token = firstToken; token < firstToken + count; token++) {
       String key = Layout.jobFolder("job") + Layout.attemptFolder(token, "worker") + "0.csv";
-      store.put(key, new byte[2]);
-      files.add(ObjectRef.newBuilder().setKey(key).setSize(2).build());
+      files.add(
+          ObjectRef.newBuilder()
+              .setKey(key)
+              .setSize(2)
+              .setCrc32C((int) Hashes.crc32c(new byte[2]))
+              .setEtag(store.put(key, new byte[2]))
+              .build());
     }
     String missing = files.get(count / 2).getKey();
     String resized = files.getLast().getKey();
     store.delete(List.of(missing));
     store.put(resized, new byte[1]);
+    String damaged = files.getFirst().getKey();
+    store.put(damaged, new byte[] {0, 1});
+    files.set(1, files.get(1).toBuilder().setEtag("of an earlier try with the same bytes").build());
     Metrics metrics = new Metrics();
 
     assertThat(new OutputCheck(new MeteredStore(store, metrics)).lost(files))
-        .containsExactlyInAnyOrder(missing, resized);
+        .containsExactlyInAnyOrder(missing, resized, damaged);
     double calls =
         metrics
             .scrape()

@@ -17,7 +17,8 @@ class DriverTest {
   private final CompletableFuture<Throwable> fatal = new CompletableFuture<>();
   private final Driver driver =
       new Driver(
-          Settings.DEFAULTS, "cluster",
+          Settings.DEFAULTS,
+          "cluster",
           InstantSource.system(),
           new Outside((_, _) -> {}, (_, _) -> {}),
           new Metrics(),
