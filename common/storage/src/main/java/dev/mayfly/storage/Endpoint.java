@@ -1,5 +1,6 @@
 package dev.mayfly.storage;
 
+import java.util.concurrent.ThreadLocalRandom;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,6 +21,10 @@ final class Endpoint {
   private static final int MAX_DOUBLINGS = 3;
 
   final URI uri;
+
+  /** Picks among the name's addresses. It starts anywhere, so that workers spread over them. */
+  volatile int addressTurn = ThreadLocalRandom.current().nextInt(1 << 20);
+
   private final Deque<HttpConnection> idle = new ArrayDeque<>();
   private long avoidUntilNanos = System.nanoTime();
   private int failures;
@@ -76,6 +81,7 @@ final class Endpoint {
     if (stalled) {
       // Connections go silent together, as in a frozen sandbox, and each would cost a longer stall.
       closeIdle();
+      addressTurn = ThreadLocalRandom.current().nextInt(1 << 20);
     }
   }
 

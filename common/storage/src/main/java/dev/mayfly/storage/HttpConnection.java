@@ -25,7 +25,7 @@ final class HttpConnection {
   /** Beneath any TLS, whose own close would wait for a blocked write. */
   private final Socket socket;
 
-  private final InputStream in;
+  private final Input in;
   private final OutputStream out;
   private volatile long writeDeadlineNanos;
   private volatile boolean writeStalled;
@@ -35,7 +35,7 @@ final class HttpConnection {
 
   HttpConnection(Socket socket, Socket layered) throws IOException {
     this.socket = socket;
-    this.in = new BufferedInputStream(layered.getInputStream());
+    this.in = new Input(layered.getInputStream());
     this.out = layered.getOutputStream();
   }
 
@@ -77,6 +77,20 @@ final class HttpConnection {
     socket.setSoTimeout((int) Math.min(millis, Integer.MAX_VALUE));
   }
 
+  /** Waits for the next byte or the end, and returns false if neither came in time. */
+  boolean awaitByte(long millis) throws IOException {
+    int usual = socket.getSoTimeout();
+    setReadTimeout(Math.min(millis, usual));
+    try {
+      in.await();
+      return true;
+    } catch (SocketTimeoutException late) {
+      return false;
+    } finally {
+      socket.setSoTimeout(usual);
+    }
+  }
+
   int read(byte[] bytes, int offset, int length) throws IOException {
     return in.read(bytes, offset, length);
   }
@@ -100,6 +114,19 @@ final class HttpConnection {
       socket.close();
     } catch (IOException ignored) {
       // The descriptor is released either way.
+    }
+  }
+
+  /** Can wait for a byte without taking it. */
+  private static final class Input extends BufferedInputStream {
+    Input(InputStream in) {
+      super(in);
+    }
+
+    void await() throws IOException {
+      if (read() >= 0) {
+        pos--;
+      }
     }
   }
 }

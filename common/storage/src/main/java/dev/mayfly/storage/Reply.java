@@ -17,7 +17,7 @@ final class Reply implements Closeable {
 
   final Endpoint endpoint;
   final int status;
-  private final HttpConnection connection;
+  final HttpConnection connection;
   private final Map<String, String> headers = new HashMap<>();
   private final boolean chunked;
   private final boolean endsAtClose;

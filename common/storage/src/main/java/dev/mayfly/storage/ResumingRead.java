@@ -60,6 +60,10 @@ final class ResumingRead extends InputStream {
         reply = source;
       }
       try {
+        if (transport.isLate(source)) {
+          release();
+          continue;
+        }
         return advance(source.read(bytes, offset, (int) Math.min(length, remaining)));
       } catch (IOException e) {
         release();

@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.zip.CRC32C;
 
-/** A request that can be signed and sent any number of times. One thread builds and sends it. */
+/** A request that can be signed and sent any number of times. It does not change once sent. */
 final class S3Request {
   final String method;
 
@@ -27,6 +27,15 @@ final class S3Request {
   S3Request(String method, String key) {
     this.method = method;
     this.key = key;
+  }
+
+  /** Whether S3 bills it as a read. A listing is not. */
+  boolean isRead() {
+    return method.equals("HEAD") || (method.equals("GET") && !key.isEmpty());
+  }
+
+  boolean isDelete() {
+    return method.equals("DELETE") || query.equals("delete=");
   }
 
   S3Request parameter(String name, String value) {

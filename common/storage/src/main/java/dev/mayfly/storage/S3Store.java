@@ -124,22 +124,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   @Override
   public List<ObjectInfo> list(String prefix) throws IOException {
-    List<ObjectInfo> objects = new ArrayList<>();
-    for (S3Request request = listing(prefix); ; ) {
-      String page = transport.call(request).text();
-      boolean encoded = isUrlEncoded(page);
-      for (String entry : Xml.all(page, "Contents")) {
-        long size = Reply.number(Xml.required(entry, "Size"), 10);
-        objects.add(new ObjectInfo(key(entry, "Key", encoded), size, Xml.text(entry, "ETag")));
-      }
-      if (!isTruncated(page)) {
-        objects.sort((left, right) -> Keys.compare(left.key(), right.key()));
-        return objects;
-      }
-      request =
-          listing(prefix)
-              .parameter("continuation-token", Xml.required(page, "NextContinuationToken"));
-    }
+    return new Listing(transport, prefix).all();
   }
 
   @Override
@@ -217,7 +202,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     return new S3Request("GET", "").parameter("encoding-type", "url").parameter("prefix", prefix);
   }
 
-  private static boolean isTruncated(String page) throws IOException {
+  static boolean isTruncated(String page) throws IOException {
     return Xml.required(page, "IsTruncated").equals("true");
   }
 

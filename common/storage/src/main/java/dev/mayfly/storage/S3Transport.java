@@ -1,5 +1,7 @@
 package dev.mayfly.storage;
 
+import java.util.HashMap;
+import java.util.Objects;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -18,10 +20,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Signs requests and gets them answered by some endpoint, retrying what may pass. Thread-safe. */
 final class S3Transport {
+  private static final int MOST_COPIES = 3;
+
+  /** Two thirds of a function's link. */
+  private static final long BYTES_PER_MILLI = 50_000;
+
   private final StorageSettings settings;
   private final Patience patience;
   private final SigV4 signer;
-  private final Proxy proxy;
+  private final Dialer dialer;
   private final List<Endpoint> endpoints = new ArrayList<>();
 
   /** Starts anywhere, so that a storm of new workers does not all begin at the first endpoint. */
@@ -30,7 +37,15 @@ final class S3Transport {
   private final AtomicLong reads = new AtomicLong();
   private final AtomicLong writes = new AtomicLong();
   private final AtomicLong sentBytes = new AtomicLong();
-  private @Nullable SSLContext tls;
+  private final AtomicLong unansweredBytes = new AtomicLong();
+  private final Lateness lateReads = new Lateness();
+  private final Lateness lateWrites = new Lateness();
+
+  /** Under KMS each copy of a part gets its own ETag, so a late one would spoil its upload. */
+  private volatile boolean etagsVary;
+
+  /** One copy of a request. The first is number 1. */
+  private record Try(S3Request request, Endpoint endpoint, Retries retries, Race race, int number) {}
 
   /** A finished exchange. For a streamed one, the body is still to be read from the reply. */
   record Answer(Reply reply, String text) {}
@@ -39,7 +54,7 @@ final class S3Transport {
     this.settings = settings;
     this.patience = patience;
     this.signer = new SigV4(settings.credentials(), settings.region(), "s3");
-    this.proxy = proxy(settings.proxy());
+    this.dialer = new Dialer(settings);
     for (URI uri : settings.endpoints()) {
       endpoints.add(new Endpoint(uri));
     }
@@ -75,11 +90,11 @@ final class S3Transport {
     Endpoint refuser = null;
     while (true) {
       Endpoint endpoint = choose(refuser);
-      SSLContext context = endpoint.isSecure() ? tls() : null;
+      dialer.prepare(endpoint);
       try {
-        Reply reply = exchange(endpoint, context, request, retries);
+        Reply reply = race(endpoint, request, retries);
         Answer answer = interpret(request, reply, streamed);
-        endpoint.succeeded();
+        reply.endpoint.succeeded();
         return answer;
       } catch (S3Exception e) {
         if (e.isPassing()) {
@@ -168,28 +183,64 @@ final class S3Transport {
     return best;
   }
 
-  private Reply exchange(
-      Endpoint endpoint, @Nullable SSLContext context, S3Request request, Retries retries)
-      throws IOException {
-    int stallMillis = retries.stallMillis();
-    HttpConnection idle = endpoint.takeIdle();
-    if (idle != null) {
-      try {
-        return exchangeOn(idle, endpoint, request, stallMillis);
-      } catch (SocketTimeoutException stalled) {
-        throw stalled;
-      } catch (IOException stale) {
-        // Most likely the server closed it while it was idle, which is no fault of the endpoint.
+  /** Returns the reply to this try, or to a copy of it that was answered sooner. */
+  private Reply race(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
+    Race race = new Race();
+    unansweredBytes.addAndGet(request.bodyLength);
+    try {
+      race.finish(exchange(new Try(request, endpoint, retries, race, 1)));
+    } catch (IOException e) {
+      if (race.end() == null) {
+        throw e;
       }
+    } finally {
+      unansweredBytes.addAndGet(-request.bodyLength);
     }
-    return exchangeOn(connect(endpoint, context, retries), endpoint, request, stallMillis);
+    Reply reply = Objects.requireNonNull(race.end());
+    if (!reply.endpoint.equals(endpoint)) {
+      endpoint.failed(false);
+    }
+    return reply;
   }
 
-  private Reply exchangeOn(
-      HttpConnection connection, Endpoint endpoint, S3Request request, int stallMillis)
-      throws IOException {
-    count(request);
+  /** Only a success can win from here. The first copy reports failures, and retries. */
+  private void repeat(Try late) {
+    Endpoint endpoint = choose(late.endpoint());
+    Try copy = new Try(late.request(), endpoint, newRetries(), late.race(), late.number() + 1);
     try {
+      Reply reply = exchange(copy);
+      if (reply.status / 100 == 2) {
+        copy.race().finish(reply);
+      } else {
+        reply.connection.close();
+      }
+    } catch (IOException failedOrLost) {
+      // The first copy is still waiting, or has its answer.
+    }
+  }
+
+  private Reply exchange(Try attempt) throws IOException {
+    HttpConnection idle = attempt.endpoint().takeIdle();
+    if (idle != null) {
+      try {
+        return exchangeOn(idle, attempt);
+      } catch (IOException stale) {
+        // Most likely the server closed it while it was idle, which is no fault of the endpoint.
+        if (stale instanceof SocketTimeoutException || attempt.race().isOver()) {
+          throw stale;
+        }
+      }
+    }
+    return exchangeOn(dialer.connect(attempt.endpoint(), attempt.retries()), attempt);
+  }
+
+  private Reply exchangeOn(HttpConnection connection, Try attempt) throws IOException {
+    S3Request request = attempt.request();
+    Endpoint endpoint = attempt.endpoint();
+    int stallMillis = attempt.retries().stallMillis();
+    try {
+      attempt.race().enter(connection);
+      count(request);
       connection.setReadTimeout(stallMillis + request.workMillis);
       String head = head(endpoint, request);
       try {
@@ -197,11 +248,44 @@ final class S3Transport {
       } catch (IOException cut) {
         return earlyRefusal(endpoint, connection, cut);
       }
-      return new Reply(endpoint, connection, request.method.equals("HEAD"));
+      return awaitReply(connection, attempt);
     } catch (IOException | RuntimeException e) {
       connection.close();
       throw e;
     }
+  }
+
+  private Reply awaitReply(HttpConnection connection, Try attempt) throws IOException {
+    S3Request request = attempt.request();
+    boolean toHead = request.method.equals("HEAD");
+    if (!patience.repeatsLate() || request.isDelete() || (etagsVary && !request.isRead())) {
+      return new Reply(attempt.endpoint(), connection, toHead);
+    }
+    Lateness lateness = request.isRead() ? lateReads : lateWrites;
+    // Bodies that have left this process may still be in the sockets' buffers.
+    long drainMillis = request.bodyLength == 0 ? 0 : unansweredBytes.get() / BYTES_PER_MILLI;
+    long dueNanos = System.nanoTime() + drainMillis * 1_000_000;
+    if (attempt.number() < MOST_COPIES
+        && !connection.awaitByte(drainMillis + (long) lateness.limitMillis() * attempt.number())
+        && lateness.mayRepeat()) {
+      Thread.ofPlatform().name("storage-repeat").daemon().start(() -> repeat(attempt));
+    }
+    try {
+      Reply reply = new Reply(attempt.endpoint(), connection, toHead);
+      if (reply.header("x-amz-server-side-encryption").startsWith("aws:kms") && !request.isRead()) {
+        etagsVary = true;
+      }
+      return reply;
+    } finally {
+      lateness.answeredAfter((System.nanoTime() - dueNanos) / 1_000_000);
+    }
+  }
+
+  /** Waits for more of an object's bytes, and says whether to ask for them again instead. */
+  boolean isLate(Reply reply) throws IOException {
+    return patience.repeatsLate()
+        && !reply.connection.awaitByte(lateReads.limitMillis())
+        && lateReads.mayRepeat();
   }
 
   /** A server may refuse a request by its headers, and hang up on the body. */
@@ -219,11 +303,9 @@ final class S3Transport {
   }
 
   private void count(S3Request request) {
-    boolean read =
-        request.method.equals("HEAD") || (request.method.equals("GET") && !request.key.isEmpty());
-    if (read) {
+    if (request.isRead()) {
       reads.incrementAndGet();
-    } else if (!request.method.equals("DELETE") && !request.query.equals("delete=")) {
+    } else if (!request.isDelete()) {
       writes.incrementAndGet();
     }
   }
@@ -232,10 +314,11 @@ final class S3Transport {
     String path =
         UrlText.encodePath(
             "/" + settings.bucket() + (request.key.isEmpty() ? "" : "/" + request.key));
-    request.header("host", endpoint.uri.getRawAuthority());
+    Map<String, String> headers = new HashMap<>(request.headers);
+    headers.put("host", endpoint.uri.getRawAuthority());
     var unsigned =
         new SigV4.Request(
-            request.method, path, request.query, request.headers, request.payloadHash);
+            request.method, path, request.query, headers, request.payloadHash);
     StringBuilder head = new StringBuilder(768).append(request.method).append(' ').append(path);
     head.append(request.query.isEmpty() ? "" : "?").append(request.query).append(" HTTP/1.1\r\n");
     for (Map.Entry<String, String> header : signer().sign(unsigned, Instant.now()).entrySet()) {
@@ -253,41 +336,5 @@ final class S3Transport {
   private SigV4 signer() throws IOException {
     Credentials keys = settings.credentials();
     return keys.file() == null ? signer : new SigV4(keys.current(), settings.region(), "s3");
-  }
-
-  private HttpConnection connect(Endpoint endpoint, @Nullable SSLContext context, Retries retries)
-      throws IOException {
-    String host = endpoint.uri.getHost();
-    Socket socket = new Socket(proxy);
-    try {
-      socket.setSoTimeout(retries.stallMillis());
-      socket.connect(
-          new InetSocketAddress(host, endpoint.port()),
-          retries.connectMillis(endpoints.size() > 1));
-      socket.setTcpNoDelay(true);
-      return new HttpConnection(
-          socket, context == null ? socket : Tls.secure(context, socket, host, endpoint.port()));
-    } catch (IOException | RuntimeException e) {
-      socket.close();
-      throw e;
-    }
-  }
-
-  private synchronized SSLContext tls() throws IOException {
-    if (tls == null) {
-      tls = settings.tls().clientContext();
-    }
-    return tls;
-  }
-
-  private static Proxy proxy(@Nullable String hostAndPort) {
-    if (hostAndPort == null) {
-      return Proxy.NO_PROXY;
-    }
-    URI uri = URI.create("socks://" + hostAndPort);
-    if (uri.getHost() == null || uri.getPort() < 0) {
-      throw new IllegalArgumentException("a storage proxy must be host:port, not " + hostAndPort);
-    }
-    return new Proxy(Proxy.Type.SOCKS, new InetSocketAddress(uri.getHost(), uri.getPort()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.worker.session;
 
+import dev.mayfly.storage.Patience;
 import com.google.protobuf.ByteString;
 import dev.mayfly.protocol.FetchProbe;
 import dev.mayfly.protocol.Invocation;
@@ -54,7 +55,7 @@ public final class Worker implements AutoCloseable {
   public static Worker ofProcess(Map<String, String> environment) throws IOException {
     Console console = new Console(new FileOutputStream(FileDescriptor.out));
     Worker worker =
-        new Worker(environment, new S3Store(StorageSettings.fromEnvironment(environment)), console);
+        new Worker(environment, new S3Store(StorageSettings.fromEnvironment(environment), Patience.DEFAULT.repeatingLate()), console);
     console.takeOverSystemStreams();
     return worker;
   }

@@ -1,0 +1,140 @@
+package dev.mayfly.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The stall deadline is longer than a test may take, so only a second request can end a wait. */
+@Timeout(60)
+class LateAnswersTest {
+  private static final Patience PATIENCE =
+      new Patience(Duration.ofMinutes(5), Duration.ZERO).repeatingLate();
+  private static final HttpHandler SILENCE = _ -> {};
+
+  /** How the first requests are treated. The rest are answered properly. */
+  private final Queue<HttpHandler> script = new ConcurrentLinkedQueue<>();
+
+  private final List<String> bodies = new CopyOnWriteArrayList<>();
+  private HttpServer server;
+  private StorageSettings settings;
+  private S3Store store;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          (script.isEmpty() ? (HttpHandler) LateAnswersTest::answer : script.remove())
+              .handle(exchange);
+        });
+    server.start();
+    URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    settings = new StorageSettings(List.of(uri), "bucket", new Credentials("a", "s"));
+    store = new S3Store(settings, PATIENCE);
+  }
+
+  @AfterEach
+  void stop() {
+    store.close();
+    server.stop(0);
+  }
+
+  @Test
+  void aReadIsAnsweredByItsThirdCopy() throws IOException {
+    script.addAll(List.of(SILENCE, SILENCE));
+    assertThat(store.get("k")).asString(UTF_8).isEqualTo("data");
+    assertThat(store.requests().reads()).isEqualTo(3);
+  }
+
+  @Test
+  void aWriteIsRepeatedWithTheSameBytes() throws IOException {
+    script.add(SILENCE);
+    String text = "x".repeat(100_000);
+    store.put("k", text.getBytes(UTF_8));
+    assertThat(bodies).hasSizeGreaterThan(1).containsOnly(text);
+  }
+
+  @Test
+  void aReadThatGoesSilentHalfwayAsksForTheRest() throws IOException {
+    script.add(
+        exchange -> {
+          exchange.sendResponseHeaders(200, 4);
+          exchange.getResponseBody().write("da".getBytes(UTF_8));
+          exchange.getResponseBody().flush();
+        });
+    assertThat(store.get("k")).asString(UTF_8).isEqualTo("data");
+  }
+
+  @Test
+  void aRefusedCopyLeavesTheFirstToAnswer() throws IOException {
+    AtomicReference<HttpExchange> first = new AtomicReference<>();
+    script.add(first::set);
+    script.add(
+        exchange -> {
+          exchange.sendResponseHeaders(404, -1);
+          exchange.close();
+          answer(first.get());
+        });
+    assertThat(store.get("k")).asString(UTF_8).isEqualTo("data");
+  }
+
+  @Test
+  void aStoreThatIsSlowForEveryRequestGetsFewCopies() {
+    Lateness lateness = new Lateness();
+    int copies = 0;
+    for (int request = 0; request < 1000; request++) {
+      copies += lateness.limitMillis() < 2000 && lateness.mayRepeat() ? 1 : 0;
+      lateness.answeredAfter(2000);
+    }
+    assertThat(copies).isBetween(1, 8);
+    assertThat(lateness.limitMillis()).isGreaterThan(4000);
+  }
+
+  @Test
+  void everyAddressOfANameIsTried() throws IOException {
+    // A socket that is bound but does not listen refuses connections.
+    try (Socket refusing = new Socket()) {
+      refusing.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      var dead = (InetSocketAddress) refusing.getLocalSocketAddress();
+      Endpoint endpoint = new Endpoint(settings.endpoints().getFirst());
+      for (int turn = 0; turn < 3; turn++) {
+        endpoint.addressTurn = turn;
+        List<InetSocketAddress> addresses = List.of(dead, server.getAddress(), dead);
+        try (Socket socket = new Dialer(settings).reach(endpoint, addresses, new Retries(PATIENCE))) {
+          assertThat(socket.getPort()).isEqualTo(server.getAddress().getPort());
+          assertThat(endpoint.addressTurn % 3).isOne();
+        }
+      }
+    }
+  }
+
+  private static void answer(HttpExchange exchange) throws IOException {
+    boolean rest = exchange.getRequestHeaders().containsKey("range");
+    String body = rest ? "ta" : "data";
+    try (exchange) {
+      exchange.getResponseHeaders().add("content-range", "bytes 2-3/4");
+      exchange.sendResponseHeaders(rest ? 206 : 200, body.length());
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
+  }
+}
