@@ -1,9 +1,9 @@
 package dev.mayfly.storage;
 
-import java.util.concurrent.ThreadLocalRandom;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One server of the store: its idle connections, and how long to avoid it. Thread-safe. */

@@ -143,7 +143,8 @@ final class Listing {
       if (own == '0' || digits.contains(own)) {
         // Where the page itself varies, it took several values to fill it.
         char from = at == varying && at < first.length() ? first.charAt(at) : own;
-        int stride = Math.max(1, digits.subSet((char) Math.min(from, own), false, own, true).size());
+        int stride =
+            Math.max(1, digits.subSet((char) Math.min(from, own), false, own, true).size());
         List<Character> later = List.copyOf(digits.tailSet(own, false));
         for (int i = stride - 1; i < later.size(); i += stride) {
           cuts.add(last.substring(0, at) + later.get(i));

@@ -1,21 +1,17 @@
 package dev.mayfly.storage;
 
-import java.util.HashMap;
-import java.util.Objects;
 import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /** Signs requests and gets them answered by some endpoint, retrying what may pass. Thread-safe. */
@@ -45,7 +41,8 @@ final class S3Transport {
   private volatile boolean etagsVary;
 
   /** One copy of a request. The first is number 1. */
-  private record Try(S3Request request, Endpoint endpoint, Retries retries, Race race, int number) {}
+  private record Try(
+      S3Request request, Endpoint endpoint, Retries retries, Race race, int number) {}
 
   /** A finished exchange. For a streamed one, the body is still to be read from the reply. */
   record Answer(Reply reply, String text) {}
@@ -317,8 +314,7 @@ final class S3Transport {
     Map<String, String> headers = new HashMap<>(request.headers);
     headers.put("host", endpoint.uri.getRawAuthority());
     var unsigned =
-        new SigV4.Request(
-            request.method, path, request.query, headers, request.payloadHash);
+        new SigV4.Request(request.method, path, request.query, headers, request.payloadHash);
     StringBuilder head = new StringBuilder(768).append(request.method).append(' ').append(path);
     head.append(request.query.isEmpty() ? "" : "?").append(request.query).append(" HTTP/1.1\r\n");
     for (Map.Entry<String, String> header : signer().sign(unsigned, Instant.now()).entrySet()) {

@@ -120,7 +120,8 @@ class LateAnswersTest {
       for (int turn = 0; turn < 3; turn++) {
         endpoint.addressTurn = turn;
         List<InetSocketAddress> addresses = List.of(dead, server.getAddress(), dead);
-        try (Socket socket = new Dialer(settings).reach(endpoint, addresses, new Retries(PATIENCE))) {
+        try (Socket socket =
+            new Dialer(settings).reach(endpoint, addresses, new Retries(PATIENCE))) {
           assertThat(socket.getPort()).isEqualTo(server.getAddress().getPort());
           assertThat(endpoint.addressTurn % 3).isOne();
         }

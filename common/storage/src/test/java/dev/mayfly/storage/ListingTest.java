@@ -40,7 +40,8 @@ class ListingTest {
     server.createContext("/", this::answer);
     server.start();
     URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    try (var store = new S3Store(new StorageSettings(List.of(uri), "b", new Credentials("a", "s")))) {
+    try (var store =
+        new S3Store(new StorageSettings(List.of(uri), "b", new Credentials("a", "s")))) {
       assertThat(store.list("t/").stream().map(ObjectInfo::key).toList())
           .isEqualTo(List.copyOf(keys));
       assertThat(stretches.get()).isGreaterThan(5);
@@ -55,8 +56,11 @@ class ListingTest {
       case "numbered" -> "part-%05d.csv".formatted(number);
       case "unpadded" -> Integer.toString(number);
       case "hashed" -> Long.toHexString(random.nextLong());
-      case "dated" -> "day=2027-01-%02d/hour=%02d/%d.gz".formatted(number % 31, number % 24, number);
-      default -> String.join("", random.ints(1 + random.nextInt(6), 0, ODD.length).mapToObj(i -> ODD[i]).toList());
+      case "dated" ->
+          "day=2027-01-%02d/hour=%02d/%d.gz".formatted(number % 31, number % 24, number);
+      default ->
+          String.join(
+              "", random.ints(1 + random.nextInt(6), 0, ODD.length).mapToObj(i -> ODD[i]).toList());
     };
   }
 

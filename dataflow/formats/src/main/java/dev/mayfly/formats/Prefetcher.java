@@ -1,84 +1,150 @@
 package dev.mayfly.formats;
 
 import dev.mayfly.api.task.InputFile;
-import java.io.ByteArrayInputStream;
-import java.io.EOFException;
+import dev.mayfly.formats.ahead.ReadAhead;
+import dev.mayfly.formats.ahead.ReadAhead.Range;
+import dev.mayfly.formats.file.FileKind.Syntax;
+import dev.mayfly.formats.file.FileRange;
+import dev.mayfly.formats.file.Findings;
+import dev.mayfly.formats.file.RowReader;
+import dev.mayfly.formats.parquet.ParquetReader;
+import dev.mayfly.formats.text.TextFile;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InterruptedIOException;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Fetches the next few small files while one is read, so that a task of many pays for one round
- * trip in sixteen. It holds at most 4 MiB. Only the scan's thread calls it.
+ * Opens the readers of a scan's files in turn, and keeps the read-ahead queue supplied with what
+ * the later ones will need. Only the scan's thread calls it.
  */
 final class Prefetcher implements AutoCloseable {
-  private static final int FILES_AHEAD = 16;
-  private static final long SMALL = 256 << 10;
+  /** A shorter read is not worth another thread, if the reader has to wait for it anyway. */
+  private static final long SHORT_READ = 256 << 10;
 
+  /** Each Parquet file that is ahead holds its footer, which can be large. */
+  private static final int MOST_FOOTERS = 16;
+
+  private static final long FOOTERS_WITHIN_BYTES = 256 << 20;
+
+  private final TableFormat format;
+  private final Findings findings;
   private final FileSource source;
-  private final List<InputFile> files;
-  private final Map<Integer, FutureTask<byte[]>> fetches = new HashMap<>();
-  private int started;
+  private final ReadAhead queue;
+  private final List<FileRange> ranges;
 
-  Prefetcher(FileSource source, List<InputFile> files) {
+  /** Files whose data is queued. */
+  private final Deque<Opener> ready = new ArrayDeque<>();
+
+  /** Parquet files whose footers are queued. They come straight after the ready ones. */
+  private final Deque<ParquetReader> footers = new ArrayDeque<>();
+
+  private int opened;
+  private int footersHeld;
+
+  /** A text reader takes a large buffer, so it is made only when its turn comes. */
+  private interface Opener {
+    RowReader open() throws IOException;
+  }
+
+  Prefetcher(TableFormat format, Findings findings, FileSource source, List<FileRange> ranges) {
+    this.findings = findings;
+    this.format = format;
     this.source = source;
-    this.files = files;
+    this.ranges = ranges;
+    this.queue = new ReadAhead(source);
   }
 
-  /** Returns the source of one file. Indexes must ascend. */
-  FileSource sourceOf(int index) throws IOException {
-    started = Math.max(started, index + 1);
-    for (; started < Math.min(files.size(), index + 1 + FILES_AHEAD); started++) {
-      InputFile file = files.get(started);
-      if (file.size() <= SMALL) {
-        FutureTask<byte[]> fetch = new FutureTask<>(() -> fetch(file));
-        fetches.put(started, fetch);
-        Thread.ofVirtual().name("prefetch").start(fetch);
-      }
+  /** Opens the next file. */
+  RowReader next() throws IOException {
+    if (ready.isEmpty()) {
+      prepare();
     }
-    FutureTask<byte[]> fetch = fetches.remove(index);
-    if (fetch == null) {
-      return source;
+    Opener opener = ready.removeFirst();
+    // A text that starts midway must first find out what to queue.
+    if (ranges.get(opened++).isAtStart()) {
+      lookAhead();
     }
-    byte[] bytes = await(fetch);
-    return (_, offset, length) -> new ByteArrayInputStream(bytes, (int) offset, (int) length);
+    return opener.open();
   }
 
-  private byte[] fetch(InputFile file) throws IOException {
-    try (InputStream in = source.read(file, 0, file.size())) {
-      byte[] bytes = new byte[(int) file.size()];
-      if (in.readNBytes(bytes, 0, bytes.length) < bytes.length) {
-        throw new EOFException("Storage ended " + file.key() + " early");
-      }
-      return bytes;
+  /** Queues further files if the window has room for them. */
+  void lookAhead() {
+    while (opened + ready.size() < ranges.size()
+        && footersHeld < MOST_FOOTERS
+        && queue.wantsMore()) {
+      prepare();
     }
   }
 
-  private static byte[] await(FutureTask<byte[]> fetch) throws IOException {
-    try {
-      return fetch.get();
-    } catch (InterruptedException e) {
-      fetch.cancel(true);
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
-    } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case IOException cause -> throw cause;
-        case RuntimeException cause -> throw cause;
-        case null, default -> throw new IOException(e);
-      }
+  private void prepare() {
+    int index = opened + ready.size();
+    FileRange range = ranges.get(index);
+    if (!isParquet(range)) {
+      FileRange queued = range.readFrom(new TextSource(range));
+      ready.addLast(() -> Readers.openText(queued, format, findings));
+      return;
     }
+    queueFooters(index);
+    ParquetReader reader = footers.removeFirst();
+    int holds = reader.queueColumns() ? 1 : 0;
+    footersHeld += holds;
+    ready.addLast(
+        () -> {
+          footersHeld -= holds;
+          return Readers.open(range, format, findings, _ -> reader);
+        });
+  }
+
+  /** A footer must have come before its file's columns can be asked for, so footers go first. */
+  private void queueFooters(int first) {
+    long before = 0;
+    for (int i = 0; i < MOST_FOOTERS && first + i < ranges.size(); i++) {
+      FileRange range = ranges.get(first + i);
+      if (!isParquet(range) || (i > 1 && before > FOOTERS_WITHIN_BYTES)) {
+        return;
+      }
+      if (i == footers.size()) {
+        footers.addLast(
+            new ParquetReader(range, FolderColumns.of(range.file(), format).rest(), queue));
+      }
+      before += range.file().size();
+    }
+  }
+
+  private boolean isParquet(FileRange range) {
+    return Readers.syntax(range, format) == Syntax.PARQUET;
   }
 
   @Override
   public void close() {
-    for (FutureTask<byte[]> fetch : fetches.values()) {
-      fetch.cancel(true);
+    queue.close();
+  }
+
+  /** Answers a text reader's first read from the queue, and puts its later long ones in front. */
+  private final class TextSource implements FileSource {
+    private final long expectedEnd;
+    private @Nullable InputStream expected;
+
+    TextSource(FileRange range) {
+      expectedEnd = new TextFile(range, format.options()).readEnd(range.to());
+      if (range.isAtStart()) {
+        expected = queue.stream(range.file(), new Range(0, expectedEnd), false);
+      }
+    }
+
+    @Override
+    public InputStream read(InputFile file, long offset, long length) throws IOException {
+      InputStream first = expected;
+      if (first != null && offset == 0 && length == expectedEnd) {
+        expected = null;
+        return first;
+      }
+      return length <= SHORT_READ
+          ? source.read(file, offset, length)
+          : queue.stream(file, new Range(offset, offset + length), true);
     }
   }
 }

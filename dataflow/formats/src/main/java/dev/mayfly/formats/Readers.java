@@ -7,14 +7,34 @@ import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
 import dev.mayfly.formats.json.JsonLinesReader;
-import dev.mayfly.formats.parquet.ParquetReader;
+import java.util.function.Function;
 
 /** Chooses the reader of a file. */
 final class Readers {
   private Readers() {}
 
-  static RowReader open(FileRange range, TableFormat format, Findings findings) {
-    Syntax syntax = FileKind.of(range.file().key(), format.options()).syntax();
+  static Syntax syntax(FileRange range, TableFormat format) {
+    return FileKind.of(range.file().key(), format.options()).syntax();
+  }
+
+  static RowReader openText(FileRange range, TableFormat format, Findings findings) {
+    return open(
+        range,
+        format,
+        findings,
+        stored ->
+            syntax(range, format) == Syntax.JSONL
+                ? JsonLinesReader.open(range, stored, findings)
+                : CsvReader.open(range, stored, findings));
+  }
+
+  /** Adds the columns that the file's folders name to a reader of the rest. */
+  static RowReader open(
+      FileRange range,
+      TableFormat format,
+      Findings findings,
+      Function<TableFormat, RowReader> stored) {
+    Syntax syntax = syntax(range, format);
     FolderColumns folders = FolderColumns.of(range.file(), format);
     for (int column : format.needed()) {
       // The other formats refuse a file that lacks a column.
@@ -22,12 +42,6 @@ final class Readers {
         findings.found(format.declared().name(column));
       }
     }
-    TableFormat stored = folders.rest();
-    return folders.addTo(
-        switch (syntax) {
-          case CSV, TSV -> CsvReader.open(range, stored, findings);
-          case JSONL -> JsonLinesReader.open(range, stored, findings);
-          case PARQUET -> ParquetReader.open(range, stored);
-        });
+    return folders.addTo(stored.apply(folders.rest()));
   }
 }

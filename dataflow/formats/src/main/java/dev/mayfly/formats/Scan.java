@@ -28,9 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class Scan implements Closeable {
   private static final int STATE_VERSION = 1;
 
-  private final TableFormat format;
   private final List<InputFile> files = new ArrayList<>();
-  private final Prefetcher prefetcher;
+  private final Prefetcher readers;
   private final Findings findings;
   private final Batch batch;
   private final long end;
@@ -50,7 +49,6 @@ public final class Scan implements Closeable {
       long end,
       @Nullable DataInput state)
       throws IOException {
-    this.format = format;
     this.findings = new Findings(format);
     this.batch = format.newBatch();
     this.position = position;
@@ -62,7 +60,6 @@ public final class Scan implements Closeable {
       }
       start += file.size();
     }
-    this.prefetcher = new Prefetcher(source, files);
     int savedIndex = 0;
     if (state != null) {
       if (state.readByte() != STATE_VERSION) {
@@ -75,6 +72,20 @@ public final class Scan implements Closeable {
         && (state == null ? base + files.get(index).size() <= position : index < savedIndex)) {
       base += files.get(index++).size();
     }
+    this.readers = new Prefetcher(format, findings, source, unreadRanges(source));
+  }
+
+  private List<FileRange> unreadRanges(FileSource source) {
+    List<FileRange> ranges = new ArrayList<>();
+    long start = base;
+    for (InputFile file : files.subList(index, files.size())) {
+      long from = Math.max(0, position - start);
+      long to = Math.min(file.size(), end - start);
+      ranges.add(
+          new FileRange(source, file, from, to, ranges.isEmpty() ? cursor : FileRange.UNKNOWN));
+      start += file.size();
+    }
+    return ranges;
   }
 
   /**
@@ -91,7 +102,7 @@ public final class Scan implements Closeable {
       return null;
     }
     try {
-      RowReader current = reader == null ? open(files.get(index)) : reader;
+      RowReader current = reader == null ? readers.next() : reader;
       reader = current;
       if (current.read(batch, maxRows)) {
         cursor = current.cursor();
@@ -105,6 +116,7 @@ public final class Scan implements Closeable {
         base += files.get(index++).size();
         advance(base);
       }
+      readers.lookAhead();
       return batch;
     } catch (UncheckedIOException e) {
       throw e.getCause();
@@ -114,13 +126,6 @@ public final class Scan implements Closeable {
   // The position reaches the end only when nothing is left.
   private void advance(long reached) {
     position = Math.max(position, Math.min(reached, end - 1));
-  }
-
-  private RowReader open(InputFile file) throws IOException {
-    long from = Math.max(0, position - base);
-    long to = Math.min(file.size(), end - base);
-    FileRange range = new FileRange(prefetcher.sourceOf(index), file, from, to, cursor);
-    return Readers.open(range, format, findings);
   }
 
   /** Returns what the scan has found since the last call, for the task to report. */
@@ -149,7 +154,7 @@ public final class Scan implements Closeable {
 
   @Override
   public void close() throws IOException {
-    prefetcher.close();
+    readers.close();
     if (reader != null) {
       reader.close();
     }

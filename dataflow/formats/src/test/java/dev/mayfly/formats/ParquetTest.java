@@ -81,10 +81,10 @@ class ParquetTest {
     MemoryTable table = new MemoryTable("a INTEGER, b DOUBLE");
     Random random = new Random(1);
     List<Row> rows =
-        IntStream.range(0, 100_000).mapToObj(i -> Row.of(i / 1000, random.nextDouble())).toList();
+        IntStream.range(0, 300_000).mapToObj(i -> Row.of(i / 1000, random.nextDouble())).toList();
     table.with(
         "a.parquet", MemoryTable.write(OutputFormat.PARQUET, table.format().declared(), rows));
-    assertThat(table.needing(0).rows()).hasSize(100_000);
+    assertThat(table.needing(0).rows()).hasSize(300_000);
     assertThat(table.requestedBytes.get()).isLessThan(table.size() / 10);
   }
 

@@ -12,4 +12,14 @@ import dev.mayfly.formats.FileSource;
 public record FileRange(FileSource source, InputFile file, long from, long to, long cursor) {
   /** The cursor of a reader that has not yet found its first record. */
   public static final long UNKNOWN = -1;
+
+  /** Whether nothing of the file has been read, by this task or by one before it. */
+  public boolean isAtStart() {
+    return from == 0 && cursor == UNKNOWN;
+  }
+
+  /** The same range, with its bytes from elsewhere. */
+  public FileRange readFrom(FileSource other) {
+    return new FileRange(other, file, from, to, cursor);
+  }
 }

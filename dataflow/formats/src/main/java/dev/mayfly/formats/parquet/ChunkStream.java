@@ -1,36 +1,25 @@
 package dev.mayfly.formats.parquet;
 
-import dev.mayfly.formats.file.FileRange;
-import dev.mayfly.formats.file.RangeStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 
-/**
- * The bytes of one column chunk after another, fetched in pieces. No connection stays open between
- * pieces, so a table may have more columns than a worker has sockets.
- */
+/** The bytes of one column chunk after another. Storage faults leave it unchecked. */
 final class ChunkStream extends InputStream {
-  private final FileRange range;
-  private final int pieceSize;
+  private static final int LEAST_READ = 16 << 10;
+
+  private InputStream stored = InputStream.nullInputStream();
   private byte[] bytes = {};
   private int position;
   private int limit;
-  private long unfetched;
-  private long end;
+  private long unread;
 
-  ChunkStream(FileRange range, int pieceSize) {
-    this.range = range;
-    this.pieceSize = pieceSize;
-  }
-
-  void start(long offset, long length) throws IOException {
-    if (offset < 0 || length < 0 || length > range.file().size() - offset) {
-      throw new IOException("a column chunk lies outside the file");
-    }
-    unfetched = offset;
-    end = offset + length;
+  void start(InputStream chunk, long length) throws IOException {
+    stored.close();
+    stored = chunk;
+    unread = length;
     position = 0;
     limit = 0;
   }
@@ -61,18 +50,24 @@ final class ChunkStream extends InputStream {
     if (length <= held) {
       return;
     }
-    if (length - held > end - unfetched) {
+    if (length - held > unread) {
       throw new EOFException("a column chunk ends before its last value");
     }
-    int count = (int) Math.min(end - unfetched, Math.max(pieceSize, length - held));
+    int count = (int) Math.min(unread, Math.max(LEAST_READ, length - held));
     byte[] target = held + count > bytes.length ? new byte[held + count] : bytes;
     System.arraycopy(bytes, position, target, 0, held);
     bytes = target;
-    try (InputStream in =
-        new RangeStream(range.source(), range.file(), unfetched, unfetched + count)) {
-      limit = held + in.readNBytes(bytes, held, count);
+    try {
+      limit = held + stored.readNBytes(bytes, held, count);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     position = 0;
-    unfetched += count;
+    unread -= count;
+  }
+
+  @Override
+  public void close() throws IOException {
+    stored.close();
   }
 }

@@ -2,9 +2,11 @@ package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.ahead.ReadAhead.Range;
 import dev.mayfly.formats.parquet.Footer.Field;
 import dev.mayfly.formats.parquet.ValueDecoders.Decoder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32;
@@ -32,7 +34,7 @@ final class ColumnReader {
 
   private final Field field;
   private final boolean optional;
-  private final ChunkStream chunk;
+  private final ChunkStream chunk = new ChunkStream();
   private final ValueDecoders decoders;
   private final Vector dictionary;
   private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
@@ -44,15 +46,15 @@ final class ColumnReader {
   private @Nullable RunLengthDecoder definitions;
   private Decoder values = (_, _) -> {};
 
-  ColumnReader(Field field, Column column, Conversion conversion, ChunkStream chunk) {
+  ColumnReader(Field field, Column column, Conversion conversion) {
     this.field = field;
     this.optional = field.element().getRepetition_type() != FieldRepetitionType.REQUIRED;
-    this.chunk = chunk;
     this.decoders = new ValueDecoders(field.element(), conversion);
     this.dictionary = new Vector(column.type());
   }
 
-  void start(RowGroup group) throws IOException {
+  /** Where this column of a group lies in the file. */
+  Range locate(RowGroup group) throws IOException {
     ColumnChunk stored = group.getColumns().get(field.chunk());
     ColumnMetaData metadata = stored.getMeta_data();
     if (metadata == null || stored.isSetCrypto_metadata()) {
@@ -63,13 +65,23 @@ final class ColumnReader {
     }
     long data = metadata.getData_page_offset();
     long entries = metadata.getDictionary_page_offset();
-    chunk.start(
-        entries > 0 && entries < data ? entries : data, metadata.getTotal_compressed_size());
+    long start = entries > 0 && entries < data ? entries : data;
+    return new Range(start, start + metadata.getTotal_compressed_size());
+  }
+
+  /** Starts on the bytes that {@link #locate} named. */
+  void start(RowGroup group, InputStream bytes) throws IOException {
+    ColumnMetaData metadata = group.getColumns().get(field.chunk()).getMeta_data();
+    chunk.start(bytes, metadata.getTotal_compressed_size());
     codec = metadata.getCodec();
     dictionary.clear();
     longestEntry = 1;
     row = 0;
     leftInPage = 0;
+  }
+
+  void close() throws IOException {
+    chunk.close();
   }
 
   /** Takes a bounded step towards a row of the group, and returns true once it is there. */

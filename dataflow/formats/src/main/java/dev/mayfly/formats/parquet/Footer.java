@@ -3,11 +3,9 @@ package dev.mayfly.formats.parquet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.mayfly.api.task.BadInputException;
-import dev.mayfly.formats.file.FileRange;
-import dev.mayfly.formats.file.RangeStream;
+import dev.mayfly.api.task.InputFile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -23,38 +21,28 @@ record Footer(List<Field> fields, List<RowGroup> rowGroups) {
   static final String MAGIC = "PAR1";
 
   private static final int TRAILER = 8;
-  private static final int FIRST_READ = 16 << 10;
   private static final int LARGEST = 64 << 20;
 
   /** A top-level field, and the index of its first column chunk in each row group. */
   record Field(SchemaElement element, int chunk) {}
 
-  static Footer read(FileRange range) throws IOException {
-    long size = range.file().size();
-    byte[] tail = tail(range, (int) Math.min(size, FIRST_READ));
+  static Footer read(InputFile file, Chunks chunks) throws IOException {
+    long size = file.size();
+    byte[] tail = chunks.tail(TRAILER);
     if (tail.length < TRAILER || !new String(tail, tail.length - 4, 4, US_ASCII).equals(MAGIC)) {
       throw new BadInputException(
-          range.file().key()
+          file.key()
               + ": does not end as a Parquet file does. It is cut off, encrypted or not Parquet.");
     }
     int length = ByteBuffer.wrap(tail).order(ByteOrder.LITTLE_ENDIAN).getInt(tail.length - TRAILER);
     if (length < 0 || length > Math.min(LARGEST, size - TRAILER)) {
       throw new IOException("a footer of " + length + " bytes is over 64 MiB or the file's size");
     }
-    if (length + TRAILER > tail.length) {
-      tail = tail(range, length + TRAILER);
-    }
+    tail = chunks.tail(length + TRAILER);
     FileMetaData metadata =
         Util.readFileMetaData(
             new ByteArrayInputStream(tail, tail.length - TRAILER - length, length));
     return new Footer(fields(metadata.getSchema().iterator()), metadata.getRow_groups());
-  }
-
-  private static byte[] tail(FileRange range, int length) throws IOException {
-    long size = range.file().size();
-    try (InputStream in = new RangeStream(range.source(), range.file(), size - length, size)) {
-      return in.readNBytes(length);
-    }
   }
 
   // The schema is a tree in depth-first order, and only its leaves have column chunks.

@@ -5,6 +5,8 @@ import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.TableFormat;
+import dev.mayfly.formats.ahead.ReadAhead;
+import dev.mayfly.formats.ahead.ReadAhead.Range;
 import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.RowReader;
@@ -12,9 +14,11 @@ import dev.mayfly.formats.parquet.Footer.Field;
 import dev.mayfly.formats.parquet.StoredType.Meaning;
 import dev.mayfly.formats.value.BadValueException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.BufferUnderflowException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import org.apache.parquet.format.ColumnChunk;
@@ -28,10 +32,6 @@ import org.jspecify.annotations.Nullable;
  * and ascends whatever a writer put in the optional offset fields.
  */
 public final class ParquetReader implements RowReader {
-  private static final int BYTES_IN_FLIGHT = 32 << 20;
-  private static final int SMALLEST_PIECE = 64 << 10;
-  private static final int LARGEST_PIECE = 4 << 20;
-
   private record Group(RowGroup stored, long start, long size, long firstRow) {
     long endRow() {
       return firstRow + stored.getNum_rows();
@@ -45,34 +45,56 @@ public final class ParquetReader implements RowReader {
   /** Null for a column that the file lacks. */
   private final List<@Nullable ColumnReader> columns = new ArrayList<>();
 
+  private final Chunks chunks;
+
+  /** For each group, the bytes of the columns that the file has. */
+  private List<List<InputStream>> streams = List.of();
+
+  private @Nullable Exception failure;
   private boolean planned;
   private int nextGroup;
   private @Nullable Group group;
   private long cursor;
   private long batchStart;
 
-  private ParquetReader(FileRange range, TableFormat format) {
+  /** Queues the file's tail. */
+  public ParquetReader(FileRange range, TableFormat format, ReadAhead queue) {
     this.range = range;
     this.format = format;
     this.cursor = range.cursor();
+    this.chunks = new Chunks(range, queue);
   }
 
-  public static RowReader open(FileRange range, TableFormat format) {
-    return new ParquetReader(range, format);
+  /**
+   * Waits for the footer and queues the columns, unless the whole file is already queued. Returns
+   * whether it did. A failure is kept for the first read, so that errors come in the files' order.
+   */
+  public boolean queueColumns() {
+    if (!chunks.isSmall()) {
+      try {
+        plan();
+      } catch (IOException | RuntimeException e) {
+        failure = e;
+      }
+    }
+    return !chunks.isSmall();
   }
 
   @Override
   public boolean read(Batch batch, int maxRows) {
     try {
-      if (!planned) {
-        plan(Footer.read(range));
-        planned = true;
+      if (failure instanceof IOException checked) {
+        throw checked;
+      } else if (failure instanceof RuntimeException unchecked) {
+        throw unchecked;
+      } else if (!planned) {
+        plan();
       }
       if (group == null || cursor == group.endRow()) {
         if (nextGroup == groups.size()) {
           return false;
         }
-        group = start(groups.get(nextGroup++));
+        group = start(nextGroup++);
       }
       readRows(group, batch, maxRows);
       return true;
@@ -93,15 +115,15 @@ public final class ParquetReader implements RowReader {
     }
   }
 
-  private void plan(Footer footer) {
+  private void plan() throws IOException {
+    Footer footer = Footer.read(range.file(), chunks);
     List<String> names = footer.fields().stream().map(field -> field.element().getName()).toList();
     int[] fields = ColumnNames.match(names, format, "", this::error);
     int[] found = Arrays.stream(format.needed()).map(column -> fields[column]).toArray();
-    int piece = Math.clamp(BYTES_IN_FLIGHT / (found.length + 1), SMALLEST_PIECE, LARGEST_PIECE);
     for (int index = 0; index < found.length; index++) {
       Column column = format.declared().columns().get(format.needed()[index]);
       boolean missing = found[index] == ColumnNames.MISSING;
-      columns.add(missing ? null : reader(footer.fields().get(found[index]), column, piece));
+      columns.add(missing ? null : reader(footer.fields().get(found[index]), column));
     }
     long offset = 0;
     long row = 0;
@@ -115,6 +137,21 @@ public final class ParquetReader implements RowReader {
       offset += next.size();
       row = next.endRow();
     }
+    streams = chunks.open(locateChunks());
+    planned = true;
+  }
+
+  private List<List<Range>> locateChunks() throws IOException {
+    List<List<Range>> located = new ArrayList<>();
+    for (Group each : groups) {
+      located.add(new ArrayList<>());
+      for (ColumnReader column : columns) {
+        if (column != null) {
+          located.getLast().add(column.locate(each.stored()));
+        }
+      }
+    }
+    return located;
   }
 
   private static long storedSize(RowGroup group) {
@@ -125,7 +162,7 @@ public final class ParquetReader implements RowReader {
     return size;
   }
 
-  private ColumnReader reader(Field field, Column column, int piece) {
+  private ColumnReader reader(Field field, Column column) {
     StoredType stored = StoredType.of(field.element());
     if (stored.meaning() == Meaning.UNSUPPORTED) {
       throw error(
@@ -138,14 +175,16 @@ public final class ParquetReader implements RowReader {
               .formatted(column.name(), column.type(), stored.meaning().natural));
     }
     Conversion conversion = new Conversion(field.element(), stored, column, format.options());
-    return new ColumnReader(field, column, conversion, new ChunkStream(range, piece));
+    return new ColumnReader(field, column, conversion);
   }
 
-  private Group start(Group next) throws IOException {
+  private Group start(int index) throws IOException {
+    Group next = groups.get(index);
+    Iterator<InputStream> bytes = streams.get(index).iterator();
     cursor = Math.max(cursor, next.firstRow());
     for (ColumnReader column : columns) {
       if (column != null) {
-        column.start(next.stored());
+        column.start(next.stored(), bytes.next());
       }
     }
     return next;
@@ -205,5 +244,11 @@ public final class ParquetReader implements RowReader {
   }
 
   @Override
-  public void close() {}
+  public void close() throws IOException {
+    for (ColumnReader column : columns) {
+      if (column != null) {
+        column.close();
+      }
+    }
+  }
 }

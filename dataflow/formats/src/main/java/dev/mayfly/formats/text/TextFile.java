@@ -37,7 +37,7 @@ public final class TextFile {
   private long knownOffset;
   private long knownLine = 1;
 
-  TextFile(FileRange range, TableOptions options) {
+  public TextFile(FileRange range, TableOptions options) {
     this.range = range;
     this.compression = FileKind.of(range.file().key(), options).compression();
     this.charset = Charset.forName(options.encoding());
@@ -49,14 +49,19 @@ public final class TextFile {
     return compression == Compression.NONE && charset.equals(UTF_8);
   }
 
+  /** Where the first request of a window ends, if its records are expected to end here. */
+  public long readEnd(long expectedEnd) {
+    long size = range.file().size();
+    return seekable() ? Math.min(size, expectedEnd + OVERLAP) : size;
+  }
+
   /** Opens a window at an offset, which must be zero unless the file is {@link #seekable}. */
   public TextWindow open(long offset, long expectedEnd) {
     return open(offset, expectedEnd, countsLines);
   }
 
   private TextWindow open(long offset, long expectedEnd, boolean counting) {
-    long size = range.file().size();
-    long end = seekable() ? Math.min(size, Math.max(offset, expectedEnd) + OVERLAP) : size;
+    long end = readEnd(Math.max(offset, expectedEnd));
     RangeStream stored = new RangeStream(range.source(), range.file(), offset, end);
     int capacity = Math.clamp((end - offset) * (seekable() ? 1 : 8) + 1, OVERLAP, WINDOW_SIZE);
     return new TextWindow(
@@ -83,7 +88,7 @@ public final class TextFile {
         cause instanceof CharacterCodingException
             ? "is not " + charset + " text. Set the table option encoding"
             : "is cut off, damaged or not compressed as its name or the table option compression"
-                  + " says ("
+                + " says ("
                 + cause
                 + ")";
     return new BadInputException(

@@ -46,7 +46,7 @@ public abstract class TextReader implements RowReader {
     this.cursor = range.cursor();
     this.file = new TextFile(range, format.options());
     this.end = file.seekable() ? range.to() : Long.MAX_VALUE;
-    this.window = file.open(0, range.from() == 0 ? end : 0);
+    this.window = file.open(0, range.isAtStart() ? end : 0);
   }
 
   /** Moves the window, which is past any byte order mark, to the file's first record. */

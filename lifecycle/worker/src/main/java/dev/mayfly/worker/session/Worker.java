@@ -1,11 +1,11 @@
 package dev.mayfly.worker.session;
 
-import dev.mayfly.storage.Patience;
 import com.google.protobuf.ByteString;
 import dev.mayfly.protocol.FetchProbe;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.protocol.WorkerIds;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.Patience;
 import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.worker.lease.Identity;
@@ -55,7 +55,11 @@ public final class Worker implements AutoCloseable {
   public static Worker ofProcess(Map<String, String> environment) throws IOException {
     Console console = new Console(new FileOutputStream(FileDescriptor.out));
     Worker worker =
-        new Worker(environment, new S3Store(StorageSettings.fromEnvironment(environment), Patience.DEFAULT.repeatingLate()), console);
+        new Worker(
+            environment,
+            new S3Store(
+                StorageSettings.fromEnvironment(environment), Patience.DEFAULT.repeatingLate()),
+            console);
     console.takeOverSystemStreams();
     return worker;
   }

@@ -1,0 +1,270 @@
+package dev.mayfly.formats.ahead;
+
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.FileSource;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A queue of ranges in the order in which a scan will read them. A window slides along it, and
+ * grants one slice after another to the requests that fetch them, each on its own thread. A request
+ * may be far longer than the window: it pauses until its next slice is granted.
+ *
+ * <p>What the reader waits for is always granted, so no order of reading can block it. This
+ * object's monitor guards the state of all the package's classes.
+ */
+public final class ReadAhead implements AutoCloseable {
+  static final int SLICE_BYTES = 256 << 10;
+
+  private static final long LARGEST_WINDOW = 64 << 20;
+  private static final int HEAP_PER_WINDOW = 24;
+
+  /** A tenth of a second of a function's link. More would only delay the bytes needed first. */
+  private static final long MOST_IN_FLIGHT = 8 << 20;
+
+  private static final int MOST_REQUESTS = 32;
+
+  /** What a slice counts for at least, so that the window bounds their number too. */
+  private static final int LEAST_CHARGE = 32 << 10;
+
+  /** A hand-off wastes what was read ahead, so one stream's lead is a small share of the past. */
+  private static final int PAST_PER_LEAD = 32;
+
+  private static final long LEAST_LEAD = 4 << 20;
+
+  /** {@code [start, end)} of a file. */
+  public record Range(long start, long end) {}
+
+  final FileSource source;
+  private final long window;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("read-ahead").daemon().factory());
+  private final Deque<Part> waiting = new ArrayDeque<>();
+  private final Deque<byte[]> spareBuffers = new ArrayDeque<>();
+  private long held;
+  private long inFlight;
+  private long delivered;
+  private int running;
+  private boolean closed;
+
+  /** Has a window that suits this process's heap. */
+  public ReadAhead(FileSource source) {
+    this(source, Math.min(LARGEST_WINDOW, Runtime.getRuntime().maxMemory() / HEAP_PER_WINDOW));
+  }
+
+  public ReadAhead(FileSource source, long window) {
+    this.source = source;
+    this.window = window;
+  }
+
+  /** The most bytes that are held before the reader asks for them. */
+  public long window() {
+    return window;
+  }
+
+  /** Whether everything in the queue has been granted, so that more should join it. */
+  public synchronized boolean wantsMore() {
+    return waiting.isEmpty();
+  }
+
+  /**
+   * Queues a range that is read by itself, from start to end.
+   *
+   * @param now whether it is needed before all that is already queued
+   */
+  public synchronized InputStream stream(InputFile file, Range range, boolean now) {
+    Part part = new Request(this, file, range.start()).add(range, true);
+    if (now) {
+      waiting.addFirst(part);
+    } else {
+      waiting.addLast(part);
+    }
+    grantMore();
+    return part;
+  }
+
+  /**
+   * Queues ranges in the order in which they are needed, and joins neighbours into one request.
+   * Each stream must be read to its end or closed.
+   */
+  public synchronized List<InputStream> ranges(InputFile file, List<Range> ranges) {
+    List<InputStream> streams = new ArrayList<>();
+    Deque<Request> recent = new ArrayDeque<>();
+    for (Range range : ranges) {
+      Request request = takeNeighbour(recent, range);
+      request = request == null ? new Request(this, file, range.start()) : request;
+      Part part = request.add(range, false);
+      streams.add(part);
+      if (range.end() > range.start()) {
+        waiting.addLast(part);
+        recent.addFirst(request);
+      }
+      // A request that may yet be extended keeps its connection while it pauses.
+      if (recent.size() > MOST_REQUESTS / 2) {
+        recent.removeLast();
+      }
+    }
+    grantMore();
+    return streams;
+  }
+
+  private static @Nullable Request takeNeighbour(Deque<Request> recent, Range range) {
+    Request nearest = null;
+    for (Request request : recent) {
+      if (request.leadsTo(range) && (nearest == null || request.end > nearest.end)) {
+        nearest = request;
+      }
+    }
+    recent.remove(nearest);
+    return nearest;
+  }
+
+  private void grantMore() {
+    while (!closed && !waiting.isEmpty()) {
+      Part part = waiting.getFirst();
+      if (part.isGranted() || part.request.ended) {
+        waiting.removeFirst();
+      } else if (held >= window
+          || inFlight >= MOST_IN_FLIGHT
+          || (!part.request.started && running >= MOST_REQUESTS)
+          || part.leadsBy(Math.max(LEAST_LEAD, delivered / PAST_PER_LEAD))) {
+        return;
+      } else {
+        grant(part.request);
+      }
+    }
+  }
+
+  private void grant(Request request) {
+    Slice slice = request.grantSlice();
+    held += charge(slice);
+    inFlight += slice.length;
+    if (!request.started) {
+      request.started = true;
+      running++;
+      threads.execute(request);
+    } else if (request.paused) {
+      notifyAll();
+    }
+  }
+
+  private static int charge(Slice slice) {
+    return Math.max(LEAST_CHARGE, slice.length);
+  }
+
+  /** For the reader: returns the part's first slice, once that has bytes to take. */
+  synchronized Slice await(Part part) throws IOException {
+    while (true) {
+      Slice slice = part.slices.peekFirst();
+      if (slice != null && slice.filled > slice.taken) {
+        return slice;
+      } else if (closed) {
+        throw new IOException("the scan is closed");
+      } else if (part.request.ended) {
+        throw part.request.failure();
+      } else if (slice == null) {
+        grant(part.request);
+      } else {
+        part.awaited = true;
+        pause();
+        part.awaited = false;
+      }
+    }
+  }
+
+  /** For the reader: frees the part's first slice, which it has taken whole. */
+  synchronized void release(Part part) {
+    Slice slice = part.slices.removeFirst();
+    held -= charge(slice);
+    delivered += slice.length;
+    if (slice.bytes.length == SLICE_BYTES) {
+      spareBuffers.addLast(slice.bytes);
+    }
+    grantMore();
+  }
+
+  /** For the reader: gives up the rest of a part. */
+  synchronized void discard(Part part) {
+    for (Slice slice : part.slices) {
+      held -= charge(slice);
+      abandon(slice);
+    }
+    part.slices.clear();
+    notifyAll();
+    grantMore();
+  }
+
+  /** For a request: waits for the next slice to fill, or returns null if none will come. */
+  synchronized @Nullable Slice next(Request request) throws InterruptedIOException {
+    while (!closed) {
+      Slice slice = request.unfilled.peekFirst();
+      if (slice != null && (slice.abandoned || slice.filled == slice.length)) {
+        request.unfilled.removeFirst();
+      } else if (slice != null) {
+        boolean reuses = slice.length == SLICE_BYTES && !spareBuffers.isEmpty();
+        slice.bytes = reuses ? spareBuffers.removeLast() : new byte[slice.length];
+        return slice;
+      } else if (request.isGranted()) {
+        break;
+      } else {
+        request.paused = true;
+        pause();
+        request.paused = false;
+      }
+    }
+    return null;
+  }
+
+  /** For a request: shows more bytes to the reader, and returns whether the slice wants more. */
+  synchronized boolean arrived(Slice slice, int count) {
+    if (slice.abandoned || closed) {
+      return false;
+    }
+    int filled = slice.filled + count;
+    slice.filled = filled;
+    inFlight -= count;
+    if (slice.part.awaited) {
+      notifyAll();
+    }
+    grantMore();
+    return filled < slice.length;
+  }
+
+  synchronized void ended(Request request) {
+    request.ended = true;
+    request.unfilled.forEach(this::abandon);
+    running--;
+    notifyAll();
+    grantMore();
+  }
+
+  private void abandon(Slice slice) {
+    inFlight -= slice.abandoned ? 0 : slice.length - slice.filled;
+    slice.abandoned = true;
+  }
+
+  @SuppressWarnings("WaitNotInLoop") // Its callers loop.
+  private void pause() throws InterruptedIOException {
+    try {
+      wait();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for input");
+    }
+  }
+
+  /** A thread that is blocked on storage ends when that answers. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    threads.shutdownNow();
+  }
+}

@@ -1,0 +1,132 @@
+package dev.mayfly.formats.parquet;
+
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.ahead.ReadAhead;
+import dev.mayfly.formats.ahead.ReadAhead.Range;
+import dev.mayfly.formats.file.FileRange;
+import dev.mayfly.formats.file.RangeStream;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the bytes of one Parquet file: first its tail, and then the column chunks that the footer
+ * leads to. A small file is all tail.
+ */
+final class Chunks {
+  /** Up to this size, one request for everything beats one for the footer and more for columns. */
+  private static final int SMALL_FILE = 1 << 20;
+
+  private static final int SHORTEST_TAIL = 32 << 10;
+  private static final int FILE_PER_FOOTER = 256;
+  private static final int SHORTEST_PIECE = 256 << 10;
+  private static final int ROUNDS_PER_WINDOW = 4;
+
+  /** A part of a column chunk. All of a group's columns are read side by side, round by round. */
+  private record Piece(int group, long round, Range range, List<InputStream> chunk) {}
+
+  private final FileRange range;
+  private final InputFile file;
+  private final ReadAhead queue;
+  private final long tailStart;
+  private final InputStream tailStream;
+  private byte @Nullable [] tail;
+
+  Chunks(FileRange range, ReadAhead queue) {
+    this.range = range;
+    this.file = range.file();
+    this.queue = queue;
+    long size = file.size();
+    tailStart =
+        size <= SMALL_FILE
+            ? 0
+            : size - Math.clamp(size / FILE_PER_FOOTER, SHORTEST_TAIL, SMALL_FILE);
+    tailStream = queue.stream(file, new Range(tailStart, size), false);
+  }
+
+  boolean isSmall() {
+    return tailStart == 0;
+  }
+
+  /** Returns the end of the file: at least this many bytes of it, if it has so many. */
+  byte[] tail(int length) {
+    try {
+      if (tail == null) {
+        byte[] bytes = new byte[(int) (file.size() - tailStart)];
+        tailStream.readNBytes(bytes, 0, bytes.length);
+        tail = bytes;
+      }
+      if (length <= tail.length || isSmall()) {
+        return tail;
+      }
+      try (var in = new RangeStream(range.source(), file, file.size() - length, file.size())) {
+        return in.readNBytes(length);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Queues the needed chunks of each row group, and returns their streams in the same shape. */
+  List<List<InputStream>> open(List<List<Range>> groups) throws IOException {
+    List<Piece> pieces = new ArrayList<>();
+    List<List<List<InputStream>>> streams = new ArrayList<>();
+    for (List<Range> group : groups) {
+      streams.add(cut(streams.size(), group, pieces));
+    }
+    pieces.sort(
+        Comparator.comparingInt(Piece::group)
+            .thenComparingLong(Piece::round)
+            .thenComparingLong(piece -> piece.range().start()));
+    List<Range> ranges = pieces.stream().map(Piece::range).toList();
+    List<InputStream> fetched =
+        isSmall() ? ranges.stream().map(this::inTail).toList() : queue.ranges(file, ranges);
+    for (int i = 0; i < pieces.size(); i++) {
+      pieces.get(i).chunk().add(fetched.get(i));
+    }
+    return streams.stream().map(group -> group.stream().map(Chunks::joined).toList()).toList();
+  }
+
+  /** Cuts a group that is too large for the window into rounds that each take from every column. */
+  private List<List<InputStream>> cut(int index, List<Range> group, List<Piece> pieces)
+      throws IOException {
+    long bytes = 0;
+    for (Range chunk : group) {
+      if (chunk.start() < 0 || chunk.end() < chunk.start() || chunk.end() > file.size()) {
+        throw new IOException("a column chunk lies outside the file");
+      }
+      bytes += chunk.end() - chunk.start();
+    }
+    long rounds = Math.ceilDiv(bytes * ROUNDS_PER_WINDOW + 1, queue.window());
+    List<List<InputStream>> chunks = new ArrayList<>();
+    for (Range chunk : group) {
+      chunks.add(new ArrayList<>());
+      long length = chunk.end() - chunk.start();
+      long count = Math.clamp(length / SHORTEST_PIECE, 1, rounds);
+      for (long i = 0; i < count; i++) {
+        Range piece =
+            new Range(chunk.start() + length * i / count, chunk.start() + length * (i + 1) / count);
+        pieces.add(new Piece(index, i * rounds / count, piece, chunks.getLast()));
+      }
+    }
+    return chunks;
+  }
+
+  private InputStream inTail(Range piece) {
+    return new ByteArrayInputStream(
+        tail(0), (int) piece.start(), (int) (piece.end() - piece.start()));
+  }
+
+  private static InputStream joined(List<InputStream> pieces) {
+    return pieces.size() == 1
+        ? pieces.getFirst()
+        : new SequenceInputStream(Collections.enumeration(pieces));
+  }
+}
