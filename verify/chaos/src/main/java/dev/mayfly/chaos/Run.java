@@ -44,6 +44,7 @@ final class Run {
   Report run() throws IOException, InterruptedException {
     Path historyFile = folder.resolve("history.jsonl");
     scenario.spec.schedulerOption("audit", folder.resolve("{name}.audit.jsonl").toString());
+    Trails trails = null;
     try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), scenario.spec.build());
         Recorder history = new Recorder(historyFile, seed);
         Load load = new Load(addAnalysts(cluster), scenario.longestTask, seed, history)) {
@@ -55,16 +56,22 @@ final class Run {
         say("healed; waiting for the jobs");
         load.settle();
         WorkerFaults.recordAttempts(rig);
+        trails = readTrails();
+        scenario.finale.inject(rig);
       } catch (IOException e) {
         // A cluster that does not recover has often broken a promise, which the check will name.
         history.add(new Event.Broke(history.now(), e.toString()));
       }
     }
-    List<Path> trails =
-        Stream.of(1, 2, 3).map(n -> folder.resolve("scheduler-" + n + ".audit.jsonl")).toList();
-    Checker checker = new Checker(History.read(historyFile), Trails.read(trails));
+    Checker checker =
+        new Checker(History.read(historyFile), trails == null ? readTrails() : trails);
     say("checked");
     return Report.of(checker, scenario.expected, scenario.workersSpared);
+  }
+
+  private Trails readTrails() throws IOException {
+    return Trails.read(
+        Stream.of(1, 2, 3).map(n -> folder.resolve("scheduler-" + n + ".audit.jsonl")).toList());
   }
 
   private List<Profile> addAnalysts(LocalCluster cluster) throws IOException {

@@ -1,6 +1,7 @@
 package dev.mayfly.chaos;
 
 import dev.mayfly.chaos.check.Checker;
+import dev.mayfly.chaos.faults.HistoryFaults;
 import dev.mayfly.chaos.faults.Rig.Fault;
 import dev.mayfly.chaos.faults.SchedulerFaults;
 import dev.mayfly.chaos.faults.StorageFaults;
@@ -34,6 +35,7 @@ final class Scenario {
     FAILOVER,
     DISKS,
     STORAGE,
+    RESTORES,
     REFUSALS,
     EVERYTHING
   }
@@ -45,6 +47,9 @@ final class Scenario {
 
   /** The counts that must be above zero. */
   final Set<String> expected = new LinkedHashSet<>(List.of("jobs succeeded", "submits repeated"));
+
+  /** Done to the cluster once it has come to rest, and its log has been read. */
+  Fault finale = _ -> {};
 
   Duration duration = Duration.ofSeconds(30);
   Duration longestTask = Duration.ofSeconds(8);
@@ -63,6 +68,7 @@ final class Scenario {
       case CUTOFFS -> cutoffs();
       case FAILOVER -> failover();
       case DISKS -> disks();
+      case RESTORES -> restores();
       case STORAGE -> storage();
       case REFUSALS -> refusals();
       case EVERYTHING -> everything();
@@ -152,6 +158,14 @@ final class Scenario {
       series.add(List.of(StorageFaults.damage(damage)));
     }
     expect("roll-backs for .routed", "roll-backs for .csv", "roll-backs for .state");
+    expect("unsealed output lost", "unsealed output corrupted");
+  }
+
+  private void restores() {
+    duration = Duration.ofSeconds(15);
+    series.add(List.of(HistoryFaults::backUp));
+    finale = HistoryFaults::restore;
+    expect("disks backed up", "old bucket", "old log");
   }
 
   private void breakStorage() throws IOException {

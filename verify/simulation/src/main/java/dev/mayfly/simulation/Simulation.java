@@ -6,6 +6,7 @@ import dev.mayfly.simulation.client.Reader;
 import dev.mayfly.simulation.client.Submission;
 import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.scheduler.Cluster;
+import dev.mayfly.simulation.scheduler.Rewind;
 import dev.mayfly.simulation.scheduler.Surroundings;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.worker.Platform;
@@ -32,6 +33,7 @@ public final class Simulation {
   private final Bucket bucket;
   private final Oracle oracle;
   private final Platform platform;
+  private final Surroundings around;
   private final Cluster cluster;
   private final List<Submission> submissions = new ArrayList<>();
 
@@ -45,7 +47,8 @@ public final class Simulation {
         new Platform.Profile(
             settings.workerLifetime(), conditions.quota(), conditions.reportsEnds());
     platform = new Platform(world, bucket, oracle.attempts(), this::connect, profile);
-    cluster = new Cluster(new Surroundings(world, settings, bucket, oracle, platform));
+    around = new Surroundings(world, settings, bucket, oracle, platform);
+    cluster = new Cluster(around);
   }
 
   private boolean connect(String address, Connection connection) {
@@ -73,6 +76,8 @@ public final class Simulation {
     world.note(conditions::toString);
     startClients();
     new Storm(world, cluster, platform, bucket, oracle.output(), conditions.skewMs()).start();
+    world.runUntil(world.between(0, (int) world.calmAtMs()));
+    Rewind.Backup old = backUp();
     world.runUntil(world.calmAtMs());
     await(
         Invariant.JOBS_FINISH,
@@ -94,6 +99,11 @@ public final class Simulation {
     // The last sweep waits for two lifetimes by some member's clock, which may be ahead.
     long lifetimeMs = conditions.settings().workerLifetime().toMillis();
     oracle.output().requireOnlyOutput(2 * lifetimeMs - conditions.skewMs());
+    Rewind.run(around, old, backUp());
+  }
+
+  private Rewind.Backup backUp() {
+    return new Rewind.Backup(cluster.anyState(), bucket.copy());
   }
 
   private void startClients() {

@@ -147,7 +147,7 @@ final class Storm {
 
   private void strikeObjects() {
     boolean loses = world.chance(0.5);
-    List<String> keys = output.repairable(loses);
+    List<String> keys = output.repairable();
     if (keys.isEmpty() || !world.strikes(loses ? Fault.LOST_OBJECT : Fault.CORRUPT_OBJECT)) {
       return;
     }

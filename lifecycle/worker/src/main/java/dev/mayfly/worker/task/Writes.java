@@ -289,7 +289,7 @@ final class Writes {
         activity.checkLive();
         activity.wrote();
         // A large write may only look stalled, while a slow link drains the socket's buffer.
-        if (length <= SMALL_WRITE_BYTES) {
+        if (length <= SMALL_WRITE_BYTES && upload == null) {
           activity.awaits(key);
         }
         transfer.run();

@@ -64,6 +64,18 @@ public record Rig(
     }
   }
 
+  /** The copy is what a power cut at this moment would leave, at best. */
+  void copyDisk(String node, Path copy) throws IOException, InterruptedException {
+    cluster.pause(node);
+    try {
+      // A thread that is inside a system call finishes it before it stops.
+      Thread.sleep(100);
+      Folders.copy(cluster.folder(node), copy);
+    } finally {
+      cluster.resume(node);
+    }
+  }
+
   /** Lets the load run for a random time. */
   public void rest(int leastMillis, int mostMillis) throws InterruptedException {
     Thread.sleep(random.nextInt(leastMillis, mostMillis));

@@ -159,17 +159,9 @@ public final class SchedulerFaults {
     LocalCluster.up(rig.folder(), spec).detach();
   }
 
-  /** The copy is what a power cut at this moment would leave, at best. */
   private static Path copyDisk(Rig rig, String member) throws IOException, InterruptedException {
     Path copy = rig.folder().resolveSibling("old-disk");
-    rig.cluster().pause(member);
-    try {
-      // A thread that is inside a system call finishes it before it stops.
-      Thread.sleep(100);
-      Folders.copy(rig.cluster().folder(member), copy);
-    } finally {
-      rig.cluster().resume(member);
-    }
+    rig.copyDisk(member, copy);
     return copy;
   }
 

@@ -58,7 +58,8 @@ public final class StorageFaults {
     INTERMEDIATE_LOST("intermediates lost", Work.Kind.SHUFFLE, ShuffleJob.INTERMEDIATE),
     INTERMEDIATE_CORRUPT("intermediates corrupted", Work.Kind.SHUFFLE, ShuffleJob.INTERMEDIATE),
     STATE_CORRUPT("checkpoints corrupted", Work.Kind.CHAIN, "state"),
-    OUTPUT_LOST("unsealed output lost", Work.Kind.CHAIN, "csv");
+    OUTPUT_LOST("unsealed output lost", Work.Kind.CHAIN, "csv"),
+    OUTPUT_CORRUPT("unsealed output corrupted", Work.Kind.CHAIN, "csv");
 
     private final String label;
     private final Work.Kind kind;
@@ -134,7 +135,8 @@ public final class StorageFaults {
   /** Output that is lost after the last check before the seal is beyond the promises. */
   private static boolean isFarFromSeal(JobStatus job, Work work, Damage damage) {
     double left = 1 - job.stages().getFirst().done();
-    return damage != Damage.OUTPUT_LOST || left * work.totalRows() > SAFE_MARGIN_MILLIS;
+    return (damage != Damage.OUTPUT_LOST && damage != Damage.OUTPUT_CORRUPT)
+        || left * work.totalRows() > SAFE_MARGIN_MILLIS;
   }
 
   private static void spoil(Rig rig, List<String> keys, Damage damage) throws IOException {
@@ -142,7 +144,7 @@ public final class StorageFaults {
     keys.forEach(key -> rig.history().add(new Event.Damaged(rig.history().now(), key)));
     switch (damage) {
       case INTERMEDIATE_LOST, OUTPUT_LOST -> store.delete(keys);
-      case INTERMEDIATE_CORRUPT, STATE_CORRUPT ->
+      case INTERMEDIATE_CORRUPT, STATE_CORRUPT, OUTPUT_CORRUPT ->
           Parallel.map(keys, Parallel.TRANSFERS, key -> flipBit(store, key));
     }
     if (damage == Damage.STATE_CORRUPT) {

@@ -145,15 +145,20 @@ public final class Load implements AutoCloseable {
     watchers.stop(SETTLING);
     List<Jobs.Known> jobs = shared.jobs().all();
     Parallel.map(jobs, Parallel.TRANSFERS, this::lastLook);
+    readResults();
+    appenders.settle(shared.reader());
+    history.add(new Event.Settled(history.now()));
+  }
+
+  /** Reads and records every result once more. */
+  public void readResults() throws IOException {
     Parallel.map(
-        jobs.stream().map(Jobs.Known::output).distinct().toList(),
+        shared.jobs().all().stream().map(Jobs.Known::output).distinct().toList(),
         Parallel.TRANSFERS,
         path -> {
           shared.reader().look(path, true);
           return path;
         });
-    appenders.settle(shared.reader());
-    history.add(new Event.Settled(history.now()));
   }
 
   private Jobs.Known lastLook(Jobs.Known job) throws IOException {

@@ -163,18 +163,16 @@ public final class OutputChecks implements Bucket.Watcher {
 
   /**
    * The objects whose loss Mayfly must repair. Output is left alone once a job's last task has
-   * finished, and is never corrupted: the check before the seal sees sizes, at one moment.
+   * finished: the check before the seal sees it at one moment.
    */
-  public List<String> repairable(boolean includingOutput) {
+  public List<String> repairable() {
     List<String> keys = new ArrayList<>();
     for (JobAccount job : accounts.all()) {
       if (job.state == JobState.RUNNING && !job.isFinished()) {
         keys.addAll(bucket.list(Layout.jobFolder(job.id) + "lists/"));
         for (TaskAccount task : job.tasks().toList()) {
           keys.addAll(task.stateKeys());
-          if (includingOutput || task.stage < job.stages.size() - 1) {
-            keys.addAll(task.segments);
-          }
+          keys.addAll(task.segments);
         }
       }
     }

@@ -6,6 +6,7 @@ import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.simulation.job.Blobs;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.storage.Listing;
 import dev.mayfly.simulation.storage.StorageClient;
@@ -14,6 +15,7 @@ import dev.mayfly.simulation.world.Fault;
 import dev.mayfly.simulation.world.Node;
 import dev.mayfly.simulation.world.World;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -56,11 +58,17 @@ final class Chores {
 
   private Event.ChoreResult check(Effect.CheckOutput check) {
     return new Event.Checked(
-        check.files().stream()
-            .map(ObjectRef::getKey)
-            .filter(key -> bucket.get(key).isEmpty())
-            .toList(),
+        check.files().stream().filter(this::isLost).map(ObjectRef::getKey).toList(),
         Listing.published(bucket, check.path()));
+  }
+
+  private boolean isLost(ObjectRef file) {
+    Optional<ByteString> bytes = bucket.get(file.getKey());
+    boolean damaged =
+        bytes.isPresent()
+            && Blobs.object(file.getKey(), bytes.get()).getCrc32C() != file.getCrc32C();
+    world.reachIf(damaged, Branch.DAMAGE_FOUND_BY_THE_LEADER);
+    return bytes.isEmpty() || damaged;
   }
 
   private void publish(Effect.WriteManifest sealed) {

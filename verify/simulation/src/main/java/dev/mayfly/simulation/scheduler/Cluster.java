@@ -52,6 +52,11 @@ public final class Cluster {
     return anyLeader().process().status(job);
   }
 
+  /** What some member has applied, as a snapshot. */
+  public byte[] anyState() {
+    return anyLeader().process().snapshot();
+  }
+
   public boolean isUpToDate() {
     return members.stream().allMatch(Member::isUpToDate);
   }

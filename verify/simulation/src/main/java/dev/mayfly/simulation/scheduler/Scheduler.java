@@ -68,6 +68,11 @@ final class Scheduler implements StateMachine {
 
   void handle(Event event) {
     core.handle(event, now());
+    requireNoAlarm();
+  }
+
+  private void requireNoAlarm() {
+    Invariant.NO_FALSE_ALARM.require(core.loss().isEmpty(), () -> core.loss().orElseThrow());
   }
 
   private void perform(Effect effect) {
@@ -92,7 +97,7 @@ final class Scheduler implements StateMachine {
     if (entry.body().getRecordsCount() > 0) {
       core.apply(entry.body(), now());
     }
-    Invariant.NO_FALSE_ALARM.require(core.loss().isEmpty(), () -> core.loss().orElseThrow());
+    requireNoAlarm();
     oracle.applied(index, entry, outcomes, core.state());
     if (index % ENTRIES_PER_COMPARISON == 0) {
       compareState();

@@ -35,6 +35,13 @@ public final class Bucket {
     this.world = world;
   }
 
+  /** The objects as they are now, with no watchers. */
+  public Bucket copy() {
+    Bucket copy = new Bucket(world);
+    copy.objects.putAll(objects);
+    return copy;
+  }
+
   public void watch(Watcher watcher) {
     watchers.add(watcher);
   }

@@ -15,6 +15,7 @@ public enum Invariant {
   KEYS_ARE_WRITTEN_ONCE,
   /** No crash, partition or late write looks like a log or a bucket that went back in time. */
   NO_FALSE_ALARM,
+  LOSS_IS_NOTICED,
   JOBS_FINISH,
   HEALTHY_LEASES_LAST,
   ONLY_OUTPUT_REMAINS,

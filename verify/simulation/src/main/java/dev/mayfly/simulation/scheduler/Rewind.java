@@ -1,0 +1,188 @@
+package dev.mayfly.simulation.scheduler;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.LogEntry;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.simulation.storage.Bucket;
+import dev.mayfly.simulation.storage.Listing;
+import dev.mayfly.simulation.world.Branch;
+import dev.mayfly.simulation.world.Invariant;
+import dev.mayfly.simulation.world.Node;
+import dev.mayfly.simulation.world.World;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a run: every member's log, or the bucket, goes back to a backup or is emptied. The
+ * oracle knows only one history, so a lone leader takes over, on a copy of the bucket.
+ */
+public final class Rewind implements Bucket.Watcher {
+  private static final int TICK_MS = 250;
+
+  /** A member's state and the bucket, at one moment. */
+  public record Backup(byte[] state, Bucket bucket) {}
+
+  private final World world;
+  private final Bucket bucket;
+  private final Node node;
+  private final Chores chores;
+  private final SchedulerCore core;
+  private Duration skipped = Duration.ZERO;
+  private boolean mustHoldStill;
+  private @Nullable Effect answer;
+
+  private Rewind(Surroundings around, String cluster, Bucket bucket) {
+    this.bucket = bucket;
+    world = around.world();
+    node = new Node(world);
+    chores = new Chores(world, bucket, node, () -> false);
+    core = new SchedulerCore(around.settings(), cluster, world.newRandom(), this::perform);
+    bucket.watch(this);
+  }
+
+  /** Draws a loss. Every job of {@code now} has ended, and was reported as such. */
+  public static void run(Surroundings around, Backup old, Backup now) {
+    World world = around.world();
+    List<ManifestKey> newer =
+        manifests(now.bucket()).stream()
+            .filter(manifest -> old.bucket().get(manifest.toString()).isEmpty())
+            .toList();
+    Branch loss =
+        world.pick(
+            List.of(
+                Branch.OLD_LOG_NOTICED,
+                Branch.OLD_LOG_NOTICED,
+                Branch.EMPTY_LOG_NOTICED,
+                Branch.OLD_BUCKET_NOTICED,
+                Branch.EMPTY_BUCKET_NOTICED,
+                Branch.FOREIGN_BUCKET_NOTICED));
+    Rewind rewind =
+        switch (loss) {
+          case OLD_BUCKET_NOTICED -> new Rewind(around, Cluster.ID, old.bucket());
+          case EMPTY_BUCKET_NOTICED -> new Rewind(around, Cluster.ID, new Bucket(world));
+          case FOREIGN_BUCKET_NOTICED -> new Rewind(around, "other", now.bucket());
+          default -> new Rewind(around, Cluster.ID, now.bucket());
+        };
+    switch (loss) {
+      case OLD_LOG_NOTICED -> rewind.core.restore(old.state());
+      case OLD_BUCKET_NOTICED, EMPTY_BUCKET_NOTICED -> rewind.core.restore(now.state());
+      default -> {}
+    }
+    boolean matters =
+        switch (loss) {
+          case OLD_LOG_NOTICED -> newer.stream().anyMatch(key -> !rewind.knowsSeal(key));
+          case OLD_BUCKET_NOTICED -> !newer.isEmpty();
+          default -> true;
+        };
+    rewind.play(loss, matters);
+  }
+
+  private static List<ManifestKey> manifests(Bucket bucket) {
+    return bucket.list("").stream()
+        .filter(key -> !key.startsWith(Layout.ROOT))
+        .flatMap(key -> ManifestKey.parse(key.substring(0, key.lastIndexOf('/')), key).stream())
+        .toList();
+  }
+
+  private boolean knowsSeal(ManifestKey manifest) {
+    Job job = core.state().job(manifest.job());
+    return job != null && job.seal().getVersion() > 0;
+  }
+
+  /**
+   * @param matters whether a result that was reported is at stake
+   */
+  private void play(Branch loss, boolean matters) {
+    core.lead(now());
+    boolean noticed = !isVouchedFor(Event.Vouch.Kind.LOOK);
+    Invariant.LOSS_IS_NOTICED.require(noticed || !matters, () -> "no " + loss);
+    if (noticed) {
+      world.reach(loss);
+      mustHoldStill = true;
+      letSweep();
+      mustHoldStill = false;
+      Invariant.LOSS_IS_NOTICED.require(
+          isVouchedFor(Event.Vouch.Kind.ACCEPT_LOSS), () -> "the loss cannot be accepted");
+      for (ManifestKey manifest : manifests(bucket)) {
+        Job job = core.state().job(manifest.job());
+        Invariant.ALL_OR_NOTHING.require(
+            job == null || job.state() == JobState.SUCCEEDED,
+            () -> manifest + " is published, but its job is not shown as succeeded");
+      }
+    }
+    letSweep();
+    node.kill();
+  }
+
+  private boolean isVouchedFor(Event.Vouch.Kind kind) {
+    answer = null;
+    core.handle(new Event.Vouch(1, kind), now());
+    for (int ticks = 0; answer == null; ticks++) {
+      Invariant.JOBS_FINISH.require(ticks < 100, () -> kind + " is never answered");
+      tick();
+    }
+    return answer instanceof Effect.Vouched;
+  }
+
+  /** Long enough for a first sweep, a last one, and for jobs to be forgotten. */
+  private void letSweep() {
+    for (int round = 0; round < 3; round++) {
+      for (int ticks = 0; ticks < 6; ticks++) {
+        tick();
+      }
+      skipped = skipped.plusDays(8);
+    }
+  }
+
+  private void tick() {
+    core.handle(new Event.Tick(), now());
+    world.runUntil(world.nowMs() + TICK_MS);
+  }
+
+  private Instant now() {
+    return Instant.ofEpochMilli(World.EPOCH_MS + world.nowMs()).plus(skipped);
+  }
+
+  private void perform(Effect effect) {
+    switch (effect) {
+      case Effect.Propose(LogRecord record) -> {
+        LogEntry.Builder entry = LogEntry.newBuilder().setFormatVersion(SchedulerCore.LOG_FORMAT);
+        node.after(1, () -> core.apply(entry.addRecords(record).build(), now()));
+      }
+      case Effect.Chore(long chore, Effect.StorageWork work) ->
+          chores.start(work, result -> core.handle(new Event.ChoreEnded(chore, result), now()));
+      case Effect.Applied applied ->
+          world.reachIf(applied.record().hasAdopt(), Branch.MANIFEST_ADOPTED);
+      case Effect.Vouched _, Effect.Refuse _ -> answer = effect;
+      default -> {}
+    }
+  }
+
+  @Override
+  public void putting(String key, ByteString bytes) {
+    boolean shows = key.startsWith(MarkerKey.PREFIX) || !key.startsWith(Layout.ROOT);
+    Invariant.LOSS_IS_NOTICED.require(
+        !(mustHoldStill && shows), () -> key + " was written before the loss was accepted");
+  }
+
+  @Override
+  public void deleting(String key) {
+    Invariant.LOSS_IS_NOTICED.require(
+        !mustHoldStill, () -> key + " was deleted before the loss was accepted");
+    for (ManifestKey manifest : manifests(bucket)) {
+      Invariant.NOTHING_NEEDED_IS_DELETED.require(
+          !Listing.read(bucket, manifest).files().contains(key),
+          () -> key + " was deleted, though " + manifest + " names it");
+    }
+  }
+}
