@@ -46,7 +46,8 @@ final class Scenario {
   final List<List<Fault>> series = new ArrayList<>();
 
   /** The counts that must be above zero. */
-  final Set<String> expected = new LinkedHashSet<>(List.of("jobs succeeded", "submits repeated"));
+  final Set<String> expected =
+      new LinkedHashSet<>(List.of("jobs succeeded", "submits repeated", "appends confirmed"));
 
   /** Done to the cluster once it has come to rest, and its log has been read. */
   Fault finale = _ -> {};

@@ -3,6 +3,7 @@ package dev.mayfly.simulation.check;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.Violation;
@@ -28,7 +29,8 @@ final class Accounts {
     Plan plan = Objects.requireNonNull(plans.get(reservation.getKey()));
     for (JobAccount other : all()) {
       Invariant.DURABLE_JOBS.require(
-          !other.plan.equals(plan), () -> plan.key() + " became a second job after " + other.id);
+          !other.plan.equals(plan) || other.state == JobState.ABANDONED,
+          () -> plan.key() + " became a second job after " + other.id);
       String held = other.plan.output() + "/";
       String wanted = plan.output() + "/";
       Invariant.ALL_OR_NOTHING.require(

@@ -7,6 +7,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,6 +31,18 @@ final class JobAccount {
   Set<String> sealed = Set.of();
 
   @Nullable ManifestKey manifest;
+
+  /** The tries that were told to upload, and have not given up. */
+  final Set<String> wantedBy = new HashSet<>();
+
+  /**
+   * The versions of its own path that those tries' plans read. Any of the plans may be the one that
+   * runs.
+   */
+  final Set<Long> versionsRead = new HashSet<>();
+
+  /** Whose its path was at the seal. */
+  String owner = "";
 
   JobAccount(String id, Plan plan) {
     this.id = id;

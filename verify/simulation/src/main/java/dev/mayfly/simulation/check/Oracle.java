@@ -146,8 +146,13 @@ public final class Oracle {
         inState(record.getExpire().getJob(), JobState.RESERVED).end(JobState.ABANDONED, record);
         world.reach(Branch.JOB_ABANDONED);
       }
-      case RELEASE ->
-          inState(record.getRelease().getJob(), JobState.RESERVED).end(JobState.ABANDONED, record);
+      case RELEASE -> {
+        JobAccount job = inState(record.getRelease().getJob(), JobState.RESERVED);
+        Invariant.DURABLE_JOBS.require(
+            job.wantedBy.isEmpty(), () -> "job " + job.id + " was released under " + job.wantedBy);
+        job.end(JobState.ABANDONED, record);
+        world.reach(Branch.RESERVATION_RELEASED);
+      }
       case PRUNED -> inState(record.getPruned().getJob(), JobState.PUBLISHING, JobState.SUCCEEDED);
       case SWEPT -> ended(record.getSwept().getJob()).swept = true;
       case FORGET -> {

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Exact output, all or nothing, and clean-up: watches the bucket and what readers find in it. */
 public final class OutputChecks implements Bucket.Watcher {
@@ -36,22 +37,41 @@ public final class OutputChecks implements Bucket.Watcher {
     this.bucket = bucket;
   }
 
+  /** A client's try holds a reservation, with a plan that read this version of its path, if any. */
+  public void uploading(String job, String tryId, @Nullable Long versionRead) {
+    accounts.job(job).wantedBy.add(tryId);
+    Optional.ofNullable(versionRead).ifPresent(accounts.job(job).versionsRead::add);
+  }
+
+  /** A client's try is about to release its reservation. */
+  public void gaveUp(String job, String tryId) {
+    accounts.job(job).wantedBy.remove(tryId);
+  }
+
   void sealed(JobAccount job) {
     Invariant.ALL_OR_NOTHING.require(
         job.state == JobState.RUNNING && job.isFinished(),
         () -> "job " + job.id + " was sealed unfinished");
     Invariant.ALL_OR_NOTHING.require(
         !isBarred(job), () -> "job " + job.id + " was sealed over output that it may not replace");
+    PublishedVersion there = Listing.published(bucket, job.plan.output());
+    job.owner = there.getVersion() == 0 ? job.plan.analyst() : there.getOwner();
+    world.reachIf(!job.owner.equals(job.plan.analyst()), Branch.REPLACED_BY_ADMINISTRATOR);
     job.state = JobState.PUBLISHING;
     job.sealed = job.segmentsOf(job.stages.size() - 1);
     requireExact(job, job.sealed);
   }
 
-  /** Whether the job's path holds output that it has no right to replace. */
+  /**
+   * Whether the job's path holds output that it has no right to replace, or that it did not read.
+   */
   boolean isBarred(JobAccount job) {
     PublishedVersion there = Listing.published(bucket, job.plan.output());
-    return there.getVersion() > 0
-        && !(job.plan.replace() && there.getOwner().equals(job.plan.analyst()));
+    boolean mayReplace =
+        job.plan.replace()
+            && (job.plan.byAdministrator() || there.getOwner().equals(job.plan.analyst()));
+    return (there.getVersion() > 0 && !mayReplace)
+        || job.versionsRead.stream().anyMatch(read -> read != there.getVersion());
   }
 
   void published(JobAccount job) {
@@ -87,6 +107,9 @@ public final class OutputChecks implements Bucket.Watcher {
         job.manifest == null || job.manifest.equals(manifest),
         () -> key + " is a second manifest of its job");
     job.manifest = manifest;
+    Invariant.ALL_OR_NOTHING.require(
+        Listing.decode(bytes).owner().equals(job.owner),
+        () -> key + " takes its path from " + job.owner);
     List<String> files = Listing.decode(bytes).files();
     Invariant.FENCING.require(
         job.sealed.containsAll(files), () -> key + " names a file that was not committed");

@@ -2,6 +2,7 @@ package dev.mayfly.simulation.client;
 
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -19,11 +20,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One job's client. It repeats each request until it is answered, and sometimes afterwards. */
 public final class Submission {
   private static final int TIMEOUT_MS = 2000;
   private static final int CONFLICT_TRIES = 25;
+  private static final int MOST_TRIES = 4;
 
   private final World world;
   private final Cluster cluster;
@@ -31,6 +34,12 @@ public final class Submission {
   private final Oracle oracle;
   private final Plan plan;
   private final Event.Caller caller;
+
+  /** Whether the job reads the output that it replaces. */
+  private final boolean appends;
+
+  private long firstTriedAtMs;
+  private int tries;
   private int conflicts;
 
   /** Requests and waits that are not over. */
@@ -42,7 +51,8 @@ public final class Submission {
     this.bucket = bucket;
     this.oracle = oracle;
     this.plan = plan;
-    caller = new Event.Caller(plan.analyst(), false);
+    caller = new Event.Caller(plan.analyst(), plan.byAdministrator());
+    appends = plan.replace() && world.chance(0.4);
     oracle.planned(plan);
   }
 
@@ -50,31 +60,61 @@ public final class Submission {
     return open == 0;
   }
 
-  /** Reserves, uploads and submits, and then watches the job. */
+  /** Plans, reserves, uploads and submits, and then watches the job. */
   public void start() {
     open--;
-    ReserveRequest body =
-        new ReserveRequest(
-            plan.key(), "hash", World.EPOCH_MS + world.nowMs(), plan.output(), plan.replace());
-    call(
-        () -> {
-          PublishedVersion seen = Listing.published(bucket, plan.output());
-          return number -> new Event.Reserve(number, caller, body, seen);
-        },
-        status -> upload(status.id()));
+    firstTriedAtMs = World.EPOCH_MS + world.nowMs();
+    newTry();
   }
 
-  private void upload(String job) {
+  /** Another job may publish at the path between a try's planning and its reservation. */
+  private void newTry() {
+    String tryId = plan.key() + "-" + ++tries;
+    Long read = appends ? Listing.published(bucket, plan.output()).getVersion() : null;
+    ReserveRequest body =
+        new ReserveRequest(
+            plan.key(), "hash", firstTriedAtMs, plan.output(), plan.replace(), read, tryId);
+    later(
+        appends ? world.between(0, 20_000) : 0,
+        () ->
+            call(
+                () -> {
+                  PublishedVersion seen = Listing.published(bucket, plan.output());
+                  return number -> new Event.Reserve(number, caller, body, seen);
+                },
+                status -> reserved(status, tryId, read)));
+  }
+
+  private void reserved(JobStatus status, String tryId, @Nullable Long read) {
+    String job = status.id();
+    if (status.state() != JobState.RESERVED) {
+      poll(job, false);
+      return;
+    }
+    oracle.output().uploading(job, tryId, read);
+    boolean terminated = tries < MOST_TRIES && world.chance(0.15);
+    if (terminated) {
+      // Its clean-up races its own submit, and the retry.
+      later(world.between(0, 5000), () -> release(job, tryId));
+      later(world.between(0, 3000), this::newTry);
+    }
     later(
         world.between(10, 1500),
         () -> {
           bucket.put(Layout.jobFolder(job) + Layout.uploadName("jar"), plan.jar());
-          if (world.chance(0.95)) {
+          if (world.chance(terminated ? 0.3 : 0.95)) {
             call(
                 () -> number -> new Event.Submit(number, caller, job, plan.spec()),
                 _ -> submitted(job));
           }
         });
+  }
+
+  private void release(String job, String tryId) {
+    oracle.output().gaveUp(job, tryId);
+    call(
+        () -> number -> new Event.Release(number, caller, job, tryId),
+        status -> world.reachIf(!status.state().ended(), Branch.RELEASE_SPARED_ITS_JOB));
   }
 
   private void submitted(String job) {
@@ -151,6 +191,10 @@ public final class Submission {
           then.accept(answer.status());
         }
       } else if (reply instanceof Effect.Refuse refused) {
+        if (!settled && refused.refusal().reason() == Refusal.Reason.OUTDATED) {
+          world.reach(Branch.APPEND_PLANNED_AGAIN);
+          newTry();
+        }
         settled |= isFinal(refused.refusal());
       }
     }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** A random job, and who wants it where. Its submit key is also its name. */
 public record Plan(
     String key, String analyst, String output, boolean replace, JobSpec spec, ByteString jar) {
-  private static final List<String> ANALYSTS = List.of("ana", "bo", "cy");
+  private static final List<String> ANALYSTS = List.of("ana", "bo", "root");
 
   /** Draws the job that is submitted under this number. */
   public static Plan draw(World world, int number) {
@@ -70,6 +70,11 @@ public record Plan(
       start = cut;
     }
     return stage.addTasks(TaskSpec.newBuilder().setStart(start).setEnd(positions)).build();
+  }
+
+  /** Whether it may replace anyone's output. */
+  public boolean byAdministrator() {
+    return analyst.equals("root");
   }
 
   /** Whether no run can succeed. */
