@@ -1,5 +1,6 @@
 package dev.mayfly.api.plan;
 
+import java.io.Serializable;
 import java.util.Map;
 
 /**
@@ -8,7 +9,8 @@ import java.util.Map;
  * @param format {@code csv}, {@code jsonl} or {@code parquet}
  * @param options the writer's options, such as {@code header}
  */
-public record Output(Plan plan, String format, Map<String, String> options, Tuning tuning) {
+public record Output(Plan plan, String format, Map<String, String> options, Tuning tuning)
+    implements Serializable {
   public Output {
     options = Map.copyOf(options);
   }

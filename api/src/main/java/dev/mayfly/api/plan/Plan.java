@@ -3,13 +3,14 @@ package dev.mayfly.api.plan;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** A relational plan. It lives on the client, where the planner turns it into stages. */
-public sealed interface Plan {
+/** A relational plan. The planner turns it into stages, on the client and then on workers. */
+public sealed interface Plan extends Serializable {
   Schema schema();
 
   /**
@@ -98,7 +99,7 @@ public sealed interface Plan {
    *
    * @param nullSafe whether null matches null
    */
-  record JoinKey(Expr left, Expr right, boolean nullSafe) {
+  record JoinKey(Expr left, Expr right, boolean nullSafe) implements Serializable {
     public JoinKey {
       Checks.require(
           left.type().equals(right.type()), "Cannot join %s with %s", left.type(), right.type());

@@ -12,4 +12,12 @@ public interface Snapshot {
    * every object that is still needed each time, so that large state can be saved as changes.
    */
   void keep(StoredObject object);
+
+  /**
+   * Whether the attempt stops after this snapshot. State that would only be written out as a
+   * segment later is then better written as one now.
+   */
+  default boolean isLast() {
+    return false;
+  }
 }

@@ -3,12 +3,16 @@ package dev.mayfly.api.task;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 
 /** What one attempt of a task may see and touch. The read methods are thread-safe. */
 public interface TaskContext {
+  /** The longest note that a segment may carry. */
+  int NOTE_BYTES = 20 << 10;
+
   /** The index of the planned task that this one is, or was split from. */
   int origin();
 
@@ -60,6 +64,15 @@ public interface TaskContext {
    * @param extension the end of its key, such as {@code csv}
    */
   ObjectWriter createSegment(String extension) throws IOException;
+
+  /**
+   * Attaches a note, such as an index or statistics, to a segment that was finished since the last
+   * snapshot. It is committed with the segment, and later stages get it without a request.
+   */
+  void annotate(StoredObject segment, byte[] note);
+
+  /** The note of one of the segments from {@link #input}. It is empty if there is none. */
+  ByteBuffer note(Segment segment);
 
   /** Starts a piece of state or spilled data, which lives on only through {@link Snapshot#keep}. */
   ObjectWriter createState() throws IOException;

@@ -1,5 +1,6 @@
 package dev.mayfly.api.task;
 
+import java.io.Serializable;
 import java.util.List;
 
 /**
@@ -34,7 +35,7 @@ public record TaskGraph(List<Stage> stages, String format, List<OutputColumn> co
    *
    * @param weight its work relative to the stage's other tasks, or zero for {@code end - start}
    */
-  public record Task(long start, long end, long weight, byte[] payload) {
+  public record Task(long start, long end, long weight, byte[] payload) implements Serializable {
     /** A task with no payload. */
     public Task(long start, long end) {
       this(start, end, 0, new byte[0]);

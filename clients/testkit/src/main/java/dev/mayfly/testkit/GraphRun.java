@@ -10,6 +10,8 @@ import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SegmentList;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.worker.lease.Saved.Sequel;
@@ -43,6 +45,8 @@ final class GraphRun {
   private final String job = UUID.randomUUID().toString();
   private final String folder = Layout.jobFolder(job);
 
+  private final List<StageSpec> stages = new ArrayList<>();
+
   /** The current stage's committed segments. */
   private final SegmentList.Builder segments = SegmentList.newBuilder();
 
@@ -66,17 +70,11 @@ final class GraphRun {
     try {
       List<Blob> outputs = new ArrayList<>();
       for (TaskGraph.Stage stage : graph.stages()) {
-        segments.clear();
-        Grant.Builder grant =
-            Grant.newBuilder().setCode(inline(StageCode.serialize(stage, _ -> {})));
-        grant.setLease(LeaseRef.newBuilder().setJob(job).setStage(outputs.size()));
-        stage.inputs().forEach(input -> grant.addInputs(outputs.get(input)));
-        for (int origin = 0; origin < stage.tasks().size(); origin++) {
-          TaskGraph.Task task = stage.tasks().get(origin);
-          grant.setLease(grant.getLease().toBuilder().setTask(origin)).setOrigin(origin);
-          grant.setStart(task.start()).setEnd(task.end()).setPayload(inline(task.payload()));
-          runWithSplits(grant.build(), stage.minSplit());
-        }
+        stages.add(encode(stage));
+      }
+      // A planning task adds to the stages.
+      while (outputs.size() < stages.size()) {
+        runStage(stages.get(outputs.size()), outputs);
         outputs.add(inline(segments.build().toByteArray()));
       }
       List<JobOutput.DataFile> files = new ArrayList<>();
@@ -85,9 +83,42 @@ final class GraphRun {
         files.add(
             new JobOutput.DataFile(key, sandbox.store().get(key), segment.getObject().getRows()));
       }
-      return new JobOutput(files, new JobOutput.Faults(checkpoints, kills, resumes, splits));
+      return new JobOutput(
+          files,
+          new JobOutput.Faults(checkpoints, kills, resumes, splits),
+          stages.stream().map(stage -> stage.getTasksCount() + " " + stage.getName()).toList());
     } finally {
       sandbox.store().delete(keysUnder(folder));
+    }
+  }
+
+  private static StageSpec encode(TaskGraph.Stage stage) throws IOException {
+    StageSpec.Builder spec =
+        StageSpec.newBuilder()
+            .setName(stage.name())
+            .setCode(inline(StageCode.serialize(stage, _ -> {})))
+            .addAllInputs(stage.inputs())
+            .setMinSplit(stage.minSplit());
+    for (TaskGraph.Task task : stage.tasks()) {
+      spec.addTasks(
+          TaskSpec.newBuilder()
+              .setStart(task.start())
+              .setEnd(task.end())
+              .setPayload(inline(task.payload())));
+    }
+    return spec.build();
+  }
+
+  private void runStage(StageSpec stage, List<Blob> outputs) throws IOException {
+    segments.clear();
+    Grant.Builder grant = Grant.newBuilder().setCode(stage.getCode());
+    grant.setLease(LeaseRef.newBuilder().setJob(job).setStage(outputs.size()));
+    stage.getInputsList().forEach(input -> grant.addInputs(outputs.get(input)));
+    for (int origin = 0; origin < stage.getTasksCount(); origin++) {
+      TaskSpec task = stage.getTasks(origin);
+      grant.setLease(grant.getLease().toBuilder().setTask(origin)).setOrigin(origin);
+      grant.setStart(task.getStart()).setEnd(task.getEnd()).setPayload(task.getPayload());
+      runWithSplits(grant.build(), stage.getMinSplit());
     }
   }
 
@@ -130,6 +161,10 @@ final class GraphRun {
       Thread.currentThread().setContextClassLoader(loader);
     }
     sweep(task.getHead(), segmentsBefore);
+    if (finished) {
+      // What a result keeps, such as the payloads of its plan, stays until the job ends.
+      unpublished.clear();
+    }
     return finished;
   }
 
@@ -170,7 +205,8 @@ final class GraphRun {
       segments.addSegments(
           ListedSegment.newBuilder().setObject(segment).setOrigin(task.getOrigin()));
     }
-    task.setHead(checkpoint.toBuilder().clearSegments());
+    stages.addAll(checkpoint.getPlanList());
+    task.setHead(checkpoint.toBuilder().clearSegments().clearPlan());
   }
 
   /** Deletes what the head does not name, so that a task that forgot to keep an object fails. */

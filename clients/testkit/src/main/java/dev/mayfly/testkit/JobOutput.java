@@ -8,10 +8,12 @@ import java.util.List;
  * What a job would have published, and what it went through.
  *
  * @param files in the manifest's order
+ * @param stages each stage's number of tasks and its name, those planned at run time included
  */
-public record JobOutput(List<DataFile> files, Faults faults) {
+public record JobOutput(List<DataFile> files, Faults faults, List<String> stages) {
   public JobOutput {
     files = List.copyOf(files);
+    stages = List.copyOf(stages);
   }
 
   /** One output file. */

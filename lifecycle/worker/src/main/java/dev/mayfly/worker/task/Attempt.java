@@ -1,7 +1,9 @@
 package dev.mayfly.worker.task;
 
+import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.LostObjectException;
+import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.ResumableTask;
 import dev.mayfly.operators.row.Closures;
 import dev.mayfly.proto.Blob;
@@ -9,6 +11,7 @@ import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat.Phase;
+import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.Slice;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
@@ -20,10 +23,12 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +44,10 @@ public final class Attempt implements AutoCloseable {
   private final Activity activity = new Activity();
   private final Reads reads;
   private final Writes writes;
+
+  /** By key, for the segments that the next checkpoint will commit. */
+  private final Map<String, ByteString> notes = new ConcurrentHashMap<>();
+
   private @Nullable ResumableTask task;
   private volatile Phase phase = Phase.FETCHING;
   private volatile long position;
@@ -80,7 +89,8 @@ public final class Attempt implements AutoCloseable {
             ? Optional.of(new DataInputStream(new BufferedInputStream(state, STATE_BUFFER)))
             : Optional.empty();
     task.restore(
-        new AttemptContext(grant, payloadBytes, saved, stage, reads, writes, sandbox.taskMemory()));
+        new AttemptContext(
+            grant, payloadBytes, saved, stage, reads, writes, notes, sandbox.taskMemory()));
     if (!Reads.isVerified(state)) {
       reads.verify(grant.getHead().getState().getStored());
     }
@@ -143,14 +153,18 @@ public final class Attempt implements AutoCloseable {
     Checkpoint.Builder builder = Checkpoint.newBuilder();
     if (sequel != Saved.Sequel.FINISHES) {
       phase = Phase.SAVING;
-      StateWriter state = new StateWriter(writes, jobFolder, builder);
+      StateWriter state = new StateWriter(writes, jobFolder, builder, sequel == Saved.Sequel.STOPS);
       Objects.requireNonNull(task).snapshot(state);
       state.finish();
       notePosition();
       phase = Phase.RUNNING;
+    } else if (task instanceof PlanningTask planning) {
+      new PlanWriter(writes, jobFolder).write(planning.stages(), builder);
     }
     Writes.Batch batch = writes.takeBatch();
-    builder.addAllSegments(batch.segments());
+    Map<String, ByteString> taken = Map.copyOf(notes);
+    notes.clear();
+    builder.addAllSegments(annotated(batch.segments(), taken));
     Checkpoint checkpoint = builder.setPosition(position).build();
     if (checkpoint.getSerializedSize() > Limits.CHECKPOINT_BYTES) {
       throw new BadInputException(
@@ -166,11 +180,24 @@ public final class Attempt implements AutoCloseable {
             segments ->
                 new Saved(
                     sequel,
-                    checkpoint.toBuilder().clearSegments().addAllSegments(segments).build(),
+                    checkpoint.toBuilder()
+                        .clearSegments()
+                        .addAllSegments(annotated(segments, taken))
+                        .build(),
                     activity.takeUsage(),
                     pause,
                     bytes,
                     objects));
+  }
+
+  private static List<ObjectRef> annotated(
+      List<ObjectRef> segments, Map<String, ByteString> notes) {
+    List<ObjectRef> annotated = new ArrayList<>();
+    for (ObjectRef segment : segments) {
+      ByteString note = notes.getOrDefault(segment.getKey(), ByteString.EMPTY);
+      annotated.add(segment.toBuilder().setNote(note).build());
+    }
+    return annotated;
   }
 
   /** Describes why the attempt failed. This may read storage, to rule out a corrupt object. */

@@ -1,5 +1,7 @@
 package dev.mayfly.worker.task;
 
+import com.google.protobuf.ByteString;
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.Segment;
@@ -9,7 +11,9 @@ import dev.mayfly.proto.Grant;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 
@@ -21,6 +25,7 @@ record AttemptContext(
     WarmStage stage,
     Reads reads,
     Writes writes,
+    Map<String, ByteString> notes,
     long memoryBudget)
     implements TaskContext {
 
@@ -68,6 +73,20 @@ record AttemptContext(
   @Override
   public ObjectWriter createSegment(String extension) throws IOException {
     return writes.createSegment(extension);
+  }
+
+  @Override
+  public void annotate(StoredObject segment, byte[] note) {
+    if (note.length > NOTE_BYTES) {
+      throw new BadInputException(
+          "a segment's note has %d bytes, and may have %d".formatted(note.length, NOTE_BYTES));
+    }
+    notes.put(segment.key(), ByteString.copyFrom(note));
+  }
+
+  @Override
+  public ByteBuffer note(Segment segment) {
+    return stage.note(segment).asReadOnlyByteBuffer().slice();
   }
 
   @Override

@@ -20,13 +20,15 @@ final class StateWriter implements Snapshot {
   private final Writes writes;
   private final String jobFolder;
   private final Checkpoint.Builder checkpoint;
+  private final boolean last;
   private final MessageDigest digest = Hashes.sha256();
   private final byte[] buffer = new byte[Limits.INLINE_STATE];
   private final DataOutputStream state = new DataOutputStream(new Sink());
   private int count;
   private @Nullable ObjectWriter object;
 
-  StateWriter(Writes writes, String jobFolder, Checkpoint.Builder checkpoint) {
+  StateWriter(Writes writes, String jobFolder, Checkpoint.Builder checkpoint, boolean last) {
+    this.last = last;
     this.writes = writes;
     this.jobFolder = jobFolder;
     this.checkpoint = checkpoint;
@@ -40,6 +42,11 @@ final class StateWriter implements Snapshot {
   @Override
   public void keep(StoredObject kept) {
     checkpoint.addKept(ObjectRefs.toRef(kept));
+  }
+
+  @Override
+  public boolean isLast() {
+    return last;
   }
 
   /** Puts the state into the checkpoint. */

@@ -1,5 +1,6 @@
 package dev.mayfly.worker.task;
 
+import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.Segment;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Grant;
@@ -18,6 +19,7 @@ final class WarmStage {
   private final int stage;
   private final List<Blob> inputBlobs;
   private final List<List<Segment>> inputs = new ArrayList<>();
+  private final Map<String, ByteString> notes = new HashMap<>();
   private final Map<String, Object> shared = new HashMap<>();
 
   WarmStage(Grant grant) {
@@ -41,12 +43,17 @@ final class WarmStage {
     List<Segment> segments = new ArrayList<>();
     for (ListedSegment listed : SegmentList.parseFrom(segmentList).getSegmentsList()) {
       segments.add(new Segment(ObjectRefs.toObject(listed.getObject()), listed.getOrigin()));
+      notes.put(listed.getObject().getKey(), listed.getObject().getNote());
     }
     inputs.add(List.copyOf(segments));
   }
 
   List<Segment> input(int index) {
     return inputs.get(index);
+  }
+
+  ByteString note(Segment segment) {
+    return notes.getOrDefault(segment.object().key(), ByteString.EMPTY);
   }
 
   @SuppressWarnings("unchecked") // A name has one type within a stage's code.

@@ -77,6 +77,7 @@ final class Stages {
   /** Forgets the lists of these stages, and queues the job's tasks anew. */
   void reopen(Job job, List<Stage> changed) {
     changed.forEach(listings::remove);
+    changed.forEach(open::remove);
     job.stages().forEach(open::remove);
     queue.clear(job);
     advance(job);

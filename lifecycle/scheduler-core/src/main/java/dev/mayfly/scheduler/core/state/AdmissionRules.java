@@ -8,7 +8,6 @@ import dev.mayfly.proto.ReleaseReservation;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.SubmitJob;
-import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
@@ -232,18 +231,7 @@ final class AdmissionRules {
     job.submittedAtMs = at;
     job.planBytes = spec.getSerializedSize();
     job.spec = spec.toBuilder().clearStages().build();
-    for (StageSpec stageSpec : spec.getStagesList()) {
-      Stage stage = new Stage(job, job.stages.size(), stageSpec);
-      job.stages.add(stage);
-      for (TaskSpec task : stageSpec.getTasksList()) {
-        double weight =
-            (double)
-                Math.max(
-                    1, task.getWeight() > 0 ? task.getWeight() : task.getEnd() - task.getStart());
-        stage.add(stage.taskCount, task.getStart(), task.getEnd(), weight, task.getPayload());
-        stage.weight += weight;
-      }
-    }
+    job.addStages(spec.getStagesList());
     changes.accept(new Change.Submitted(job));
   }
 

@@ -24,7 +24,9 @@ public sealed interface Change {
   /** A split made a task. */
   record TaskAdded(Task task) implements Change {}
 
-  /** Some of the job's tasks lost their committed work, and their stages are open again. */
+  /**
+   * Some of the job's tasks lost their committed work, and these stages are open again or dropped.
+   */
   record RolledBack(Job job, List<Stage> stages) implements Change {}
 
   /** A job's output is fixed. */

@@ -45,7 +45,7 @@ final class CheckpointChecks {
           "a checkpoint holds over " + Limits.INLINE_STATE + " bytes of state inline");
     }
     return namesOnlyItsOwn(lease, checkpoint)
-        ? Optional.empty()
+        ? PlanChecks.problem(task, commit)
         : Optional.of("a checkpoint names an object that its attempt neither wrote nor inherited");
   }
 

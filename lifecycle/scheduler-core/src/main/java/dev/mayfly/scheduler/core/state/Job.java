@@ -6,6 +6,8 @@ import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.Seal;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.Usage;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
@@ -175,6 +177,19 @@ public final class Job {
     }
     List<Task> tasks = stages.get(stage).tasks;
     return task < 0 || task >= tasks.size() ? null : tasks.get(task);
+  }
+
+  void addStages(List<StageSpec> specs) {
+    for (StageSpec stageSpec : specs) {
+      Stage stage = new Stage(this, stages.size(), stageSpec);
+      stages.add(stage);
+      for (TaskSpec task : stageSpec.getTasksList()) {
+        long given = task.getWeight() > 0 ? task.getWeight() : task.getEnd() - task.getStart();
+        double weight = (double) Math.max(1, given);
+        stage.add(stage.taskCount, task.getStart(), task.getEnd(), weight, task.getPayload());
+        stage.weight += weight;
+      }
+    }
   }
 
   void count(Tally tally, long amount) {

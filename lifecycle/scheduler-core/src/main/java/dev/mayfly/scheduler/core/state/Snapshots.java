@@ -108,7 +108,8 @@ public final class Snapshots {
               .setTasks(stage.taskCount)
               .setFinished(stage.finishedCount)
               .setWeight(stage.weight)
-              .setCovered(stage.covered));
+              .setCovered(stage.covered)
+              .setPlannedTheRest(stage.plannedTheRest));
     }
     return saved.build();
   }
@@ -136,6 +137,7 @@ public final class Snapshots {
       stage.finishedCount = savedStage.getFinished();
       stage.weight = savedStage.getWeight();
       stage.covered = savedStage.getCovered();
+      stage.plannedTheRest = savedStage.getPlannedTheRest();
       job.stages.add(stage);
     }
     return job;

@@ -30,6 +30,7 @@ public final class Stage {
   int finishedCount;
   double weight;
   double covered;
+  boolean plannedTheRest;
 
   Stage(Job job, int index, StageSpec spec) {
     this.job = job;
@@ -75,6 +76,16 @@ public final class Stage {
   /** The part of {@link #weight} that checkpoints cover. For reports only. */
   public double covered() {
     return covered;
+  }
+
+  /** Whether a task planned it while the job ran. */
+  public boolean plannedAtRunTime() {
+    return job.stages.stream().limit(index).anyMatch(earlier -> earlier.plannedTheRest);
+  }
+
+  /** Whether a roll-back has taken it out of its job. */
+  boolean dropped() {
+    return index >= job.stages.size() || !job.stages.get(index).equals(this);
   }
 
   public List<Stage> inputs() {

@@ -101,7 +101,11 @@ public final class Task {
 
   /** Whether a grant would apply now. */
   public boolean runnable() {
-    return !finished && lease == null && job().state == JobState.RUNNING && stage.ready();
+    return !finished
+        && lease == null
+        && job().state == JobState.RUNNING
+        && !stage.dropped()
+        && stage.ready();
   }
 
   /** The weight of this many of the task's positions. */
@@ -148,7 +152,7 @@ public final class Task {
 
   void advance(Checkpoint checkpoint, Commit.Kind kind) {
     double before = weightLeft();
-    head = checkpoint.toBuilder().clearSegments().build();
+    head = checkpoint.toBuilder().clearSegments().clearPlan().build();
     segments.addAll(checkpoint.getSegmentsList());
     marks.removeIf(mark -> mark.getId().getToken() == checkpoint.getId().getToken());
     marks.add(
@@ -161,6 +165,10 @@ public final class Task {
       stage.finishedCount++;
     }
     stage.covered += before - weightLeft();
+    if (checkpoint.getPlanCount() > 0) {
+      stage.plannedTheRest = true;
+      job().addStages(checkpoint.getPlanList());
+    }
   }
 
   /** Discards all committed work. The range stays as it is, because its splits still stand. */

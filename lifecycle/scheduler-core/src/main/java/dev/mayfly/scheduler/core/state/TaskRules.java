@@ -84,13 +84,20 @@ final class TaskRules {
       reset(writer, detail, at);
       reopened.add(writer.stage());
     }
-    // A second run may write other rows, so whatever read the first must start again.
+    // A second run may write other rows, so whatever read the first must start again, and whatever
+    // was planned from it must go.
+    int standing = job.stages.size();
     for (Stage stage : job.stages) {
-      if (stage.inputs().stream().anyMatch(reopened::contains)) {
+      if (stage.index() >= standing || stage.inputs().stream().anyMatch(reopened::contains)) {
         stage.tasks.forEach(task -> reset(task, detail, at));
         reopened.add(stage);
       }
+      if (stage.plannedTheRest && reopened.contains(stage)) {
+        stage.plannedTheRest = false;
+        standing = Math.min(standing, stage.index() + 1);
+      }
     }
+    job.stages.subList(standing, job.stages.size()).clear();
     job.epoch++;
     job.count(Tally.ROLLBACKS, writers.size());
     changes.accept(new Change.RolledBack(job, List.copyOf(reopened)));
