@@ -46,6 +46,11 @@
     </dependency>
     <dependency>
       <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-storage-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
       <artifactId>mayfly-worker</artifactId>
       <version>${project.version}</version>
     </dependency>

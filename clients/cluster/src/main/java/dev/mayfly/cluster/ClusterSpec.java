@@ -2,7 +2,9 @@ package dev.mayfly.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.mayfly.http.Durations;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param storageNodes one for the bundled store, 4 to 16 for MinIO, none for an external store
  * @param storageHost the address of this machine that MinIO listens on, or null for loopback
+ * @param storageFront a proxy through which everyone reaches the cluster's own store, or null
  * @param basePort the first of {@link Ports#BLOCK} ports, or zero to find a free block
  * @param options each role's command-line options, by name without the dashes
  * @param javaOptions each role's JVM options, after the usual ones
@@ -27,11 +30,15 @@ public record ClusterSpec(
     int hosts,
     int storageNodes,
     @Nullable String storageHost,
+    @Nullable String storageFront,
     @Nullable ExternalStore externalStore,
     boolean tls,
     int basePort,
     Map<Role, Map<String, String>> options,
     Map<Role, List<String>> javaOptions) {
+
+  /** The profile with the real services' limits. */
+  public static final Path AWS = Path.of("aws");
 
   private static final int MAX_HOSTS = 64;
   private static final long WORKER_BYTES = 2L << 30;
@@ -104,6 +111,7 @@ public record ClusterSpec(
     private int storageNodes = 1;
     private @Nullable String storageHost;
     private @Nullable ExternalStore externalStore;
+    private @Nullable String storageFront;
     private boolean tls;
     private int basePort;
 
@@ -138,6 +146,11 @@ public record ClusterSpec(
     /** Has MinIO listen on this IP address, where other machines may be able to reach it. */
     public Builder storageHost(String address) {
       storageHost = address;
+      return this;
+    }
+
+    public Builder storageFront(URI proxy) {
+      storageFront = proxy.toString();
       return this;
     }
 
@@ -179,9 +192,14 @@ public record ClusterSpec(
       return platformOption("seed", "" + seed).option(Role.STORAGE, "seed", "" + seed);
     }
 
-    /** Gives the platform a fault profile. */
-    public Builder profile(Path file) {
-      return platformOption("profile", file.toAbsolutePath().toString());
+    /**
+     * Gives the platform a profile. The name {@code aws} stands for Lambda's limits, and gives the
+     * bundled store those of S3.
+     */
+    public Builder profile(Path file) throws IOException {
+      return file.equals(AWS)
+          ? platformOption("profile", AWS.toString()).option(Role.STORAGE, "aws", "")
+          : platformOption("profile", file.toRealPath().toString());
     }
 
     /** Gives the bundled store a fault profile. */
@@ -222,7 +240,16 @@ public record ClusterSpec(
       Map<Role, List<String>> java = new EnumMap<>(Role.class);
       javaOptions.forEach((role, values) -> java.put(role, List.copyOf(values)));
       return new ClusterSpec(
-          schedulers, hosts, storageNodes, storageHost, externalStore, tls, basePort, copied, java);
+          schedulers,
+          hosts,
+          storageNodes,
+          storageHost,
+          storageFront,
+          externalStore,
+          tls,
+          basePort,
+          copied,
+          java);
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.mayfly.storage.Patience;
 import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StorageSettings;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
@@ -72,9 +73,11 @@ record Launch(Path folder, ClusterSpec spec) {
   private LocalCluster create(Ports ports) throws IOException {
     Topology topology = Topology.of(ports, spec);
     ClusterSpec.ExternalStore external = spec.externalStore();
+    String front = spec.storageFront();
     StorageSettings storage =
         external == null
-            ? Secrets.newStore(topology.urls(Role.STORAGE))
+            ? Secrets.newStore(
+                front == null ? topology.urls(Role.STORAGE) : List.of(URI.create(front)))
             : Secrets.existingStore(external);
     if (topology.nodes(Role.STORAGE).size() > 1 && folder.toUri().getRawPath().contains("%")) {
       // Its nodes name each other's folders by URL, and never find one that needs escaping.

@@ -39,7 +39,10 @@ final class PlatformCommand implements Callable<Integer> {
   @Option(names = "--host-timeout", description = "Drop a host silent for so long. Default: 20s.")
   Duration hostTimeout = Duration.ofSeconds(20);
 
-  @Option(names = "--profile", description = "A JSON profile. The options below override it.")
+  @Option(
+      names = "--profile",
+      paramLabel = "aws|FILE",
+      description = "Lambda's limits, or a JSON profile. The options below override it.")
   @Nullable Path profileFile;
 
   private final Map<String, Object> overrides = new LinkedHashMap<>();
@@ -57,6 +60,11 @@ final class PlatformCommand implements Callable<Integer> {
   @Option(names = "--memory-mb", paramLabel = "2048")
   void memory(int value) {
     overrides.put("memoryMb", value);
+  }
+
+  @Option(names = "--disk-mb", paramLabel = "512")
+  void disk(int value) {
+    overrides.put("diskMb", value);
   }
 
   @Option(names = "--start-rate", paramLabel = "lambda|instant|N", description = "In 10 s.")
@@ -147,6 +155,9 @@ final class PlatformCommand implements Callable<Integer> {
   private Profile fromFile() {
     if (profileFile == null) {
       return Profile.DEFAULT;
+    }
+    if (profileFile.toString().equals("aws")) {
+      return Profile.AWS;
     }
     try {
       return Profile.DEFAULT.with(Json.MAPPER.readTree(profileFile.toFile()));

@@ -1,5 +1,7 @@
 package dev.mayfly.benchmarks;
 
+import dev.mayfly.benchmarks.front.FrontCommand;
+import dev.mayfly.benchmarks.fullsize.FullSizeBench;
 import dev.mayfly.benchmarks.join.JoinBench;
 import dev.mayfly.benchmarks.longtask.LongBench;
 import dev.mayfly.benchmarks.night.NightBench;
@@ -26,6 +28,8 @@ public final class BenchMain {
       name = "bench",
       description = "Runs a benchmark, sized to this machine. A wrong answer fails it.",
       subcommands = {
+        FullSizeBench.class,
+        FrontCommand.class,
         JoinBench.class,
         NightlyBench.class,
         LongBench.class,

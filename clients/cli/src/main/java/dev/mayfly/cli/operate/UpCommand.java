@@ -53,7 +53,10 @@ public final class UpCommand extends ReportingCommand {
       description = "The share of invocations that go wrong, such as 5%% (default: none).")
   private @Nullable String faults;
 
-  @Option(names = "--profile", paramLabel = "FILE", description = "The platform's fault profile.")
+  @Option(
+      names = "--profile",
+      paramLabel = "aws|FILE",
+      description = "The limits of Lambda and S3, or a profile for the platform.")
   private @Nullable Path profile;
 
   @Option(
@@ -128,7 +131,7 @@ public final class UpCommand extends ReportingCommand {
     Optional.ofNullable(faults).ifPresent(spec::faults);
     Optional.ofNullable(seed).ifPresent(spec::seed);
     if (profile != null) {
-      spec.profile(profile.toRealPath());
+      spec.profile(profile);
     }
     if (storageProfile != null) {
       spec.storageProfile(storageProfile.toRealPath());

@@ -3,6 +3,7 @@ package dev.mayfly.platform.admin;
 import dev.mayfly.platform.profile.FaultKind;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The faults that fired since the platform process started.
@@ -13,6 +14,13 @@ import java.util.Map;
  */
 public record FaultReport(
     long total, long midTask, long drawn, Map<String, Long> byKind, List<FiredFault> fired) {
+
+  /** The counts of those that fired after an earlier report. */
+  public Map<String, Long> byKindSince(FaultReport earlier) {
+    Map<String, Long> counts = new TreeMap<>(byKind);
+    counts.replaceAll((kind, count) -> count - earlier.byKind.getOrDefault(kind, 0L));
+    return counts;
+  }
 
   public long count(FaultKind kind) {
     return byKind.getOrDefault(kind.label(), 0L);

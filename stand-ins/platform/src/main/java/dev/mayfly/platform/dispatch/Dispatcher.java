@@ -89,7 +89,8 @@ public final class Dispatcher {
       if (host == null) {
         return Throttle.NO_HOST;
       }
-      if (limited && !startRate.tryStart(profile.startRate(), System.nanoTime())) {
+      if (limited
+          && !startRate.tryStart(request.function(), profile.startRate(), System.nanoTime())) {
         return Throttle.START_RATE;
       }
       sandbox = fleet.newSandbox(host);
@@ -135,6 +136,7 @@ public final class Dispatcher {
     boolean slow = place * 100 < profile.slowDownloaders();
     return new SandboxSpec(
         profile.memoryMb(),
+        profile.diskMb(),
         profile.relaysControl(),
         slow ? profile.slowDownloaderMbit() : profile.bandwidthMbit());
   }

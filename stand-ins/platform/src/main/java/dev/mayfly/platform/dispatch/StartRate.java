@@ -1,23 +1,29 @@
 package dev.mayfly.platform.dispatch;
 
-/** Lambda's scaling rule: a bucket that holds ten seconds' worth of starts and refills steadily. */
-final class StartRate {
-  private static final double PERIOD_NANOS = 10e9;
+import java.util.HashMap;
+import java.util.Map;
 
-  private double used;
-  private long lastNanos;
+/**
+ * Lambda's scaling rule: each function has a bucket that holds ten seconds' worth of starts and
+ * refills steadily.
+ */
+final class StartRate {
+  private static final long PERIOD_NANOS = 10_000_000_000L;
+
+  /** When each function's bucket will be full again. One that is full has no entry. */
+  private final Map<String, Long> fullAtNanos = new HashMap<>();
 
   /** Takes one start, unless {@code limit} in ten seconds are used up. A limit of 0 means none. */
-  boolean tryStart(int limit, long nowNanos) {
-    used = Math.max(0, used - Math.abs(nowNanos - lastNanos) / PERIOD_NANOS * limit);
-    lastNanos = nowNanos;
+  boolean tryStart(String function, int limit, long nowNanos) {
+    fullAtNanos.values().removeIf(full -> limit == 0 || full - nowNanos <= 0);
     if (limit == 0) {
       return true;
     }
-    if (used + 1 > limit) {
+    long full = fullAtNanos.getOrDefault(function, nowNanos) + PERIOD_NANOS / limit;
+    if (full - nowNanos > PERIOD_NANOS) {
       return false;
     }
-    used++;
+    fullAtNanos.put(function, full);
     return true;
   }
 }

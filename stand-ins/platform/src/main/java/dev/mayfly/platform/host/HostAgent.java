@@ -164,5 +164,10 @@ final class HostAgent implements Sandbox.Owner {
       loop.execute(
           () -> watched.sandbox().destroy(Ending.OUT_OF_MEMORY, "Runtime.OutOfMemory", cause));
     }
+    int diskMb = watched.sandbox().spec.diskMb();
+    if (diskMb > 0 && watched.sandbox().diskBytes() > (long) diskMb << 20) {
+      String cause = "No space left on device (its folder held more than " + diskMb + " MB)";
+      loop.execute(() -> watched.sandbox().destroy(Ending.EXITED, "Runtime.ExitError", cause));
+    }
   }
 }

@@ -87,6 +87,15 @@ final class Launcher {
         spawners);
   }
 
+  /** The size of a sandbox's files, or 0 if they changed while they were counted. */
+  long bytesIn(String folderName) {
+    try (Stream<Path> paths = Files.walk(folders.resolve(folderName))) {
+      return paths.mapToLong(path -> path.toFile().length()).sum();
+    } catch (IOException | UncheckedIOException changed) {
+      return 0;
+    }
+  }
+
   void deleteFolder(String folderName) {
     Thread.startVirtualThread(() -> delete(folders.resolve(folderName)));
   }

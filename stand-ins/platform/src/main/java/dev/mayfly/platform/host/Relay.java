@@ -4,13 +4,15 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
+import java.lang.foreign.Arena;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,12 +32,17 @@ final class Relay implements AutoCloseable {
   private static final byte SUCCEEDED = 0;
   private static final byte REFUSED = 5;
   private static final int TIMEOUT_MILLIS = 10_000;
-  private static final int BUFFER_BYTES = 16 << 10;
+  private static final int LEAST_BUFFER_BYTES = 16 << 10;
+  private static final int MOST_BUFFER_BYTES = 256 << 10;
+
+  /** Under a cap, a buffer holds what passes in this time. Smaller ones cost far more CPU. */
+  private static final double BUFFER_SECONDS = 0.004;
 
   /** Two for each of the 1,024 descriptors that Lambda gives a sandbox. */
   private static final int MAX_SOCKETS = 2048;
 
   private final ServerSocket listener;
+  private final int bufferBytes;
   private final Pace upload;
   private final Pace download;
   private final Set<Socket> sockets = new HashSet<>();
@@ -44,7 +51,10 @@ final class Relay implements AutoCloseable {
 
   /** {@code mbit} caps all connections together, each way; 0 means no cap. */
   Relay(double mbit) throws IOException {
-    listener = new ServerSocket(0, 128, InetAddress.getLoopbackAddress());
+    listener = ServerSocketChannel.open().socket();
+    listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 128);
+    bufferBytes =
+        Math.clamp((long) (mbit * 1e6 / 8 * BUFFER_SECONDS), LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES);
     upload = new Pace(mbit);
     download = new Pace(mbit);
     Thread.startVirtualThread(this::accept);
@@ -101,7 +111,13 @@ final class Relay implements AutoCloseable {
   }
 
   private void serve(Socket worker) {
-    Socket target = new Socket();
+    Socket target;
+    try {
+      target = SocketChannel.open().socket();
+    } catch (IOException outOfDescriptors) {
+      discard(worker, true);
+      return;
+    }
     try {
       admit(worker, target);
       if (connect(worker, target)) {
@@ -173,14 +189,14 @@ final class Relay implements AutoCloseable {
 
   private void pump(Socket from, Socket to, Pace pace) {
     try {
-      try {
-        InputStream in = from.getInputStream();
-        OutputStream out = to.getOutputStream();
-        byte[] buffer = new byte[BUFFER_BYTES];
-        for (int count = in.read(buffer); count >= 0; count = in.read(buffer)) {
-          pace.pass(count);
+      try (Arena arena = Arena.ofConfined()) {
+        ByteBuffer buffer = arena.allocate(bufferBytes).asByteBuffer();
+        while (from.getChannel().read(buffer.clear()) >= 0) {
+          pace.pass(buffer.flip().remaining());
           awaitPath();
-          out.write(buffer, 0, count);
+          while (buffer.hasRemaining()) {
+            to.getChannel().write(buffer);
+          }
         }
       } finally {
         awaitPath();
@@ -212,7 +228,7 @@ final class Relay implements AutoCloseable {
   /** Spaces bytes out to a rate. */
   private static final class Pace {
     /** Credit that makes up for sleeps that overshoot. */
-    private static final long BURST_NANOS = 5_000_000;
+    private static final long BURST_NANOS = 20_000_000;
 
     private final double nanosPerByte;
     private long freeAtNanos = System.nanoTime();

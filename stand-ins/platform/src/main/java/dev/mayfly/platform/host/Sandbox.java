@@ -92,6 +92,11 @@ final class Sandbox {
     return doom == null ? process : null;
   }
 
+  /** Any thread may ask. */
+  long diskBytes() {
+    return launcher.bytesIn(folderName);
+  }
+
   @Nullable Relay controlRelay() {
     return controlRelay;
   }

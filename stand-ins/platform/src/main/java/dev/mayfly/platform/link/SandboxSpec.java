@@ -6,4 +6,4 @@ package dev.mayfly.platform.link;
  * @param relay whether the control connection goes through a relay that can cut it
  * @param bandwidthMbit the cap on storage traffic each way, or 0 for none
  */
-public record SandboxSpec(int memoryMb, boolean relay, double bandwidthMbit) {}
+public record SandboxSpec(int memoryMb, int diskMb, boolean relay, double bandwidthMbit) {}

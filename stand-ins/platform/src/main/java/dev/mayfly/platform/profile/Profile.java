@@ -13,7 +13,8 @@ import tools.jackson.databind.node.ObjectNode;
  * The platform's limits and faults. docs/platform.md describes each field.
  *
  * @param workers how many invocations may run at once
- * @param startRate new sandboxes in ten seconds, or 0 for no limit
+ * @param diskMb the most that a sandbox's folder may hold, or 0 for no cap
+ * @param startRate new sandboxes for each function in ten seconds, or 0 for no limit
  * @param coldStart a delay before a new sandbox's process is spawned
  * @param bandwidthMbit a worker's storage bandwidth each way, or 0 for no cap
  * @param slowDownloaders the percentage of sandboxes capped at {@code slowDownloaderMbit} instead
@@ -26,6 +27,7 @@ public record Profile(
     int workers,
     Duration lifetime,
     int memoryMb,
+    int diskMb,
     int startRate,
     Range coldStart,
     Duration warmFor,
@@ -56,6 +58,7 @@ public record Profile(
           /* workers= */ 1000,
           /* lifetime= */ Duration.ofMinutes(10),
           /* memoryMb= */ 2048,
+          /* diskMb= */ 0,
           LAMBDA_START_RATE,
           /* coldStart= */ Range.parse("0ms"),
           /* warmFor= */ Duration.ofMinutes(5),
@@ -70,10 +73,15 @@ public record Profile(
           /* faultDuration= */ Range.parse("5s-60s"),
           /* slowSpeed= */ 0.1);
 
+  /** Lambda's limits for a function of 2 GB. */
+  public static final Profile AWS =
+      DEFAULT.with("bandwidthMbit", 625).with("coldStart", "100ms-1s").with("diskMb", 512);
+
   public Profile {
     require(workers >= 0, "workers can't be negative");
     require(lifetime.isPositive(), "lifetime must be above zero");
     require(memoryMb > 0, "memoryMb must be above zero");
+    require(diskMb >= 0, "diskMb can't be negative");
     require(startRate >= 0, "startRate can't be negative");
     require(retryDelays.size() <= 2, "retryDelays holds at most two delays");
     require(bandwidthMbit >= 0, "bandwidthMbit can't be negative");

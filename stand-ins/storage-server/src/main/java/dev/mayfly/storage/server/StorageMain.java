@@ -3,7 +3,9 @@ package dev.mayfly.storage.server;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.server.faults.FaultInjector;
 import dev.mayfly.storage.server.faults.FaultProfile;
+import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -38,6 +40,9 @@ public final class StorageMain implements Callable<Integer> {
   @Option(names = "--profile", paramLabel = "FILE", description = "Faults to inject, as JSON.")
   private @Nullable Path profile;
 
+  @Option(names = "--aws", description = "Have Amazon S3's latency and request rates.")
+  private boolean aws;
+
   @Option(names = "--seed", description = "Seeds the faults. Default: 0.")
   private long seed;
 
@@ -64,8 +69,10 @@ public final class StorageMain implements Callable<Integer> {
               Credentials.fromEnvironment(environment, StorageSettings.PREFIX),
               StorageServer.options(bind, port)
                   .withTls(Tls.fromEnvironment(environment).serverContext()),
-              profile == null ? FaultProfile.NONE : FaultProfile.read(profile),
-              seed);
+              new FaultInjector(
+                  profile == null ? FaultProfile.NONE : FaultProfile.read(profile),
+                  aws ? new S3Limits(1) : null,
+                  seed));
       String bucket = environment.getOrDefault(StorageSettings.PREFIX + "_BUCKET", "");
       if (!bucket.isEmpty()) {
         server.createBucket(bucket);

@@ -65,9 +65,15 @@ public final class StorageServer implements Closeable {
       FaultProfile profile,
       long seed)
       throws IOException {
+    return start(folder, credentials, options, new FaultInjector(profile, null, seed));
+  }
+
+  public static StorageServer start(
+      Path folder, Credentials credentials, HttpServer.Options options, FaultInjector faults)
+      throws IOException {
     DataFolder data = new DataFolder(folder);
     try {
-      return new StorageServer(data, credentials, options, new FaultInjector(profile, seed));
+      return new StorageServer(data, credentials, options, faults);
     } catch (IOException | RuntimeException e) {
       data.close();
       throw e;

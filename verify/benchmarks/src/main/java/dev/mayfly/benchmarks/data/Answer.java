@@ -2,6 +2,7 @@ package dev.mayfly.benchmarks.data;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.mayfly.benchmarks.harness.Testbed;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  * The main job on one machine: clicks, bytes and charges for each account and day. It reads the
  * same CSV bytes as the engine, with or without a header.
  */
-public final class Answer {
+public final class Answer implements Testbed.Check {
   private final Map<Integer, BigDecimal> rates = new HashMap<>();
   private final long[] clicks;
   private final long[] bytes;
@@ -77,6 +78,7 @@ public final class Answer {
    *
    * @throws IllegalStateException on a wrong, repeated or missing row
    */
+  @Override
   public synchronized int check(List<Path> files) throws IOException {
     BitSet seen = new BitSet();
     for (Path file : files) {

@@ -1,7 +1,10 @@
 package dev.mayfly.benchmarks.harness;
 
+import dev.mayfly.cluster.ClusterSpec;
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -22,6 +25,14 @@ public final class Options {
           "The platform of a cluster on other machines. Its keys come from the environment.")
   @Nullable URI platform;
 
+  @Option(
+      names = "--profile",
+      paramLabel = "aws|none|FILE",
+      description =
+          "The limits of Lambda and S3, no limits, or a profile for the platform. Default: aws for"
+              + " full-size, and otherwise none.")
+  @Nullable Path profile;
+
   @Option(names = "--keep", description = "Keep the temporary cluster's folder, with its logs.")
   boolean keep;
 
@@ -33,6 +44,21 @@ public final class Options {
 
   public boolean namesCluster() {
     return cluster != null;
+  }
+
+  /** Sets the profile, unless the user has. */
+  public void profileByDefault(Path usual) {
+    profile = Objects.requireNonNullElse(profile, usual);
+  }
+
+  public boolean likeAws() {
+    return ClusterSpec.AWS.equals(profile);
+  }
+
+  /** Finishes a benchmark's specification with the user's profile. */
+  ClusterSpec build(ClusterSpec.Builder spec) throws IOException {
+    return (profile == null || profile.equals(Path.of("none")) ? spec : spec.profile(profile))
+        .build();
   }
 
   public long seed() {

@@ -20,9 +20,19 @@ public record Run(JobStatus status, double seconds, double billedSeconds, double
   /** Runs a job on a cluster that is doing nothing else. */
   public static Run time(Testbed bed, Submission submission, Consumer<JobStatus> progress)
       throws IOException, InterruptedException {
+    return time(bed, () -> bed.client().submit(submission).id(), progress);
+  }
+
+  /** Submits a job, and returns its id. */
+  public interface Submit {
+    String run() throws IOException, InterruptedException;
+  }
+
+  public static Run time(Testbed bed, Submit submit, Consumer<JobStatus> progress)
+      throws IOException, InterruptedException {
     Meter before = bed.awaitIdle();
     long start = System.nanoTime();
-    JobStatus status = bed.client().await(bed.client().submit(submission).id(), progress);
+    JobStatus status = bed.client().await(submit.run(), progress);
     double seconds = (double) (System.nanoTime() - start) / 1e9;
     if (status.state() != JobState.SUCCEEDED) {
       throw new IOException("the job ended as " + status.state() + ": " + status.failure());
@@ -46,6 +56,11 @@ public record Run(JobStatus status, double seconds, double billedSeconds, double
 
   public static String freshOutput() {
     return "bench-out/" + UUID.randomUUID();
+  }
+
+  /** The part of its time before the scheduler had the job. */
+  public double secondsToSubmit() {
+    return seconds - (double) (status.endedAt() - status.submittedAt()) / 1000;
   }
 
   /** Compute by the platform's meter, and the storage requests that workers reported. */

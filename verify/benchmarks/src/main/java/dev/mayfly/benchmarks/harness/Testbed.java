@@ -1,6 +1,5 @@
 package dev.mayfly.benchmarks.harness;
 
-import dev.mayfly.benchmarks.data.Answer;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.ClusterSpec;
@@ -15,6 +14,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,7 @@ public final class Testbed implements AutoCloseable {
   private final PlatformClient platform;
   private final @Nullable LocalCluster local;
   private final Path scratch;
+  private final Path folder;
   private final boolean keep;
   private final boolean temporary;
   private final Thread onInterrupt = new Thread(this::release);
@@ -41,14 +43,24 @@ public final class Testbed implements AutoCloseable {
     this.platform = platform;
     this.local = local;
     this.scratch = scratch;
+    folder = Objects.requireNonNullElse(options.cluster, scratch.resolve("cluster"));
     keep = options.keep;
     temporary = options.cluster == null;
     Runtime.getRuntime().addShutdownHook(onInterrupt);
   }
 
   /** Starts a cluster to the specification, unless the options name one. */
-  public static Testbed open(Options options, ClusterSpec spec) throws IOException {
+  public static Testbed open(Options options, ClusterSpec.Builder spec) throws IOException {
+    return open(options, spec, _ -> {});
+  }
+
+  /** The same, and first tells {@code starting} the folder of a cluster that it starts. */
+  public static Testbed open(Options options, ClusterSpec.Builder spec, Consumer<Path> starting)
+      throws IOException {
     Path scratch = Files.createTempDirectory("mayfly-bench-");
+    if (options.cluster == null) {
+      starting.accept(scratch.resolve("cluster"));
+    }
     if (options.cluster != null && options.platform != null) {
       return new Testbed(
           options,
@@ -59,7 +71,7 @@ public final class Testbed implements AutoCloseable {
     }
     LocalCluster local =
         options.cluster == null
-            ? LocalCluster.up(scratch.resolve("cluster"), spec)
+            ? LocalCluster.up(scratch.resolve("cluster"), options.build(spec))
             : LocalCluster.open(options.cluster);
     return new Testbed(
         options,
@@ -75,6 +87,11 @@ public final class Testbed implements AutoCloseable {
 
   public Profile profile() {
     return profile;
+  }
+
+  /** What commands take as {@code --cluster}. */
+  public Path folder() {
+    return folder;
   }
 
   public boolean isLocal() {
@@ -94,8 +111,13 @@ public final class Testbed implements AutoCloseable {
     return local;
   }
 
+  /** Compares a result's files with the right answer, and returns their number of rows. */
+  public interface Check {
+    int check(List<Path> files) throws IOException;
+  }
+
   /** Downloads a result, checks it and returns its number of rows. */
-  public int check(String output, Answer answer) throws IOException {
+  public int check(String output, Check answer) throws IOException {
     Path folder = scratch.resolve("result");
     try {
       return answer.check(client.download(output, folder));

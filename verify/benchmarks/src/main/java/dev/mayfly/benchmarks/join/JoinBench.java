@@ -97,7 +97,7 @@ public final class JoinBench implements Callable<Integer> {
     Report report = options.newReport("join");
     workers = oneTask ? 1 : workers;
     try (Testbed bed =
-        Testbed.open(options, ClusterSpec.builder().workers(workers).lifetime(lifetime).build())) {
+        Testbed.open(options, ClusterSpec.builder().workers(workers).lifetime(lifetime))) {
       Dataset data = dataset(bed);
       data.answer().multiply(passes);
       report.figure("workers", workers);

@@ -90,7 +90,7 @@ public final class LongBench implements Callable<Integer> {
     return 0;
   }
 
-  private ClusterSpec spec(Leg leg) {
+  private ClusterSpec.Builder spec(Leg leg) {
     return ClusterSpec.builder()
         .schedulers(1)
         .workers(SLOTS)
@@ -99,8 +99,7 @@ public final class LongBench implements Callable<Integer> {
         .seed(options.seed())
         .platformOption("fault-window", Durations.format(lifetime.dividedBy(10)))
         .platformOption("cold-start", "100ms-500ms")
-        .platformOption("bandwidth-mbit", "625")
-        .build();
+        .platformOption("bandwidth-mbit", "625");
   }
 
   private Result run(Leg leg, Testbed bed, PacedTotals job)

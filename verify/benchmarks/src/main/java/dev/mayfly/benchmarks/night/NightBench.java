@@ -110,7 +110,7 @@ public final class NightBench implements Callable<Integer> {
     return 0;
   }
 
-  private ClusterSpec spec(NightPlan plan) {
+  private ClusterSpec.Builder spec(NightPlan plan) {
     ClusterSpec.Builder spec =
         ClusterSpec.builder()
             .workers(slots)
@@ -119,7 +119,7 @@ public final class NightBench implements Callable<Integer> {
             .platformOption("relay", "true")
             .schedulerOption("max-jobs-per-analyst", Integer.toString(plan.busyJobs() * 3 / 4));
     schedulerOptions.forEach(spec::schedulerOption);
-    return spec.build();
+    return spec;
   }
 
   /** Workers are warm for nearly all of them, which is the hardest time to be compared with. */

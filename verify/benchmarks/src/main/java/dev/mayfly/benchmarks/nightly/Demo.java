@@ -29,13 +29,8 @@ public final class Demo implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Report report = options.newReport("demo");
     Report.progress("Starting three schedulers, the platform, a host and storage.");
-    ClusterSpec spec =
-        ClusterSpec.builder()
-            .workers(WORKERS)
-            .lifetime(LIFETIME)
-            .faults("5%")
-            .seed(options.seed())
-            .build();
+    ClusterSpec.Builder spec =
+        ClusterSpec.builder().workers(WORKERS).lifetime(LIFETIME).faults("5%").seed(options.seed());
     try (Testbed bed = Testbed.open(options, spec)) {
       PacedWorkload workload =
           PacedWorkload.generate(bed.client().store(), options.seed(), TASKS, TASK_TIME);

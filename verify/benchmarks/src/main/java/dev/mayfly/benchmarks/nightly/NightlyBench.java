@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -68,7 +67,7 @@ public final class NightlyBench implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Report report = options.newReport("nightly");
-    try (Testbed bed = Testbed.open(options, ClusterSpec.builder().workers(slots).build())) {
+    try (Testbed bed = Testbed.open(options, ClusterSpec.builder().workers(slots))) {
       slots = bed.client().api().cluster().slots();
       Report.progress("Generating %d tasks for %d slots", slots * waves, slots);
       PacedWorkload workload =
@@ -98,13 +97,9 @@ public final class NightlyBench implements Callable<Integer> {
       report.figure("tasks", workload.tasks());
       report.figure("input bytes (reads are paced, with no catching up)", workload.data().bytes());
       report.figure("faults fired mid-task", fired.midTask() - before.midTask());
-      var byKind = new TreeMap<>(fired.byKind());
-      before.byKind().forEach((kind, earlier) -> byKind.merge(kind, earlier, (a, b) -> a - b));
-      report.figure("faults by kind", byKind);
+      report.figure("faults by kind", fired.byKindSince(before));
       report.figure("leases by ending", phases.endings());
-      report.figure(
-          "seconds to plan and submit",
-          run.seconds() - (double) (run.status().endedAt() - run.status().submittedAt()) / 1000);
+      report.figure("seconds to plan and submit", run.secondsToSubmit());
       report.figure("seconds until a slot's first task, mean", phases.meanStart(slots));
       report.figure("seconds until a slot's first task, p99", phases.nearlyAllStarted(slots));
       report.figure(

@@ -33,12 +33,11 @@ public final class RecoveryBench implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Report report = options.newReport("recovery");
-    ClusterSpec spec =
+    ClusterSpec.Builder spec =
         ClusterSpec.builder()
             .workers(SLOTS)
             .platformOption("relay", "true")
-            .platformOption("cold-start", "100ms-500ms")
-            .build();
+            .platformOption("cold-start", "100ms-500ms");
     try (Testbed bed = Testbed.open(options, spec)) {
       handOffs(bed, report);
       report.atMost(

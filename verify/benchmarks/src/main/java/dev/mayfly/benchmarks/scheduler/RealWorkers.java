@@ -26,7 +26,7 @@ final class RealWorkers {
 
   static void measure(Options options, Report report) throws IOException, InterruptedException {
     List<Double> rates = new ArrayList<>();
-    try (Testbed bed = Testbed.open(options, ClusterSpec.builder().workers(WORKERS).build())) {
+    try (Testbed bed = Testbed.open(options, ClusterSpec.builder().workers(WORKERS))) {
       for (int run = 0; run < WARM_UPS + RUNS; run++) {
         Scrape before = Scrape.of(bed.profile());
         Run job = Run.time(bed, NoOpJob.of(TASKS), _ -> {});

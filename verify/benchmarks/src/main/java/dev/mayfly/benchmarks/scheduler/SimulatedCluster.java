@@ -47,8 +47,7 @@ final class SimulatedCluster implements AutoCloseable {
             spec.javaOptions(Role.SCHEDULER, "-Xmx1g")
                 .schedulerOption("platform", lambda.uri().toString())
                 .schedulerOption("invocation-type", "Event")
-                .schedulerOption("idle-timeout", "30m")
-                .build());
+                .schedulerOption("idle-timeout", "30m"));
   }
 
   private void invoked(Exchange call) {

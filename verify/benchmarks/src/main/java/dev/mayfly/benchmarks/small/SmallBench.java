@@ -35,7 +35,7 @@ public final class SmallBench implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Report report = options.newReport("small");
-    try (Testbed bed = Testbed.open(options, ClusterSpec.builder().workers(4).build())) {
+    try (Testbed bed = Testbed.open(options, ClusterSpec.builder().workers(4))) {
       String numbers =
           IntStream.rangeClosed(1, ROWS)
               .mapToObj(n -> n + "\n")

@@ -61,13 +61,12 @@ public final class StormBench implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Report report = options.newReport("storm");
-    ClusterSpec spec =
+    ClusterSpec.Builder spec =
         ClusterSpec.builder()
             .workers(
                 workers > 0 ? workers : Machine.holds(1000, WORKERS_PER_CORE, BYTES_PER_WORKER))
             .hostOption("starts-at-once", Integer.toString(startsAtOnce))
-            .javaOptions(Role.SCHEDULER, "-Xmx1g")
-            .build();
+            .javaOptions(Role.SCHEDULER, "-Xmx1g");
     try (Testbed bed = Testbed.open(options, spec)) {
       int tasks = workers > 0 ? workers : bed.client().api().cluster().slots();
       report.figure("real workers", tasks);

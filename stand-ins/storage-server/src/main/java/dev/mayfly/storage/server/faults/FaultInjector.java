@@ -4,6 +4,7 @@ import dev.mayfly.http.Exchange;
 import dev.mayfly.http.Response;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,7 +21,11 @@ public final class FaultInjector {
   /** Lets the first half of a body leave before its connection is cut. */
   private static final Duration CUT_AFTER = Duration.ofMillis(10);
 
+  /** What statistics call a request that was refused for its prefix's rate. */
+  private static final String OVER_RATE = "overRate";
+
   private final FaultProfile profile;
+  private final @Nullable S3Limits limits;
   private final long seed;
   private final AtomicLong requests = new AtomicLong();
   private final Map<String, Long> fired = new ConcurrentHashMap<>();
@@ -36,7 +41,8 @@ public final class FaultInjector {
     Response refuse();
   }
 
-  public FaultInjector(FaultProfile profile, long seed) {
+  public FaultInjector(FaultProfile profile, @Nullable S3Limits limits, long seed) {
+    this.limits = limits;
     this.profile = profile;
     this.seed = new SplittableRandom(seed).nextLong();
   }
@@ -61,11 +67,28 @@ public final class FaultInjector {
           exchange.rawPath());
     }
     Duration delay = profile.latency().plusNanos(random.nextLong(profile.jitter().toNanos() + 1));
+    if (limits != null) {
+      boolean write = !exchange.method().equals("GET") && !exchange.method().equals("HEAD");
+      if (!limits.admit(keyOf(exchange), write, System.nanoTime())) {
+        fired.merge(OVER_RATE, 1L, Long::sum);
+        exchange.respond(operation.refuse());
+        return;
+      }
+      delay = delay.plus(S3Limits.firstByte(write, random));
+    }
     if (delay.isZero()) {
       apply(fault, exchange, operation);
     } else {
       exchange.after(delay, () -> apply(fault, exchange, operation));
     }
+  }
+
+  /** A request's key, or the prefix that it lists. */
+  private static String keyOf(Exchange exchange) {
+    String[] path = exchange.path().split("/", 3);
+    return path.length == 3 && !path[2].isEmpty()
+        ? path[2]
+        : Objects.requireNonNullElse(exchange.query("prefix"), "");
   }
 
   private @Nullable Fault draw(double lot, boolean write) {

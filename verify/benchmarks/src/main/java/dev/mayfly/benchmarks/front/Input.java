@@ -1,0 +1,141 @@
+package dev.mayfly.benchmarks.front;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.benchmarks.front.Traffic.Count;
+import dev.mayfly.benchmarks.pool.Table;
+import dev.mayfly.storage.Xml;
+import dev.mayfly.storage.server.faults.S3Limits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one connection's reads and listings of the pool's tables. It checks no signature. */
+record Input(
+    @Nullable S3Limits limits,
+    ObjLongConsumer<Count> counter,
+    ByteBuffer scratch,
+    WritableByteChannel out) {
+  private static final int PAGE = 1_000;
+  private static final Pattern RANGE = Pattern.compile("bytes=([0-9]{1,18})-([0-9]{0,18})");
+
+  /** Bytes are counted in steps of this, so that a read that is given up counts what it got. */
+  private static final long STEP_BYTES = 16 << 20;
+
+  static boolean takes(Request request) {
+    return !request.changes() && request.subject().startsWith(Table.PREFIX);
+  }
+
+  void answer(Request request) throws IOException, InterruptedException {
+    if (limits != null) {
+      if (!limits.admit(request.subject(), false, System.nanoTime())) {
+        counter.accept(Count.INPUT_REFUSED, 1);
+        refuse(request, 503, "SlowDown");
+        return;
+      }
+      Thread.sleep(S3Limits.firstByte(false, ThreadLocalRandom.current()));
+    }
+    Table table = Table.at(request.subject()).orElse(null);
+    if (request.key().isEmpty()) {
+      counter.accept(Count.INPUT_LISTINGS, 1);
+      String page = table == null ? Xml.element("IsTruncated", false) : page(table, request);
+      text(request, 200, "<ListBucketResult>" + page + "</ListBucketResult>");
+      return;
+    }
+    counter.accept(Count.INPUT_READS, 1);
+    int file = table == null ? 0 : first(table, key -> key.compareTo(request.key()) >= 0);
+    if (table == null || file == table.files() || !table.key(file).equals(request.key())) {
+      refuse(request, 404, "NoSuchKey");
+    } else {
+      read(table, file, request);
+    }
+  }
+
+  void text(Request request, int status, String text) throws IOException {
+    byte[] body = text.getBytes(UTF_8);
+    head(status, "", body.length);
+    if (!request.method().equals("HEAD")) {
+      Table.writeFully(ByteBuffer.wrap(body), out);
+    }
+  }
+
+  private void read(Table table, int file, Request request) throws IOException {
+    long size = table.size(file);
+    Matcher range = RANGE.matcher(request.headers().getOrDefault("range", ""));
+    boolean ranged = range.matches();
+    long from = ranged ? Long.parseLong(range.group(1)) : 0;
+    long to =
+        ranged && !range.group(2).isEmpty()
+            ? Math.min(size, Long.parseLong(range.group(2)) + 1)
+            : size;
+    if (from >= to) {
+      refuse(request, 416, "InvalidRange");
+      return;
+    }
+    String placed =
+        ranged ? "Content-Range: bytes " + from + "-" + (to - 1) + "/" + size + "\r\n" : "";
+    head(ranged ? 206 : 200, "ETag: " + etag(table, file) + "\r\n" + placed, to - from);
+    for (long at = from; at < to && !request.method().equals("HEAD"); at += STEP_BYTES) {
+      long end = Math.min(to, at + STEP_BYTES);
+      table.send(file, at, end, scratch, out);
+      counter.accept(Count.INPUT_BYTES, end - at);
+    }
+  }
+
+  private static String page(Table table, Request request) {
+    String prefix = request.subject();
+    String after =
+        request
+            .query()
+            .getOrDefault("continuation-token", request.query().getOrDefault("start-after", ""));
+    int most =
+        Math.clamp(Long.parseLong(request.query().getOrDefault("max-keys", "" + PAGE)), 1, PAGE);
+    int first = first(table, key -> key.compareTo(prefix) >= 0 && key.compareTo(after) > 0);
+    int end = first(table, key -> key.compareTo(prefix) > 0 && !key.startsWith(prefix));
+    StringBuilder xml = new StringBuilder(Xml.element("IsTruncated", first + most < end));
+    if (first + most < end) {
+      xml.append(Xml.element("NextContinuationToken", table.key(first + most - 1)));
+    }
+    for (int file = first; file < Math.min(end, first + most); file++) {
+      xml.append("<Contents><Key>").append(table.key(file)).append("</Key><Size>");
+      xml.append(table.size(file)).append("</Size><ETag>").append(etag(table, file));
+      xml.append("</ETag></Contents>");
+    }
+    return xml.toString();
+  }
+
+  /** The first file whose key passes a test that all later ones pass too. */
+  private static int first(Table table, Predicate<String> test) {
+    int low = 0;
+    int high = table.files();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (test.test(table.key(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  private static String etag(Table table, int file) {
+    return "\"" + Integer.toHexString(table.key(file).hashCode()) + "-1\"";
+  }
+
+  private void refuse(Request request, int status, String code) throws IOException {
+    text(request, status, "<Error>" + Xml.element("Code", code) + "</Error>");
+  }
+
+  private void head(int status, String headers, long length) throws IOException {
+    String head =
+        "HTTP/1.1 " + status + " -\r\n" + headers + "Content-Length: " + length + "\r\n\r\n";
+    Table.writeFully(ByteBuffer.wrap(head.getBytes(UTF_8)), out);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.mayfly.benchmarks.front;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.mayfly.benchmarks.front.Traffic.Count;
+import dev.mayfly.benchmarks.pool.Table;
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.net.ProtocolException;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's connection. A client sends a request only after the last one's reply, so the store's
+ * replies are copied back without being parsed, on a second thread.
+ */
+final class Session implements Runnable {
+  private static final int HEAD_BYTES = 16 << 10;
+  private static final int REPLY_BYTES = 256 << 10;
+
+  private final Front front;
+  private final SocketChannel client;
+  private final ByteBuffer received = ByteBuffer.allocate(HEAD_BYTES).flip();
+  private Stores.@Nullable Link store;
+
+  /** The connection that the latest request was passed to, if any. */
+  private volatile @Nullable SocketChannel answering;
+
+  Session(Front front, SocketChannel client) {
+    this.front = front;
+    this.client = client;
+  }
+
+  @Override
+  public void run() {
+    try (client;
+        Arena arena = Arena.ofConfined()) {
+      client.socket().setTcpNoDelay(true);
+      ByteBuffer scratch = arena.allocate(Table.SCRATCH_BYTES).asByteBuffer();
+      Input input = new Input(front.limits(), front::count, scratch, client);
+      while (true) {
+        String head = readHead();
+        Request request = Request.parse(head);
+        answering = null;
+        if (request.path().equals(Front.TRAFFIC_PATH)) {
+          input.text(request, 200, front.traffic().format());
+        } else if (Input.takes(request)) {
+          input.answer(request);
+        } else {
+          pass(head, request, scratch);
+        }
+      }
+    } catch (IOException | InterruptedException left) {
+      // The client sees a closed connection, as it would from the store, and tries again.
+    } finally {
+      if (store != null) {
+        close(store.channel());
+      }
+    }
+  }
+
+  private String readHead() throws IOException {
+    while (true) {
+      String text = ISO_8859_1.decode(received.duplicate()).toString();
+      int blank = text.indexOf("\r\n\r\n");
+      if (blank >= 0) {
+        received.position(received.position() + blank + 4);
+        return text.substring(0, blank + 4);
+      }
+      if (!received.compact().hasRemaining()) {
+        throw new ProtocolException("the request's head is too long");
+      }
+      if (client.read(received) < 0) {
+        throw new EOFException();
+      }
+      received.flip();
+    }
+  }
+
+  private void pass(String head, Request request, ByteBuffer scratch) throws IOException {
+    SocketChannel to = connected();
+    answering = to;
+    front.count(kind(request), 1);
+    long left = request.bodyLength() - received.remaining();
+    Table.writeFully(scratch.clear().put(head.getBytes(ISO_8859_1)).put(received).flip(), to);
+    for (; left > 0; left -= scratch.limit()) {
+      if (client.read(scratch.clear().limit((int) Math.min(left, scratch.capacity()))) < 0) {
+        throw new EOFException();
+      }
+      Table.writeFully(scratch.flip(), to);
+    }
+    front.count(Count.BYTES_WRITTEN, request.bodyLength());
+  }
+
+  private static Count kind(Request request) {
+    if (request.method().equals("DELETE") || request.query().containsKey("delete")) {
+      return Count.DELETES;
+    }
+    return request.changes() || request.key().isEmpty() ? Count.WRITES : Count.READS;
+  }
+
+  private SocketChannel connected() throws IOException {
+    if (store != null && front.stores().hasFailed(store.node())) {
+      close(store.channel());
+    }
+    if (store == null || !store.channel().isOpen()) {
+      Stores.Link link = front.stores().connect();
+      store = link;
+      Thread.ofPlatform().daemon().start(() -> copyReplies(link.channel()));
+    }
+    return store.channel();
+  }
+
+  private void copyReplies(SocketChannel from) {
+    try (from;
+        Arena arena = Arena.ofConfined()) {
+      ByteBuffer buffer = arena.allocate(REPLY_BYTES).asByteBuffer();
+      while (from.read(buffer.clear()) >= 0) {
+        front.count(Count.BYTES_READ, buffer.position());
+        Table.writeFully(buffer.flip(), client);
+      }
+    } catch (IOException cut) {
+      // As when the store hangs up.
+    }
+    // A store also closes idle connections, which must not cut a read of input.
+    if (from.equals(answering)) {
+      close(client);
+    }
+  }
+
+  private static void close(SocketChannel channel) {
+    try {
+      channel.close();
+    } catch (IOException gone) {
+      // Nothing more is wanted from it.
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.mayfly.benchmarks.fullsize;
+
+import dev.mayfly.benchmarks.front.Traffic;
+import dev.mayfly.benchmarks.front.Traffic.Count;
+import dev.mayfly.benchmarks.harness.Report;
+import dev.mayfly.benchmarks.harness.Run;
+import dev.mayfly.scheduler.api.JobStatus;
+
+/** What a job used, by the platform's meter and the fronts' counters rather than its own word. */
+record Bill(Run run, Traffic traffic, int workers) {
+  void addTo(Report report, Ideal ideal) {
+    long others = traffic.get(Count.READS) + traffic.get(Count.WRITES) + traffic.get(Count.DELETES);
+    report.figure(
+        "requests for input",
+        "%d reads, %d listings, %d refused for their rate"
+            .formatted(
+                traffic.get(Count.INPUT_READS),
+                traffic.get(Count.INPUT_LISTINGS),
+                traffic.get(Count.INPUT_REFUSED)));
+    report.figure(
+        "requests besides input, by kind",
+        "%d reads, %d writes and listings, %d deletes"
+            .formatted(
+                traffic.get(Count.READS), traffic.get(Count.WRITES), traffic.get(Count.DELETES)));
+    report.figure("requests besides input", others);
+    report.figure("requests besides input, for each worker", (double) others / workers);
+    report.figure("GB of input read", gigabytes(Count.INPUT_BYTES));
+    report.figure(
+        "GB written to the store (exchange, state and result)", gigabytes(Count.BYTES_WRITTEN));
+    report.figure("GB read from the store", gigabytes(Count.BYTES_READ));
+    report.figure("dollars", dollars());
+    report.figure("ideal dollars", ideal.dollars());
+    report.figure("dollars against the ideal", dollars() / ideal.dollars());
+    report.figure("ideal seconds", ideal.seconds());
+    report.figure("seconds over the ideal", run.seconds() - ideal.seconds());
+    report.figure("time against the ideal", run.seconds() / ideal.seconds());
+  }
+
+  private double dollars() {
+    long reads = traffic.get(Count.INPUT_READS) + traffic.get(Count.READS);
+    long writes = traffic.get(Count.INPUT_LISTINGS) + traffic.get(Count.WRITES);
+    return run.computeDollars() + JobStatus.Cost.of(0, 0, reads, writes).dollars();
+  }
+
+  private double gigabytes(Count count) {
+    return (double) traffic.get(count) / 1e9;
+  }
+}

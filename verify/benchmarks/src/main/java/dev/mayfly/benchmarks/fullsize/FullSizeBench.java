@@ -1,0 +1,168 @@
+package dev.mayfly.benchmarks.fullsize;
+
+import dev.mayfly.benchmarks.front.Front;
+import dev.mayfly.benchmarks.front.Fronts;
+import dev.mayfly.benchmarks.harness.Machine;
+import dev.mayfly.benchmarks.harness.Options;
+import dev.mayfly.benchmarks.harness.ProgressLines;
+import dev.mayfly.benchmarks.harness.Report;
+import dev.mayfly.benchmarks.harness.Run;
+import dev.mayfly.benchmarks.harness.Sizes;
+import dev.mayfly.benchmarks.harness.Testbed;
+import dev.mayfly.benchmarks.pool.ClickFiles;
+import dev.mayfly.benchmarks.pool.Format;
+import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.platform.admin.FaultReport;
+import dev.mayfly.storage.server.faults.S3Limits;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Seconds and dollars from an analyst's command to the manifest, against the ideal. */
+@Command(
+    name = "full-size",
+    sortOptions = false,
+    description =
+        "The nightly SQL on real, unpaced bytes, with the real services' limits and faults.")
+public final class FullSizeBench implements Callable<Integer> {
+  private static final long DEFAULT_BYTES_PER_WORKER = 14_000_000_000L;
+
+  @Option(
+      names = "--size",
+      converter = Sizes.class,
+      description = "Of the clicks as CSV, such as 448GB or 40TB. Default: 14GB for each worker.")
+  private @Nullable Long size;
+
+  @Option(names = "--workers", description = "Default: one a core, and at most 32.")
+  private int workers = Machine.holds(32, 1, 2L << 30);
+
+  @Option(names = "--faults", description = "Default: 5%%.")
+  private String faults = "5%";
+
+  @Option(
+      names = "--shape",
+      description = "The query: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  private Shape shape = Shape.NIGHTLY;
+
+  @Option(
+      names = "--format",
+      description = "Of the clicks: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  private Format format = Format.CSV;
+
+  @Option(
+      names = "--file-size",
+      converter = Sizes.class,
+      description = "Of each file as CSV, from 310KB. Default: 250MB.")
+  private long fileSize = 250_000_000;
+
+  @Option(names = "--lifetime", description = "Of a worker. Default: 10m.")
+  private Duration lifetime = Duration.ofMinutes(10);
+
+  @Option(
+      names = "--fronts",
+      paramLabel = "URL",
+      split = ",",
+      description = "With --cluster, every machine's front, which counts its requests.")
+  private List<URI> fronts = new ArrayList<>();
+
+  @Option(
+      names = "--timeline",
+      paramLabel = "FILE",
+      description = "Save the job's status and attempts as JSON.")
+  private @Nullable Path timeline;
+
+  @Mixin private Options options;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (options.namesCluster() == fronts.isEmpty()) {
+      throw new IllegalArgumentException("--cluster and --fronts go together");
+    }
+    options.profileByDefault(ClusterSpec.AWS);
+    Report report = options.newReport("full-size");
+    Analyst.prepare();
+    CompletableFuture<Path> folder = new CompletableFuture<>();
+    try (Front front =
+            new Front(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                options.likeAws() ? new S3Limits(1) : null,
+                () -> List.of(LocalCluster.open(folder.join()).url("storage-1")));
+        Testbed bed =
+            Testbed.open(
+                options,
+                ClusterSpec.builder()
+                    .workers(workers)
+                    .lifetime(lifetime)
+                    .seed(options.seed())
+                    .storageFront(front.uri()),
+                folder::complete)) {
+      measure(bed, fronts.isEmpty() ? List.of(front.uri()) : fronts, report);
+    }
+    report.print();
+    return 0;
+  }
+
+  private void measure(Testbed bed, List<URI> counting, Report report)
+      throws IOException, InterruptedException {
+    int slots = bed.client().api().cluster().slots();
+    long bytes = Objects.requireNonNullElse(size, slots * DEFAULT_BYTES_PER_WORKER);
+    ClickFiles clicks = ClickFiles.sized(format, shape.billing(), bytes, fileSize);
+    Ideal ideal = Ideal.of(shape, clicks, slots);
+    Report.progress(
+        "%s: %.1f GB in %,d %s files on %d workers; the ideal is %.1f s",
+        shape, (double) clicks.bytes() / 1e9, clicks.files(), format, slots, ideal.seconds());
+    String window = (long) (ideal.seconds() * 1000) + "ms";
+    bed.platform()
+        .changeProfile(Map.of("seed", options.seed(), "faults", faults, "faultWindow", window));
+    bed.platform().dropWarm();
+
+    FaultReport faultsBefore = bed.platform().faults();
+    Fronts before = Fronts.ask(counting);
+    Processors idle = bed.isLocal() ? Processors.of(bed.local()) : null;
+    Run run =
+        Run.time(
+            bed,
+            () -> Analyst.submit(bed.folder(), shape.sql(clicks)),
+            new ProgressLines(Duration.ofSeconds(10)));
+    Bill bill = new Bill(run, Fronts.ask(counting).since(before), slots);
+    Timeline stages =
+        new Timeline(run.status(), bed.client().api().attempts(run.status().id()), slots);
+    if (timeline != null) {
+      Files.write(timeline, JsonMapper.shared().writeValueAsBytes(stages));
+    }
+    Report.progress("%.1f s to the manifest; checking the answer", run.seconds());
+
+    report.figure("query", shape.toString());
+    report.figure("workers", slots);
+    report.figure(
+        "input",
+        "%d bytes in %d %s files, from a pool with keys varied"
+            .formatted(clicks.bytes(), clicks.files(), format));
+    if (idle != null) {
+      report.figure("CPU-seconds", Processors.of(bed.local()).since(idle));
+    }
+    report.figure("rows, all exact", bed.check(run.status().output(), new Totals(shape, clicks)));
+    report.figure("faults fired", bed.platform().faults().byKindSince(faultsBefore));
+    report.figure("counts", run.status().counts());
+    report.figure("seconds to plan and submit", run.secondsToSubmit());
+    stages.addTo(report);
+    bill.addTo(report, ideal);
+    run.addHeadline(report);
+  }
+}

@@ -1,0 +1,20 @@
+package dev.mayfly.benchmarks.fullsize;
+
+import dev.mayfly.benchmarks.pool.ClickFiles;
+import dev.mayfly.platform.profile.Profile;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.storage.server.faults.S3Limits;
+
+/** The time and price of a job whose workers' links are full from its first moment to its last. */
+record Ideal(double seconds, double dollars) {
+  private static final double LINK_BYTES_PER_SECOND = Profile.AWS.bandwidthMbit() * 1e6 / 8;
+  private static final double WORKER_GB = Profile.AWS.memoryMb() / 1024.0;
+
+  /** The time is never less than one read of each file at its prefix's rate. */
+  static Ideal of(Shape shape, ClickFiles clicks, int workers) {
+    double work = shape.leastBytes(clicks, workers) / LINK_BYTES_PER_SECOND;
+    return new Ideal(
+        Math.max(work / workers, (double) clicks.files() / S3Limits.READS_PER_SECOND),
+        JobStatus.Cost.of(work, work * WORKER_GB, clicks.files(), 0).dollars());
+  }
+}
