@@ -7,6 +7,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.file.Bookmark;
 import dev.mayfly.formats.file.RowReader;
 import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.ValueParser;
@@ -134,6 +135,11 @@ public final class FolderColumns {
     @Override
     public long cursor() {
       return stored.cursor();
+    }
+
+    @Override
+    public Bookmark bookmark() {
+      return stored.bookmark();
     }
 
     @Override

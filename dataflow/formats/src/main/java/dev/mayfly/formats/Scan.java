@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.file.Bookmark;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * and the new task skips that.
  */
 public final class Scan implements Closeable {
-  private static final int STATE_VERSION = 1;
+  private static final int STATE_VERSION = 2;
 
   private final List<InputFile> files = new ArrayList<>();
   private final Prefetcher readers;
@@ -39,6 +40,7 @@ public final class Scan implements Closeable {
   private int index;
   private long base;
   private long cursor = FileRange.UNKNOWN;
+  private Bookmark restored = Bookmark.NONE;
   private @Nullable RowReader reader;
 
   Scan(
@@ -67,6 +69,7 @@ public final class Scan implements Closeable {
       }
       savedIndex = state.readInt();
       cursor = state.readLong();
+      restored = Bookmark.read(state);
     }
     while (index < files.size()
         && (state == null ? base + files.get(index).size() <= position : index < savedIndex)) {
@@ -82,7 +85,9 @@ public final class Scan implements Closeable {
       long from = Math.max(0, position - start);
       long to = Math.min(file.size(), end - start);
       ranges.add(
-          new FileRange(source, file, from, to, ranges.isEmpty() ? cursor : FileRange.UNKNOWN));
+          ranges.isEmpty()
+              ? new FileRange(source, file, from, to, cursor, restored)
+              : new FileRange(source, file, from, to, FileRange.UNKNOWN, Bookmark.NONE));
       start += file.size();
     }
     return ranges;
@@ -113,6 +118,7 @@ public final class Scan implements Closeable {
         current.close();
         reader = null;
         cursor = FileRange.UNKNOWN;
+        restored = Bookmark.NONE;
         base += files.get(index++).size();
         advance(base);
       }
@@ -138,11 +144,12 @@ public final class Scan implements Closeable {
     return position;
   }
 
-  /** Writes the 13 bytes that resume the scan after the last batch. */
+  /** Writes what resumes the scan after the last batch: a few bytes, or 33 KB in a gzip file. */
   public void save(DataOutput state) throws IOException {
     state.writeByte(STATE_VERSION);
     state.writeInt(index);
     state.writeLong(cursor);
+    (reader == null ? restored : reader.bookmark()).write(state);
   }
 
   /** Names a row of the last batch for an error, such as {@code a.csv line 12}. It can be slow. */

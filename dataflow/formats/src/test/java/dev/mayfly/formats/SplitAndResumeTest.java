@@ -11,8 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Wherever a range is cut or resumed, the rows are the same. */
 class SplitAndResumeTest {
@@ -189,9 +187,9 @@ class SplitAndResumeTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"gz", "zst"})
-  void resumingDeepInACompressedFileTakesBoundedSteps(String extension) throws IOException {
+  @Test
+  void resumingDeepInOneZstdFrameTakesBoundedSteps() throws IOException {
+    String extension = "zst";
     String line = "x".repeat(998) + ",\n";
     MemoryTable table =
         new MemoryTable(COLUMNS)

@@ -9,7 +9,8 @@ import dev.mayfly.formats.FileSource;
  *
  * @param cursor where an earlier attempt stopped, which overrides {@code from}, or {@link #UNKNOWN}
  */
-public record FileRange(FileSource source, InputFile file, long from, long to, long cursor) {
+public record FileRange(
+    FileSource source, InputFile file, long from, long to, long cursor, Bookmark bookmark) {
   /** The cursor of a reader that has not yet found its first record. */
   public static final long UNKNOWN = -1;
 
@@ -20,6 +21,6 @@ public record FileRange(FileSource source, InputFile file, long from, long to, l
 
   /** The same range, with its bytes from elsewhere. */
   public FileRange readFrom(FileSource other) {
-    return new FileRange(other, file, from, to, cursor);
+    return new FileRange(other, file, from, to, cursor, bookmark);
   }
 }

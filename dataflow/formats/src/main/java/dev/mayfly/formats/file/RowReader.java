@@ -16,6 +16,11 @@ public interface RowReader extends Closeable {
   /** What {@link FileRange#cursor} must be to go on after the last batch. */
   long cursor();
 
+  /** What {@link FileRange#bookmark} should be with that cursor. */
+  default Bookmark bookmark() {
+    return Bookmark.NONE;
+  }
+
   /** An offset in the stored file, at or after the start of everything that has been begun. */
   long progress();
 

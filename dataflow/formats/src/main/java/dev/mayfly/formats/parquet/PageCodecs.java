@@ -2,8 +2,6 @@ package dev.mayfly.formats.parquet;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
-import dev.mayfly.formats.file.Decompression;
-import dev.mayfly.formats.file.FileKind.Compression;
 import io.airlift.compress.MalformedInputException;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.snappy.SnappyDecompressor;
@@ -11,6 +9,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.zip.GZIPInputStream;
 import org.apache.parquet.format.CompressionCodec;
 
 /** Decompresses pages. */
@@ -50,7 +49,7 @@ final class PageCodecs {
   }
 
   private static int gunzip(InputStream in, byte[] out, int at, int length) throws IOException {
-    try (InputStream plain = Decompression.open(Compression.GZIP, in)) {
+    try (InputStream plain = new GZIPInputStream(in, 8 << 10)) {
       int count = plain.readNBytes(out, at, length);
       // Reading to the end checks the checksum.
       return plain.read() < 0 ? count : -1;

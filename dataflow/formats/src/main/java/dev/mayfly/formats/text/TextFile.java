@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.TableOptions;
-import dev.mayfly.formats.file.Decompression;
+import dev.mayfly.formats.compressed.Decompressor;
+import dev.mayfly.formats.compressed.Mark;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Compression;
 import dev.mayfly.formats.file.FileRange;
@@ -24,6 +25,8 @@ public final class TextFile {
 
   /** Asked for beyond a range's end, so that its last record seldom needs another request. */
   private static final int OVERLAP = 1024;
+
+  private static final int COMPRESSED_HEAD = 128 << 10;
 
   static final int WINDOW_SIZE = 256 << 10;
 
@@ -57,20 +60,43 @@ public final class TextFile {
 
   /** Opens a window at an offset, which must be zero unless the file is {@link #seekable}. */
   public TextWindow open(long offset, long expectedEnd) {
-    return open(offset, expectedEnd, countsLines);
+    return open(plain(offset), readEnd(Math.max(offset, expectedEnd)), countsLines);
   }
 
-  private TextWindow open(long offset, long expectedEnd, boolean counting) {
-    long end = readEnd(Math.max(offset, expectedEnd));
-    RangeStream stored = new RangeStream(range.source(), range.file(), offset, end);
-    int capacity = Math.clamp((end - offset) * (seekable() ? 1 : 8) + 1, OVERLAP, WINDOW_SIZE);
+  /** Opens a window for the file's head only. */
+  TextWindow openHead() {
+    long end = Math.min(range.file().size(), seekable() ? OVERLAP : COMPRESSED_HEAD);
+    return open(Mark.START, end, countsLines);
+  }
+
+  /** Opens a window as near before a saved cursor as the file allows. */
+  TextWindow resume(long cursor, Mark mark, long expectedEnd) {
+    return seekable() ? open(cursor, expectedEnd) : open(mark, range.file().size(), countsLines);
+  }
+
+  private static Mark plain(long offset) {
+    return new Mark(offset, offset, Mark.START.state());
+  }
+
+  private TextWindow open(Mark from, long end, boolean counting) {
+    RangeStream stored = new RangeStream(range.source(), range.file(), from.stored(), end);
+    int capacity =
+        Math.clamp((end - from.stored()) * (seekable() ? 1 : 8) + 1, OVERLAP, WINDOW_SIZE);
     return new TextWindow(
-        this, stored, offset, seekable() ? end : Long.MAX_VALUE, capacity, counting);
+        this, stored, from, seekable() ? end : Long.MAX_VALUE, capacity, counting);
   }
 
-  InputStream decode(InputStream stored) throws IOException {
-    InputStream bytes = Decompression.open(compression, stored);
-    return charset.equals(UTF_8) ? bytes : Transcoder.open(bytes, charset);
+  InputStream decompress(InputStream stored, Mark from) {
+    return compression == Compression.NONE ? stored : Decompressor.open(compression, stored, from);
+  }
+
+  /** Whether offsets in the text differ from those of the decompressed bytes. */
+  boolean isTranscoded() {
+    return !charset.equals(UTF_8);
+  }
+
+  InputStream transcode(InputStream bytes) throws IOException {
+    return isTranscoded() ? Transcoder.open(bytes, charset) : bytes;
   }
 
   private static final class Transcoder {
@@ -82,7 +108,7 @@ public final class TextFile {
     }
   }
 
-  /** Explains a failure of the stream from {@link #decode}. */
+  /** Explains a failure of the stream that decompresses and transcodes. */
   BadInputException undecodable(IOException cause, long storedOffset) {
     String problem =
         cause instanceof CharacterCodingException
@@ -116,10 +142,23 @@ public final class TextFile {
     return knownLine == 0 ? 0 : knownLine + window.linesBefore(index);
   }
 
+  /** Returns the line of a window's position, or zero if that would take more reading. */
+  long knownLine(TextWindow window) {
+    return countsLines && knownOffset == window.origin() ? lineOf(window, window.position()) : 0;
+  }
+
+  /** Learns the line of a window's position from what an earlier attempt saved. */
+  void noteLine(TextWindow window, long line) {
+    if (line > 0) {
+      knownOffset = window.origin();
+      knownLine = line - window.linesBefore(window.position());
+    }
+  }
+
   /** Reads the file again up to an offset, and returns its line, or zero if that takes too long. */
   private long lineAt(long offset) {
     long deadline = System.nanoTime() + LINE_COUNTING_LIMIT.toNanos();
-    try (TextWindow window = open(0, offset, true)) {
+    try (TextWindow window = open(Mark.START, readEnd(offset), true)) {
       // One byte always stays unread, since a carriage return can't be judged without the next.
       while (window.offsetOf(window.limit()) <= offset && !window.ended()) {
         window.moveTo(Math.max(0, window.limit() - 1));

@@ -2,6 +2,7 @@ package dev.mayfly.formats.text;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.formats.TableFormat;
+import dev.mayfly.formats.file.Bookmark;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
@@ -46,7 +47,7 @@ public abstract class TextReader implements RowReader {
     this.cursor = range.cursor();
     this.file = new TextFile(range, format.options());
     this.end = file.seekable() ? range.to() : Long.MAX_VALUE;
-    this.window = file.open(0, range.isAtStart() ? end : 0);
+    this.window = range.isAtStart() ? file.open(0, end) : file.openHead();
   }
 
   /** Moves the window, which is past any byte order mark, to the file's first record. */
@@ -71,6 +72,7 @@ public abstract class TextReader implements RowReader {
       phase = Phase.ROWS;
     }
     if (phase == Phase.SKIPPING && skipToCursor()) {
+      file.noteLine(window, range.bookmark().line());
       phase = Phase.ROWS;
     }
     if (phase != Phase.ROWS) {
@@ -98,21 +100,17 @@ public abstract class TextReader implements RowReader {
     readHead();
     firstRecord = window.offset();
     phase = Phase.ROWS;
-    if (resuming && !file.seekable()) {
+    if (resuming) {
+      window.close();
+      window = file.resume(cursor, range.bookmark().mark(), end);
       phase = Phase.SKIPPING;
-    } else if (resuming) {
-      reopen(cursor);
     } else if (range.from() > firstRecord) {
       // The byte before the range tells whether a record starts exactly at it.
-      reopen(range.from() - 1);
+      window.close();
+      window = file.open(range.from() - 1, end);
       phase = Phase.FINDING;
     }
     return true;
-  }
-
-  private void reopen(long offset) throws IOException {
-    window.close();
-    window = file.open(offset, end);
   }
 
   private void skipByteOrderMark() {
@@ -132,7 +130,7 @@ public abstract class TextReader implements RowReader {
     }
   }
 
-  // A compressed stream can only be read from its start.
+  // A compressed stream can only be read from a mark.
   private boolean skipToCursor() {
     long stop = Math.min(cursor, window.offset() + SKIP_STEP_BYTES);
     while (window.offsetOf(window.limit()) < stop) {
@@ -198,6 +196,15 @@ public abstract class TextReader implements RowReader {
   @Override
   public final long cursor() {
     return cursor;
+  }
+
+  @Override
+  public final Bookmark bookmark() {
+    return switch (phase) {
+      case HEAD, FINDING -> range.bookmark();
+      case SKIPPING -> new Bookmark(range.bookmark().line(), window.markBefore(cursor));
+      case ROWS -> new Bookmark(file.knownLine(window), window.markBefore(cursor));
+    };
   }
 
   @Override

@@ -3,6 +3,8 @@ package dev.mayfly.formats.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.compressed.Decompressor;
+import dev.mayfly.formats.compressed.Mark;
 import dev.mayfly.formats.file.RangeStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -26,10 +28,11 @@ public final class TextWindow implements Closeable {
 
   private final TextFile file;
   private final RangeStream stored;
-  private final long origin;
+  private final Mark origin;
   private final long expectedEnd;
   private final boolean countsLines;
   private @Nullable InputStream decoded;
+  private @Nullable Decompressor decompressor;
   private byte[] bytes;
   private long base;
   private int position;
@@ -41,14 +44,14 @@ public final class TextWindow implements Closeable {
   TextWindow(
       TextFile file,
       RangeStream stored,
-      long offset,
+      Mark from,
       long expectedEnd,
       int capacity,
       boolean countsLines) {
     this.file = file;
     this.stored = stored;
-    this.base = offset;
-    this.origin = offset;
+    this.base = from.text();
+    this.origin = from;
     this.countsLines = countsLines;
     this.expectedEnd = expectedEnd;
     this.bytes = new byte[capacity + PADDING];
@@ -90,7 +93,7 @@ public final class TextWindow implements Closeable {
 
   /** The offset at which the window was opened. */
   long origin() {
-    return origin;
+    return origin.text();
   }
 
   /** Counts the line breaks from the origin to an index. The window must keep count. */
@@ -106,6 +109,15 @@ public final class TextWindow implements Closeable {
 
   private boolean endsLine(int index) {
     return bytes[index] == '\n' || (bytes[index] == '\r' && bytes[index + 1] != '\n');
+  }
+
+  /** The nearest place before an offset at which a window could be opened again. */
+  Mark markBefore(long offset) {
+    if (decompressor == null) {
+      return origin;
+    }
+    Mark mark = decompressor.markBefore(file.isTranscoded() ? Long.MAX_VALUE : offset);
+    return file.isTranscoded() ? origin : mark;
   }
 
   long storedOffset() {
@@ -146,8 +158,12 @@ public final class TextWindow implements Closeable {
 
   private void read(int wanted) throws IOException {
     if (decoded == null) {
-      decoded = file.decode(stored);
+      InputStream plain = file.decompress(stored, origin);
+      decompressor = plain instanceof Decompressor marking ? marking : null;
+      decoded = file.transcode(plain);
     }
+    // This lets go of the marks that are behind the window.
+    var _ = markBefore(base);
     // A buffer that once had to grow is not filled again, or it would not stay in the cache.
     int capacity = Math.min(bytes.length - PADDING, Math.max(wanted, TextFile.WINDOW_SIZE));
     long deadline = System.nanoTime() + PATIENCE_NANOS;
