@@ -83,6 +83,12 @@ public interface TaskContext {
    */
   <T> T shared(String name, Callable<T> loader) throws Exception;
 
+  /**
+   * Tells the job something about its input. It counts once the next checkpoint or the task's
+   * result is committed. Only the thread that steps the task may call this.
+   */
+  void report(Finding finding);
+
   /** The heap, in bytes, that the task may fill, shared values included. */
   long memoryBudget();
 }

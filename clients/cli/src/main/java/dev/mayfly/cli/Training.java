@@ -47,7 +47,7 @@ final class Training {
           "manifest",
           false,
           false,
-          new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
+          new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
           new JobStatus.Cost(0, 0, 0, 0, 0));
 
   private static final byte[] EMPTY_LISTING =

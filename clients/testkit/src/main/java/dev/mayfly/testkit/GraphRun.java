@@ -1,6 +1,7 @@
 package dev.mayfly.testkit;
 
 import com.google.protobuf.ByteString;
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.submit.StageCode;
 import dev.mayfly.proto.Blob;
@@ -12,6 +13,7 @@ import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SegmentList;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
+import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.worker.lease.Saved.Sequel;
@@ -53,6 +55,7 @@ final class GraphRun {
   /** What the current task has written besides committed segments. */
   private final Set<String> unpublished = new HashSet<>();
 
+  private final JobFindings findings = new JobFindings();
   private long token;
   private int faultGap;
   private int checkpoints;
@@ -77,6 +80,7 @@ final class GraphRun {
         runStage(stages.get(outputs.size()), outputs);
         outputs.add(inline(segments.build().toByteArray()));
       }
+      findings.missingColumn().ifPresent(GraphRun::refuse);
       List<JobOutput.DataFile> files = new ArrayList<>();
       for (ListedSegment segment : segments.getSegmentsList()) {
         String key = segment.getObject().getKey();
@@ -206,7 +210,12 @@ final class GraphRun {
           ListedSegment.newBuilder().setObject(segment).setOrigin(task.getOrigin()));
     }
     stages.addAll(checkpoint.getPlanList());
-    task.setHead(checkpoint.toBuilder().clearSegments().clearPlan());
+    findings.add(checkpoint.getFindings()).ifPresent(GraphRun::refuse);
+    task.setHead(checkpoint.toBuilder().clearSegments().clearPlan().clearFindings());
+  }
+
+  private static void refuse(String problem) {
+    throw new BadInputException(problem);
   }
 
   /** Deletes what the head does not name, so that a task that forgot to keep an object fails. */

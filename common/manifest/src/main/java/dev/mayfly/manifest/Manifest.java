@@ -1,6 +1,11 @@
 package dev.mayfly.manifest;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.mayfly.protocol.ManifestKey;
 import java.util.List;
 import tools.jackson.core.JacksonException;
@@ -17,6 +22,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param sealedAt Unix milliseconds
  * @param format of the data files, such as {@code csv}
  * @param files in the order of the job's output
+ * @param badRecords what the job set aside of its input, by file and offset
  */
 @JsonPropertyOrder({
   "formatVersion",
@@ -27,7 +33,9 @@ import tools.jackson.databind.json.JsonMapper;
   "sealedAt",
   "format",
   "columns",
-  "files"
+  "files",
+  "badRecordCount",
+  "badRecords"
 })
 public record Manifest(
     int formatVersion,
@@ -38,7 +46,9 @@ public record Manifest(
     long sealedAt,
     String format,
     List<Column> columns,
-    List<DataFile> files) {
+    List<DataFile> files,
+    @JsonInclude(Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<BadRecord> badRecords) {
 
   /** The one format that this build reads and writes. */
   public static final int FORMAT_VERSION = 1;
@@ -73,12 +83,43 @@ public record Manifest(
     }
   }
 
+  /**
+   * A record of the job's input that was left out.
+   *
+   * @param line counted from 1, or 0 if unknown
+   * @param offset in the file's text, after any decompression
+   */
+  @JsonPropertyOrder({"file", "line", "offset", "problem"})
+  public record BadRecord(String file, long line, long offset, String problem) {}
+
   public Manifest {
     if (formatVersion != FORMAT_VERSION) {
       throw new IllegalArgumentException("this build has no manifest format " + formatVersion);
     }
     columns = List.copyOf(columns);
     files = List.copyOf(files);
+    badRecords = List.copyOf(badRecords);
+  }
+
+  /** The manifest of a job that set nothing aside. */
+  public Manifest(
+      int formatVersion,
+      String path,
+      long version,
+      String job,
+      String owner,
+      long sealedAt,
+      String format,
+      List<Column> columns,
+      List<DataFile> files) {
+    this(formatVersion, path, version, job, owner, sealedAt, format, columns, files, List.of());
+  }
+
+  /** Left out of the stored form when it is zero, as the list is. */
+  @JsonProperty
+  @JsonInclude(Include.NON_DEFAULT)
+  public int badRecordCount() {
+    return badRecords.size();
   }
 
   /** Where this manifest is stored. */

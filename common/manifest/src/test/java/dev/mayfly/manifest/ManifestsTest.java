@@ -64,6 +64,18 @@ class ManifestsTest {
     assertThat(Manifest.parse("it", manifest.toBytes())).isEqualTo(manifest);
   }
 
+  @Test
+  void badRecordsAreCountedAndListed() throws IOException {
+    List<Manifest.BadRecord> bad = List.of(new Manifest.BadRecord("in/a.csv", 3, 20, "why"));
+    Manifest manifest = new Manifest(1, "a", 1, "j", "o", 0, "csv", List.of(), List.of(), bad);
+    assertThat(new String(manifest.toBytes(), UTF_8))
+        .endsWith(
+            """
+            "badRecordCount":1,"badRecords":[{"file":"in/a.csv","line":3,"offset":20,"problem":"why"}]}\
+            """);
+    assertThat(Manifest.parse("it", manifest.toBytes())).isEqualTo(manifest);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

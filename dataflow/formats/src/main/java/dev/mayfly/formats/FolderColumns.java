@@ -60,7 +60,7 @@ public final class FolderColumns {
     return texts.containsKey(column);
   }
 
-  /** Appends the value of a column that a folder gives. */
+  /** Appends the value that a folder gives a column, or null if none does. */
   public void append(int column, Vector out) {
     String text = texts.getOrDefault(column, "");
     if (text.isEmpty() || text.equals(HIVE_NULL) || text.equals(format.options().nullText())) {

@@ -127,8 +127,14 @@ public final class JobText {
   }
 
   public static String lifecycle(JobStatus.Counts counts) {
+    String setAside =
+        counts.badRecords() == 0
+            ? ""
+            : "\nset aside: "
+                + count(counts.badRecords(), "bad record")
+                + ", listed in the manifest";
     return format(
-        "attempts: %d (%d resumed, %d handed off, %d lost, %d failed), %s, %s, %d fenced",
+        "attempts: %d (%d resumed, %d handed off, %d lost, %d failed), %s, %s, %d fenced%s",
         counts.grants(),
         counts.resumes(),
         counts.handoffs(),
@@ -136,7 +142,8 @@ public final class JobText {
         counts.failures(),
         count(counts.checkpoints(), "checkpoint"),
         count(counts.splits(), "split"),
-        counts.fenced());
+        counts.fenced(),
+        setAside);
   }
 
   public static String state(JobStatus job) {

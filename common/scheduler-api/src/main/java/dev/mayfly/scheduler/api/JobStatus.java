@@ -81,6 +81,7 @@ public record JobStatus(
    * @param lost leases that ended because their worker died, hung or went silent
    * @param failures attempts that reported a failure
    * @param fenced checkpoints and results that were refused because their lease had ended
+   * @param badRecords records of its input that were set aside
    */
   public record Counts(
       long grants,
@@ -92,7 +93,8 @@ public record JobStatus(
       long lost,
       long failures,
       long fenced,
-      long rollbacks) {}
+      long rollbacks,
+      long badRecords) {}
 
   /** What the job's attempts used while they held leases, at AWS's list prices. */
   public record Cost(

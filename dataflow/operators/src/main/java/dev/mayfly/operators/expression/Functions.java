@@ -3,6 +3,7 @@ package dev.mayfly.operators.expression;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.operators.function.Definition;
 import dev.mayfly.operators.function.GenericFunctions;
+import dev.mayfly.operators.function.JsonFunctions;
 import dev.mayfly.operators.function.MathFunctions;
 import dev.mayfly.operators.function.TextFunctions;
 import dev.mayfly.operators.function.TimeFunctions;
@@ -20,6 +21,7 @@ public final class Functions {
   public static @Nullable Definition find(String name) {
     Definition found = TextFunctions.find(name);
     found = found != null ? found : TimeFunctions.find(name);
+    found = found != null ? found : JsonFunctions.find(name);
     return found != null ? found : MathFunctions.find(name);
   }
 

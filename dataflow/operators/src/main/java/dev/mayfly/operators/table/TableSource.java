@@ -19,19 +19,24 @@ public final class TableSource implements Source {
       TaskContext context = setup.context();
       return new TableSource(
           format.open(
-              context::read, context.payload(), context.position(), context.end(), setup.saved()));
+              context::read, context.payload(), context.position(), context.end(), setup.saved()),
+          context);
     }
   }
 
   private final Scan scan;
+  private final TaskContext context;
 
-  private TableSource(Scan scan) {
+  private TableSource(Scan scan, TaskContext context) {
+    this.context = context;
     this.scan = scan;
   }
 
   @Override
   public @Nullable Batch next(int wanted) throws IOException {
-    return scan.next(wanted);
+    Batch batch = scan.next(wanted);
+    scan.takeFindings().forEach(context::report);
+    return batch;
   }
 
   @Override

@@ -44,6 +44,8 @@ final class TextRules {
       case "regexp_like" -> find("regexp_matches");
       case "regexp_matches", "regexp_extract", "regexp_replace" ->
           Objects.requireNonNull(Rule.ofEngine(name)).triedOn(EMPTY);
+      case "json_extract", "json_extract_string" ->
+          Objects.requireNonNull(Rule.ofEngine(name)).triedOn(Exprs.literal("{}"));
       default -> null;
     };
   }

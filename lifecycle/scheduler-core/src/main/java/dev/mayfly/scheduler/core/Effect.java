@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core;
 
 import com.google.protobuf.ByteString;
+import dev.mayfly.proto.BadFile;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.OutputSpec;
@@ -72,7 +73,8 @@ public sealed interface Effect {
       String owner,
       long sealedAtMs,
       OutputSpec output,
-      List<ObjectRef> files)
+      List<ObjectRef> files,
+      List<BadFile> badFiles)
       implements StorageWork {}
 
   /** Finds the manifests of one job at a path. */

@@ -42,6 +42,7 @@ public final class Attempt implements AutoCloseable {
   private final Grant grant;
   private final String jobFolder;
   private final Activity activity = new Activity();
+  private final UnsentFindings findings = new UnsentFindings();
   private final Reads reads;
   private final Writes writes;
 
@@ -90,7 +91,15 @@ public final class Attempt implements AutoCloseable {
             : Optional.empty();
     task.restore(
         new AttemptContext(
-            grant, payloadBytes, saved, stage, reads, writes, notes, sandbox.taskMemory()));
+            grant,
+            payloadBytes,
+            saved,
+            stage,
+            reads,
+            writes,
+            notes,
+            findings,
+            sandbox.taskMemory()));
     if (!Reads.isVerified(state)) {
       reads.verify(grant.getHead().getState().getStored());
     }
@@ -165,6 +174,7 @@ public final class Attempt implements AutoCloseable {
     Map<String, ByteString> taken = Map.copyOf(notes);
     notes.clear();
     builder.addAllSegments(annotated(batch.segments(), taken));
+    findings.moveTo(builder);
     Checkpoint checkpoint = builder.setPosition(position).build();
     if (checkpoint.getSerializedSize() > Limits.CHECKPOINT_BYTES) {
       throw new BadInputException(

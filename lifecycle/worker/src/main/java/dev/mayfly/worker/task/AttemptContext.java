@@ -2,6 +2,7 @@ package dev.mayfly.worker.task;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.Segment;
@@ -26,6 +27,7 @@ record AttemptContext(
     Reads reads,
     Writes writes,
     Map<String, ByteString> notes,
+    UnsentFindings findings,
     long memoryBudget)
     implements TaskContext {
 
@@ -92,6 +94,11 @@ record AttemptContext(
   @Override
   public ObjectWriter createState() throws IOException {
     return writes.createState();
+  }
+
+  @Override
+  public void report(Finding finding) {
+    findings.add(finding);
   }
 
   @Override

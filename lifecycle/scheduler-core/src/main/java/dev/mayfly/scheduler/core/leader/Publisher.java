@@ -97,7 +97,8 @@ final class Publisher {
             job.owner(),
             seal.getAtMs(),
             job.spec().getOutput(),
-            job.files()),
+            job.files(),
+            job.findings().getBadFilesList()),
         () -> job.state() == JobState.PUBLISHING,
         _ -> vouching.mark(() -> publish(job)));
   }

@@ -78,7 +78,8 @@ public final class Reports {
         job.tally(Tally.LOST),
         job.tally(Tally.FAILURES),
         job.tally(Tally.FENCED),
-        job.tally(Tally.ROLLBACKS));
+        job.tally(Tally.ROLLBACKS),
+        job.badRecords());
   }
 
   private static JobStatus.Cost cost(Job job, long nowMs) {

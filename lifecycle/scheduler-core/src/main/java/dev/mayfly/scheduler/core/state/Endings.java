@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.state;
 import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
+import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.scheduler.api.JobState;
 import java.util.List;
 import java.util.function.Consumer;
@@ -46,6 +47,7 @@ final class Endings {
   void endJob(Job job, JobState how, long at) {
     job.state = how;
     job.endedAtMs = at;
+    job.findings = new JobFindings();
     job.spec = JobSpec.newBuilder().setName(job.spec.getName()).build();
     for (Stage stage : job.stages) {
       for (Lease lease : List.copyOf(stage.leases)) {

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.Findings;
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.ListedSegment;
@@ -9,6 +10,7 @@ import dev.mayfly.proto.Seal;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.Usage;
+import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import java.util.ArrayList;
@@ -39,6 +41,8 @@ public final class Job {
   List<ObjectRef> files = List.of();
   boolean swept;
   boolean pruned;
+  JobFindings findings = new JobFindings();
+  int badRecords;
 
   /** The tries that share the reservation, oldest first, and whether each has released it. */
   final SequencedMap<String, Boolean> tries = new LinkedHashMap<>(0);
@@ -116,6 +120,16 @@ public final class Job {
   /** The sealed output, until the job is swept. */
   public List<ObjectRef> files() {
     return files;
+  }
+
+  /** What its tasks have found in its input, until it ends. */
+  public Findings findings() {
+    return findings.toMessage();
+  }
+
+  /** How many records of its input have been set aside. */
+  public int badRecords() {
+    return badRecords;
   }
 
   public @Nullable JobFailure failure() {

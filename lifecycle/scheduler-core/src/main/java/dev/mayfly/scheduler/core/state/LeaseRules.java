@@ -88,7 +88,12 @@ final class LeaseRules {
       case YIELDED -> endings.endLease(lease, Ending.YIELDED, "", at);
       case PERIODIC, UNRECOGNIZED -> {}
     }
-    if (task.stage().finished()) {
+    Job job = task.job();
+    Optional<String> excess = job.findings.add(commit.getCheckpoint().getFindings());
+    job.badRecords = job.findings.badRecords();
+    if (excess.isPresent()) {
+      endings.failJob(job, excess.get(), at);
+    } else if (task.stage().finished()) {
       changes.accept(new Change.StageFinished(task.stage()));
     }
   }

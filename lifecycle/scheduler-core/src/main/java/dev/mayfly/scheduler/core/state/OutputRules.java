@@ -75,6 +75,11 @@ final class OutputRules {
       endings.failJob(job, problem.get().message(), at);
       return Verdict.REFUSED;
     }
+    Optional<String> missing = job.findings.missingColumn();
+    if (missing.isPresent()) {
+      endings.failJob(job, missing.get(), at);
+      return Verdict.REFUSED;
+    }
     long newest = seal.getSeen().getVersion();
     for (Job other : state.jobs()) {
       if (other.output().equals(job.output())) {

@@ -94,10 +94,14 @@ public final class Snapshots {
             .setSeal(job.seal)
             .addAllFiles(job.files)
             .setPruned(job.pruned)
+            .setBadRecords(job.badRecords)
             .setSwept(job.swept);
     job.tries.forEach(
         (id, released) -> saved.addTries(SubmitTry.newBuilder().setId(id).setReleased(released)));
     Arrays.stream(job.tallies).forEach(saved::addTallies);
+    if (!job.findings.isEmpty()) {
+      saved.setFindings(job.findings());
+    }
     if (job.failure != null) {
       saved.setFailure(job.failure);
     }
@@ -126,6 +130,8 @@ public final class Snapshots {
     job.files = saved.getFilesList();
     job.swept = saved.getSwept();
     job.pruned = saved.getPruned();
+    job.findings.add(saved.getFindings());
+    job.badRecords = saved.getBadRecords();
     saved.getTriesList().forEach(each -> job.tries.put(each.getId(), each.getReleased()));
     job.failure = saved.hasFailure() ? saved.getFailure() : null;
     for (int i = 0; i < saved.getTalliesCount(); i++) {

@@ -152,7 +152,7 @@ public final class Task {
 
   void advance(Checkpoint checkpoint, Commit.Kind kind) {
     double before = weightLeft();
-    head = checkpoint.toBuilder().clearSegments().clearPlan().build();
+    head = checkpoint.toBuilder().clearSegments().clearPlan().clearFindings().build();
     segments.addAll(checkpoint.getSegmentsList());
     marks.removeIf(mark -> mark.getId().getToken() == checkpoint.getId().getToken());
     marks.add(

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.server.chores;
 
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
+import dev.mayfly.proto.BadFile;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
@@ -18,6 +19,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,7 +135,16 @@ public final class Chores implements AutoCloseable {
                         file.getRows(),
                         Integer.toUnsignedLong(file.getCrc32C()),
                         file.getBlockCrc32CList().stream().map(Integer::toUnsignedLong).toList()))
-            .toList());
+            .toList(),
+        sealed.badFiles().stream().flatMap(Chores::badRecords).toList());
+  }
+
+  private static Stream<Manifest.BadRecord> badRecords(BadFile file) {
+    return file.getRecordsList().stream()
+        .map(
+            record ->
+                new Manifest.BadRecord(
+                    file.getFile(), record.getLine(), record.getOffset(), record.getProblem()));
   }
 
   @Override

@@ -1,0 +1,65 @@
+package dev.mayfly.formats;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.TableReader;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.api.task.TaskGraph;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Gives the readers to jobs that compile against the API alone. */
+public final class TaskJobReaders implements TableReader.Factory {
+  @Override
+  public TableReader create(String location, Schema columns, Map<String, String> options) {
+    int[] all = IntStream.range(0, columns.size()).toArray();
+    return new Reader(new TableFormat(location, columns, all, TableOptions.parse(options)));
+  }
+
+  private record Reader(TableFormat format) implements TableReader {
+    @Override
+    public List<TaskGraph.Task> tasks(Catalog catalog, long bytesPerTask) throws IOException {
+      TableOptions options = format.options();
+      return TableFiles.of(catalog.resolve(format.location(), options.hiddenFiles()), options)
+          .tasks(bytesPerTask);
+    }
+
+    @Override
+    public Rows open(TaskContext context) throws IOException {
+      DataInput saved = context.savedState().orElse(null);
+      return new ScannedRows(
+          format.open(context::read, context.payload(), context.position(), context.end(), saved),
+          context);
+    }
+  }
+
+  private record ScannedRows(Scan scan, TaskContext context) implements TableReader.Rows {
+    @Override
+    public @Nullable Batch next() throws IOException {
+      Batch batch = scan.next(Batch.ROWS);
+      scan.takeFindings().forEach(context::report);
+      return batch;
+    }
+
+    @Override
+    public long position() {
+      return scan.position();
+    }
+
+    @Override
+    public void save(DataOutput state) throws IOException {
+      scan.save(state);
+    }
+
+    @Override
+    public void close() throws IOException {
+      scan.close();
+    }
+  }
+}

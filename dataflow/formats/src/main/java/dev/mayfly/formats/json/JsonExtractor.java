@@ -1,0 +1,206 @@
+package dev.mayfly.formats.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.file.ColumnNames;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+
+/**
+ * Finds the value at one path in JSON text. It passes over other values by their quotes and
+ * brackets alone, and stops at the one it wants, so it costs a fraction of a parse. One thread uses
+ * it.
+ */
+public final class JsonExtractor {
+  private static final int ABSENT = -1;
+
+  private final List<byte @Nullable []> keys = new ArrayList<>();
+  private final int[] indexes;
+  private byte[] bytes = {};
+  private int start;
+  private int end;
+
+  /** Whether the last string that was passed holds a backslash. */
+  private boolean escaped;
+
+  public JsonExtractor(JsonPath path) {
+    for (JsonPath.Step step : path.steps()) {
+      keys.add(step.key() == null ? null : step.key().getBytes(UTF_8));
+    }
+    indexes = path.steps().stream().mapToInt(JsonPath.Step::index).toArray();
+  }
+
+  /**
+   * Appends the value as JSON with no spaces, or null if there is none.
+   *
+   * @param plain whether to append a string without its quotes and escapes, and JSON's null as null
+   * @throws ArithmeticException if the text on the way is not JSON
+   */
+  public void extract(Vector text, int row, boolean plain, Vector out) {
+    bytes = text.bytes();
+    start = text.offsets()[row];
+    end = text.offsets()[row + 1];
+    int at = pastSpaces(start);
+    for (int step = 0; step < indexes.length && at != ABSENT; step++) {
+      at = child(at, keys.get(step), indexes[step]);
+    }
+    if (at == ABSENT) {
+      out.appendNull();
+      return;
+    }
+    int after = pastValue(at);
+    if (bytes[at] == '{' || bytes[at] == '[') {
+      appendCompact(at, after, out);
+    } else if (plain && bytes[at] == 'n') {
+      out.appendNull();
+    } else if (!plain || bytes[at] != '"') {
+      out.appendUtf8(bytes, at, after - at);
+    } else if (escaped) {
+      out.appendString(decode(at, after));
+    } else {
+      out.appendUtf8(bytes, at + 1, after - at - 2);
+    }
+  }
+
+  /** Returns where a member of the value at an index starts. */
+  private int child(int value, byte @Nullable [] key, int index) {
+    if (bytes[value] != (key == null ? '[' : '{')) {
+      pastValue(value);
+      return ABSENT;
+    }
+    int closer = key == null ? ']' : '}';
+    int at = pastSpaces(value + 1);
+    for (int passed = 0; bytes[at] != closer; passed++) {
+      at = passed == 0 ? at : past(',', at);
+      boolean found = passed == index;
+      if (key != null) {
+        require(bytes[at] == '"');
+        int after = pastString(at);
+        found =
+            escaped
+                ? Arrays.equals(decode(at, after).getBytes(UTF_8), key)
+                : Arrays.equals(bytes, at + 1, after - 1, key, 0, key.length);
+        at = past(':', pastSpaces(after));
+      }
+      if (found) {
+        return at;
+      }
+      at = pastSpaces(pastValue(at));
+    }
+    return ABSENT;
+  }
+
+  private int past(char punctuation, int at) {
+    require(bytes[at] == punctuation);
+    return pastSpaces(at + 1);
+  }
+
+  /** Returns the index of the next byte that is no space. There must be one. */
+  private int pastSpaces(int from) {
+    int at = from;
+    while (at < end && isSpace(bytes[at])) {
+      at++;
+    }
+    require(at < end);
+    return at;
+  }
+
+  private int pastValue(int from) {
+    byte first = bytes[from];
+    if (first == '"') {
+      return pastString(from);
+    }
+    int at = from + 1;
+    if (first != '{' && first != '[') {
+      while (at < end && !isSpace(bytes[at]) && ",]}".indexOf(bytes[at]) < 0) {
+        at++;
+      }
+      require(isScalar(from, at));
+      return at;
+    }
+    for (int depth = 1; depth > 0; ) {
+      require(at < end);
+      byte b = bytes[at];
+      depth += b == '{' || b == '[' ? 1 : b == '}' || b == ']' ? -1 : 0;
+      at = b == '"' ? pastString(at) : at + 1;
+    }
+    return at;
+  }
+
+  private boolean isScalar(int from, int to) {
+    byte last = bytes[to - 1];
+    if (last >= '0' && last <= '9') {
+      return "-.0123456789".indexOf(bytes[from]) >= 0;
+    }
+    return switch (new String(bytes, from, to - from, UTF_8)) {
+      case "true", "false", "null", "NaN", "Infinity", "-Infinity" -> true;
+      default -> false;
+    };
+  }
+
+  private int pastString(int from) {
+    escaped = false;
+    int at = from + 1;
+    for (; at < end && bytes[at] != '"'; at++) {
+      if (bytes[at] == '\\') {
+        escaped = true;
+        at++;
+      }
+    }
+    require(at < end);
+    return at + 1;
+  }
+
+  private void appendCompact(int from, int to, Vector out) {
+    byte[] compact = new byte[to - from];
+    int length = 0;
+    for (int at = from; at < to; ) {
+      int after = bytes[at] == '"' ? pastString(at) : at + 1;
+      if (!isSpace(bytes[at])) {
+        System.arraycopy(bytes, at, compact, length, after - at);
+        length += after - at;
+      }
+      at = after;
+    }
+    out.appendUtf8(compact, 0, length);
+  }
+
+  private String decode(int from, int to) {
+    try (JsonParser json =
+        Strings.JSON.createParser(ObjectReadContext.empty(), bytes, from, to - from)) {
+      json.nextToken();
+      String text = json.getString();
+      require(text.codePoints().noneMatch(each -> Character.getType(each) == Character.SURROGATE));
+      return text;
+    } catch (JacksonException e) {
+      throw malformed();
+    }
+  }
+
+  /** Loads the library only once some string has an escape. */
+  private static final class Strings {
+    static final JsonFactory JSON = new JsonFactory();
+  }
+
+  private static boolean isSpace(byte b) {
+    return b == ' ' || b == '\n' || b == '\r' || b == '\t';
+  }
+
+  private void require(boolean wellFormed) {
+    if (!wellFormed) {
+      throw malformed();
+    }
+  }
+
+  private ArithmeticException malformed() {
+    return new ArithmeticException(
+        ColumnNames.quote(new String(bytes, start, end - start, UTF_8)) + " is not valid JSON");
+  }
+}

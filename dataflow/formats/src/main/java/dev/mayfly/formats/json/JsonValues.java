@@ -1,0 +1,69 @@
+package dev.mayfly.formats.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.value.TextBuffer;
+import java.io.IOException;
+import tools.jackson.core.io.JsonStringEncoder;
+
+/** Spells values as JSON. Dates, times, NaN and infinities are strings. */
+public final class JsonValues {
+  private static final byte[] NULL = "null".getBytes(UTF_8);
+
+  private JsonValues() {}
+
+  /** A key in its quotes, and the colon after it. */
+  public static byte[] key(String name) {
+    return ('"' + new String(escape(name), UTF_8) + "\":").getBytes(UTF_8);
+  }
+
+  public static void writeNull(TextBuffer text) throws IOException {
+    text.append(NULL);
+  }
+
+  public static void write(Vector vector, int row, TextBuffer text) throws IOException {
+    if (vector.isNull(row)) {
+      writeNull(text);
+    } else if (isBare(vector, row)) {
+      text.appendValue(vector, row);
+    } else {
+      writeString(vector, row, text);
+    }
+  }
+
+  /** Writes a value of any type that is not null as a string. */
+  public static void writeString(Vector vector, int row, TextBuffer text) throws IOException {
+    text.append('"');
+    if (!vector.isText()) {
+      text.appendValue(vector, row);
+    } else if (needsEscapes(vector.bytes(), vector.offsets()[row], vector.offsets()[row + 1])) {
+      text.append(escape(vector.getString(row)));
+    } else {
+      text.append(vector.bytes(), vector.offsets()[row], vector.offsets()[row + 1]);
+    }
+    text.append('"');
+  }
+
+  private static boolean needsEscapes(byte[] bytes, int from, int to) {
+    for (int index = from; index < to; index++) {
+      byte b = bytes[index];
+      if (b == '"' || b == '\\' || (b >= 0 && b < ' ')) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static byte[] escape(String value) {
+    return JsonStringEncoder.getInstance().quoteAsUTF8(value);
+  }
+
+  private static boolean isBare(Vector vector, int row) {
+    return switch (vector.type().kind()) {
+      case BOOLEAN, INTEGER, BIGINT, DECIMAL -> true;
+      case DOUBLE -> Double.isFinite(vector.getDouble(row));
+      case VARCHAR, DATE, TIMESTAMP -> false;
+    };
+  }
+}

@@ -1,0 +1,45 @@
+package dev.mayfly.operators.function;
+
+import static dev.mayfly.api.data.Type.VARCHAR;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.json.JsonExtractor;
+import dev.mayfly.formats.json.JsonPath;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Functions that take a value out of JSON text. Each call keeps its last path compiled. */
+public final class JsonFunctions {
+  public static final String EXTRACT = "json_extract";
+  public static final String EXTRACT_STRING = "json_extract_string";
+
+  private final boolean plain;
+  private byte[] path = {};
+  private @Nullable JsonExtractor extractor;
+
+  private JsonFunctions(boolean plain) {
+    this.plain = plain;
+  }
+
+  /** The function of that name, or null. */
+  public static @Nullable Definition find(String name) {
+    if (!name.equals(EXTRACT) && !name.equals(EXTRACT_STRING)) {
+      return null;
+    }
+    JsonFunctions call = new JsonFunctions(name.equals(EXTRACT_STRING));
+    return Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR), call::extract).failing();
+  }
+
+  private void extract(Vector[] in, int row, Vector out) {
+    int from = Utf8.start(in[1], row);
+    int to = Utf8.end(in[1], row);
+    if (extractor == null || !Arrays.equals(in[1].bytes(), from, to, path, 0, path.length)) {
+      extractor =
+          new JsonExtractor(JsonPath.parse(new String(in[1].bytes(), from, to - from, UTF_8)));
+      path = Arrays.copyOfRange(in[1].bytes(), from, to);
+    }
+    extractor.extract(in[0], row, plain, out);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.mayfly.system.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What only the whole job can say about its input, through the command. */
+class InputsTest {
+  @TempDir Path folder;
+
+  @Test
+  void theJobJudgesWhatItsTasksFind() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      // Each file is a task of its own, and has one bad line.
+      String rows = "{\"id\":1,\"pad\":\"%s\"}\n".formatted("x".repeat(1000)).repeat(4000);
+      cluster.store().put("in/a.jsonl", (rows + "{\"id\":").getBytes(UTF_8));
+      cluster.store().put("in/b.jsonl", ("oops\n" + rows + "{\"rare\":7}").getBytes(UTF_8));
+
+      sql(cluster, 1, "SELECT count(id) FROM t").assertFailedWith("max_bad_records = 1", "line");
+      sql(cluster, 2, "SELECT count(never) FROM t").assertFailedWith("the column never", "'pad'");
+      String twice = "SELECT sum(rare) AS n FROM t UNION ALL SELECT count(id) FROM t";
+      assertThat(sql(cluster, 2, twice).assertSucceeded()).contains("set aside: 2 bad records");
+
+      assertThat(cluster.lines("out")).contains("7", "8000");
+      String key = cluster.keys("out/").getFirst();
+      assertThat(Manifest.parse(key, cluster.store().get(key)).badRecords())
+          .map(bad -> bad.file() + " " + bad.line())
+          .containsExactly("in/a.jsonl 4001", "in/b.jsonl 1");
+    }
+  }
+
+  private Command sql(TestCluster cluster, int allowed, String select)
+      throws IOException, InterruptedException {
+    String table =
+        "CREATE EXTERNAL TABLE t (id INT, rare INT, never INT) LOCATION 'in' OPTIONS (max_bad_records %d);"
+            .formatted(allowed);
+    Path query = Files.writeString(folder.resolve("query.sql"), table + select);
+    return Command.run(cluster.folder(), "sql", query, "--output", "out");
+  }
+}
