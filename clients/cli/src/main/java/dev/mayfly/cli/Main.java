@@ -1,6 +1,7 @@
 package dev.mayfly.cli;
 
 import dev.mayfly.cli.files.GetCommand;
+import dev.mayfly.cli.files.ListCommand;
 import dev.mayfly.cli.files.PruneCommand;
 import dev.mayfly.cli.files.PutCommand;
 import dev.mayfly.cli.jobs.CancelCommand;
@@ -129,6 +130,7 @@ public final class Main {
     commands.put("wait", WaitCommand.class);
     commands.put("cancel", CancelCommand.class);
     commands.put("logs", LogsCommand.class);
+    commands.put("ls", ListCommand.class);
     commands.put("get", GetCommand.class);
     commands.put("prune", PruneCommand.class);
     commands.put("doctor", DoctorCommand.class);

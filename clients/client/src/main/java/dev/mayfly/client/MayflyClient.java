@@ -146,9 +146,12 @@ public final class MayflyClient implements AutoCloseable {
     return reading(() -> Downloads.newest(store, output));
   }
 
-  /** Copies the newest result at an output path: every file verified, or none at all. */
+  /**
+   * Copies an output, one version of it or a folder of outputs: every file verified, or none at
+   * all.
+   */
   public List<Path> download(String output, Path folder) throws IOException {
-    return Downloads.download(store, newest(output), folder);
+    return Downloads.download(store, reading(() -> Downloads.select(store, output)), folder);
   }
 
   /**

@@ -127,6 +127,16 @@ public record Manifest(
     return new ManifestKey(path, version, job);
   }
 
+  /** The rows of all its files. */
+  public long rows() {
+    return files.stream().mapToLong(DataFile::rows).sum();
+  }
+
+  /** The size of all its files. */
+  public long bytes() {
+    return files.stream().mapToLong(DataFile::size).sum();
+  }
+
   /** The stored form. */
   public byte[] toBytes() {
     return JSON.writeValueAsBytes(this);

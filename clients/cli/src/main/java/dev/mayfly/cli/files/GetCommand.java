@@ -8,39 +8,52 @@ import dev.mayfly.manifest.Manifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** {@code mayfly get}. */
 @Command(description = "Download a published result, verified.")
 public final class GetCommand extends ReportingCommand {
-  @Parameters(index = "0", paramLabel = "PATH", description = "The output path of a job.")
+  @Parameters(
+      index = "0",
+      paramLabel = "PATH",
+      description = "An output path, one version's manifest, or a folder of outputs.")
   private String output;
 
   @Parameters(index = "1", paramLabel = "LOCAL_DIR", description = "The folder for its files.")
   private Path local;
 
-  /** What was downloaded. */
-  record Result(String job, long version, long rows, long bytes, List<String> files) {}
+  /** What was downloaded. The job and the version are null if there are several outputs. */
+  record Result(
+      @Nullable String job,
+      @Nullable Long version,
+      List<String> manifests,
+      long rows,
+      long bytes,
+      List<String> files) {}
 
   @Override
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
-      Manifest manifest = client.newest(output);
+      List<Manifest> manifests = client.reading(() -> Downloads.select(client.store(), output));
       List<Path> files =
-          OrderlyExit.around(() -> Downloads.download(client.store(), manifest, local));
+          OrderlyExit.around(() -> Downloads.download(client.store(), manifests, local));
+      Manifest only = manifests.size() == 1 ? manifests.getFirst() : null;
       Result result =
           new Result(
-              manifest.job(),
-              manifest.version(),
-              manifest.files().stream().mapToLong(Manifest.DataFile::rows).sum(),
-              manifest.files().stream().mapToLong(Manifest.DataFile::size).sum(),
+              only == null ? null : only.job(),
+              only == null ? null : only.version(),
+              manifests.stream().map(manifest -> manifest.key().toString()).toList(),
+              manifests.stream().mapToLong(Manifest::rows).sum(),
+              manifests.stream().mapToLong(Manifest::bytes).sum(),
               files.stream().map(Path::toString).toList());
       String line =
           Amounts.format(
-              "version %d of %s is in %s: %s in %s (%s)",
-              result.version(),
-              manifest.path(),
+              "%s in %s: %s in %s (%s)",
+              only == null
+                  ? "the " + manifests.size() + " outputs of " + output + " are"
+                  : "version " + only.version() + " of " + only.path() + " is",
               local,
               Amounts.count(result.rows(), "row"),
               Amounts.count(files.size(), "file"),

@@ -6,9 +6,6 @@ import dev.mayfly.cli.text.JobText;
 import dev.mayfly.cli.text.Table;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
-import java.time.Instant;
-import java.time.ZoneId;
-import java.time.format.DateTimeFormatter;
 import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -20,8 +17,6 @@ public final class JobsCommand extends ReportingCommand {
   protected boolean run() throws IOException {
     List<JobStatus> jobs =
         api().jobs().stream().sorted(Comparator.comparingLong(JobStatus::reservedAt)).toList();
-    DateTimeFormatter clock =
-        DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss").withZone(ZoneId.systemDefault());
     Table table =
         new Table().row("JOB", "NAME", "ANALYST", "STATE", "STARTED", "TIME", "COST", "OUTPUT");
     for (JobStatus job : jobs) {
@@ -30,7 +25,7 @@ public final class JobsCommand extends ReportingCommand {
           job.name(),
           job.analyst(),
           JobText.state(job),
-          clock.format(Instant.ofEpochMilli(job.reservedAt())),
+          Amounts.moment(job.reservedAt()),
           JobText.time(job),
           Amounts.dollars(job.cost().dollars()),
           job.output() + (job.pruned() ? " (pruned)" : ""));

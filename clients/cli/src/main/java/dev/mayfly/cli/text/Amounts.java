@@ -1,5 +1,8 @@
 package dev.mayfly.cli.text;
 
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 
@@ -18,6 +21,13 @@ public final class Amounts {
     return whole < 3600
         ? format("%d min %02d s", whole / 60, whole % 60)
         : format("%d h %02d min", whole / 3600, whole / 60 % 60);
+  }
+
+  /** A time in Unix milliseconds, by this machine's zone. */
+  public static String moment(long millis) {
+    return DateTimeFormatter.ofPattern("yyyy-MM-dd HH:mm:ss")
+        .withZone(ZoneId.systemDefault())
+        .format(Instant.ofEpochMilli(millis));
   }
 
   /** Such as {@code 12 B} or {@code 3.0 GB}. */

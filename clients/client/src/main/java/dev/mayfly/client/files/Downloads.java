@@ -3,7 +3,9 @@ package dev.mayfly.client.files;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.OutputPaths;
+import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
@@ -11,8 +13,11 @@ import java.io.OutputStream;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -31,11 +36,38 @@ public final class Downloads {
         .orElseThrow(() -> new IOException("nothing is published at '" + path + "': no manifest"));
   }
 
+  /**
+   * Reads what a location stands for, as a query would: an output's newest version, one version by
+   * its manifest's key, or the newest version of each output in a folder.
+   */
+  public static List<Manifest> select(ObjectStore store, String location) throws IOException {
+    Optional<ManifestKey> version = ManifestKey.parse(OutputPaths.normalise(location));
+    if (version.isEmpty()) {
+      List<String> paths =
+          TableMembers.outermost(new TreeSet<>(Contents.outputsAt(store, location)));
+      return Parallel.map(paths, Parallel.TRANSFERS, path -> newest(store, path));
+    }
+    try {
+      return List.of(new Manifests(store).read(version.get()));
+    } catch (NoSuchObjectException e) {
+      throw new IOException(
+          "there is no version " + version.get() + "; it may have been pruned", e);
+    }
+  }
+
   /** Returns the files, named {@code part-00000.EXT} and up in the order of the output. */
   public static List<Path> download(ObjectStore store, Manifest manifest, Path folder)
       throws IOException {
-    List<Integer> indexes = IntStream.range(0, manifest.files().size()).boxed().toList();
-    List<String> names = indexes.stream().map(index -> localName(manifest, index)).toList();
+    return download(store, List.of(manifest), folder);
+  }
+
+  /** The files of several outputs are numbered through, and named after their output as well. */
+  public static List<Path> download(ObjectStore store, List<Manifest> manifests, Path folder)
+      throws IOException {
+    List<Manifest.DataFile> files =
+        manifests.stream().flatMap(each -> each.files().stream()).toList();
+    List<Integer> indexes = IntStream.range(0, files.size()).boxed().toList();
+    List<String> names = localNames(manifests, files.size());
     try (Staging staging = new Staging(folder)) {
       if (Files.exists(folder)) {
         requireNoEarlierResult(folder);
@@ -43,7 +75,7 @@ public final class Downloads {
       Parallel.map(
           indexes,
           Parallel.TRANSFERS,
-          index -> fetch(store, manifest.files().get(index), staging.resolve(names.get(index))));
+          index -> fetch(store, files.get(index), staging.resolve(names.get(index))));
       staging.deliver(names);
     }
     return names.stream().map(folder::resolve).toList();
@@ -60,12 +92,18 @@ public final class Downloads {
     }
   }
 
-  private static String localName(Manifest manifest, int index) {
-    String key = manifest.files().get(index).key();
-    String name = key.substring(key.lastIndexOf('/') + 1);
-    String extension = name.contains(".") ? name.substring(name.indexOf('.')) : "";
-    int digits = Math.max(5, Integer.toString(manifest.files().size() - 1).length());
-    return String.format(Locale.ROOT, "%s%0" + digits + "d%s", PART, index, extension);
+  private static List<String> localNames(List<Manifest> manifests, int count) {
+    String pattern = "%s%0" + Math.max(5, Integer.toString(count - 1).length()) + "d%s%s";
+    List<String> names = new ArrayList<>();
+    for (Manifest manifest : manifests) {
+      String label = manifests.size() == 1 ? "" : "-" + manifest.path().replaceAll("[^\\w=-]", "_");
+      for (Manifest.DataFile file : manifest.files()) {
+        String name = file.key().substring(file.key().lastIndexOf('/') + 1);
+        String extension = name.contains(".") ? name.substring(name.indexOf('.')) : "";
+        names.add(String.format(Locale.ROOT, pattern, PART, names.size(), label, extension));
+      }
+    }
+    return names;
   }
 
   private static Path fetch(ObjectStore store, Manifest.DataFile file, Path target)

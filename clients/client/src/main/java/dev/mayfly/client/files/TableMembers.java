@@ -48,7 +48,8 @@ record TableMembers(List<ObjectInfo> files, List<String> outputs, List<String> p
         List.copyOf(passedOver));
   }
 
-  private static List<String> outermost(Set<String> paths) {
+  /** The paths that lie inside none of the others. */
+  static List<String> outermost(Set<String> paths) {
     return paths.stream()
         .filter(
             path ->

@@ -39,6 +39,10 @@ public final class Failures {
     for (Cause cause : PRECEDENCE) {
       for (Throwable link : chain) {
         if (causeOf(link) == cause) {
+          if (link instanceof BadInputException || cause == Cause.INPUT_DENIED) {
+            // The message names the place in the user's data, and the engine's frames add nothing.
+            failure.clearStackTrace();
+          }
           if (link instanceof LostObjectException lost) {
             failure.setLostKey(lost.key());
           }

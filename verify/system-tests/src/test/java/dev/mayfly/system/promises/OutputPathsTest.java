@@ -76,6 +76,45 @@ class OutputPathsTest {
     }
   }
 
+  @Test
+  void listsGetsAndPrunesAFolderOfOutputs() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      Path ana = user(cluster, "ana");
+      Path query = startLedger(cluster, ana);
+      cluster.store().put("logs/1/bad.csv", "n\nseven\n".getBytes(UTF_8));
+      for (String day : List.of("days/1", "days/1", "days/2")) {
+        Command.run(ana, "sql", query, "--output", day, "--replace").assertSucceeded();
+      }
+      Command.run(cluster.folder(), "sql", query, "--output", "days/3").assertSucceeded();
+
+      assertThat(Command.run(ana, "ls").assertSucceeded())
+          .containsPattern("logs/ +1 +8 B")
+          .containsPattern("days/1 +2 +2 +csv +1 +4 B +ana")
+          .contains("seed.csv", "ledger")
+          .doesNotContain("_mayfly");
+      Command.run(ana, "ls", "day").assertFailedWith("no file, folder or output 'day'");
+
+      Path all = folder.resolve("all");
+      assertThat(Command.run(ana, "get", "days", all).assertSucceeded()).contains("3 rows");
+      assertThat(all.resolve("part-00001-days_2.csv")).hasContent("n\n0\n");
+      String oldest = cluster.keys("days/1/").getFirst();
+      assertThat(Command.run(ana, "get", oldest, folder.resolve("old")).assertSucceeded())
+          .contains("version 1 of days/1");
+
+      Command prune = Command.run(ana, "prune", "days");
+      assertThat(prune.status()).isOne();
+      assertThat(prune.out()).contains("deleted 1 old version of 2 outputs");
+      assertThat(prune.err()).contains("'days/3' belongs to");
+      Command.run(ana, "get", oldest, folder.resolve("gone")).assertFailedWith("pruned");
+
+      Files.writeString(query, Files.readString(query).replace("seed.csv", "logs"));
+      Command bad = Command.run(ana, "sql", query, "--output", "never");
+      assertThat(bad.err())
+          .contains("logs/1/bad.csv", "'seven'")
+          .doesNotContain("Exception", "\tat ");
+    }
+  }
+
   private Path user(TestCluster cluster, String name) throws IOException {
     Path own = folder.resolve(name);
     cluster.nodes().profile().withToken(cluster.nodes().addUser(name, false)).export(own);

@@ -1,0 +1,64 @@
+package dev.mayfly.cli.files;
+
+import dev.mayfly.cli.ReportingCommand;
+import dev.mayfly.cli.text.Amounts;
+import dev.mayfly.cli.text.Table;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.files.Contents;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+
+/** {@code mayfly ls}. */
+@Command(description = "List the inputs and the published outputs in a folder.")
+public final class ListCommand extends ReportingCommand {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "PATH",
+      description = "A folder or a file (default: the whole bucket).")
+  private String path = "";
+
+  @Override
+  protected boolean run() throws IOException {
+    try (MayflyClient client = connect()) {
+      Contents contents = client.reading(() -> Contents.of(client.store(), path));
+      List<String> lines = new ArrayList<>(inputs(contents.inputs()));
+      if (!contents.inputs().isEmpty() && !contents.outputs().isEmpty()) {
+        lines.add("");
+      }
+      lines.addAll(outputs(contents.outputs()));
+      if (lines.isEmpty() && !path.matches("/*")) {
+        throw new IOException(
+            "there is no file, folder or output '" + path + "' in the cluster's bucket");
+      }
+      report(contents, lines);
+      return true;
+    }
+  }
+
+  private static List<String> inputs(List<Contents.Input> inputs) {
+    Table table = new Table().row("INPUT", "FILES", "SIZE");
+    inputs.forEach(input -> table.row(input.path(), input.files(), Amounts.bytes(input.bytes())));
+    return inputs.isEmpty() ? List.of() : table.lines();
+  }
+
+  private static List<String> outputs(List<Contents.Output> outputs) {
+    Table table =
+        new Table()
+            .row("OUTPUT", "VERSION", "KEPT", "FORMAT", "ROWS", "SIZE", "OWNER", "PUBLISHED");
+    for (Contents.Output output : outputs) {
+      table.row(
+          output.path(),
+          output.version(),
+          output.versions(),
+          output.format(),
+          Amounts.format("%,d", output.rows()),
+          Amounts.bytes(output.bytes()),
+          output.owner(),
+          Amounts.moment(output.publishedAt()));
+    }
+    return outputs.isEmpty() ? List.of() : table.lines();
+  }
+}
