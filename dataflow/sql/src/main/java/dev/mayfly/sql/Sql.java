@@ -8,6 +8,7 @@ import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
 import dev.mayfly.sql.translate.Translator;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.calcite.sql.parser.SqlParserPos;
 
@@ -18,10 +19,12 @@ public final class Sql {
   /**
    * Compiles a file's text.
    *
+   * @param parameters the values of {@code $name} and {@code :name}
    * @throws SqlException if it is wrong or unsupported
    */
-  public static Plan compile(String text, PublishedColumns published) throws IOException {
-    Script script = Script.read(text, published);
+  public static Plan compile(
+      String text, Map<String, String> parameters, PublishedColumns published) throws IOException {
+    Script script = Script.read(text, parameters, published);
     try {
       return Refusals.locating(
           SqlParserPos.ZERO, "", () -> Translator.translate(Analyzer.analyze(script)));
@@ -36,6 +39,6 @@ public final class Sql {
 
   /** Compiles a file whose tables all list their columns. */
   public static Plan compile(String text) throws IOException {
-    return compile(text, _ -> Optional.empty());
+    return compile(text, Map.of(), _ -> Optional.empty());
   }
 }

@@ -16,11 +16,16 @@ import java.util.stream.Collectors;
 
 /** Mayfly in one process, with seeded restores and splits, and DuckDB, over the same tables. */
 final class Engines implements AutoCloseable {
-  final JobTester tester = new JobTester();
+  final JobTester tester;
   final DuckDb duck;
   private final String declarations;
 
   Engines(List<TestTable> tables) throws IOException, SQLException {
+    this(tables, new JobTester());
+  }
+
+  Engines(List<TestTable> tables, JobTester tester) throws IOException, SQLException {
+    this.tester = tester;
     duck = new DuckDb(tables);
     declarations = TestTable.declare(tables);
     for (TestTable table : tables) {

@@ -87,6 +87,25 @@ final class QueryShapesTest {
         SELECT DISTINCT k FROM (SELECT k, n FROM t WHERE b INTERSECT SELECT k, n FROM u WHERE n > 0) x
     SELECT NULL, 'a' UNION ALL SELECT 1, 'long' UNION ALL SELECT 2.5, NULL
     SELECT NULL AS x FROM v UNION ALL SELECT k FROM v
+    SELECT k, rank() OVER w, sum(n) OVER (w RANGE 1 PRECEDING), count(*) OVER (p) FROM t WINDOW p AS (PARTITION BY b), w AS (p ORDER BY k)
+    SELECT k, n FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY n DESC) AS r FROM t) x WHERE r = 1 AND n > 2
+    SELECT DISTINCT k, sum(n) OVER (PARTITION BY k) FROM t
+    SELECT k, sum(d) / sum(sum(d)) OVER (), lag(count(*)) OVER (ORDER BY k) FROM t GROUP BY k HAVING count(*) > 1
+    SELECT k % 2, rank() OVER (PARTITION BY k % 2 ORDER BY max(n)) FROM t GROUP BY k % 2, b
+    SELECT k, sum(u.n + (SELECT max(n) FROM v)) OVER (PARTITION BY k), (SELECT min(n) FROM v WHERE v.k = t.k) FROM t JOIN u USING (k)
+    SELECT n, row_number() OVER (), lag(n) OVER () FROM (SELECT n FROM t ORDER BY n DESC LIMIT 9) x
+    SELECT k, sum(gap) OVER (PARTITION BY k ORDER BY at_time) FROM (SELECT k, at_time, CASE WHEN at_time > lag(at_time) OVER (PARTITION BY k ORDER BY at_time) + INTERVAL '3' DAY THEN 1 ELSE 0 END AS gap FROM t) x
+    SELECT k, (SELECT median(n) FROM u WHERE u.k = t.k), (SELECT string_agg(s, '' ORDER BY s) FROM u WHERE u.n < t.n) FROM t
+    SELECT k, (SELECT count(DISTINCT n) + count(*) + count(DISTINCT s) + avg(d) FROM u WHERE u.k = t.k) FROM t
+    SELECT k FROM t WHERE EXISTS (SELECT 1 FROM (SELECT n, rank() OVER (ORDER BY n + t.n) AS r FROM u WHERE u.k = t.k) x WHERE r = 2)
+    SELECT k, (SELECT count(*) FROM (SELECT b FROM u WHERE u.k = t.k GROUP BY ROLLUP (b)) x) FROM t
+    SELECT k % 2 AS odd, b, k % 2 + 1, count(*), grouping(b) FROM t GROUP BY ROLLUP (odd, 2) HAVING grouping(k % 2) = 0 OR count(*) > 1
+    SELECT k, b, s, max(k), count(k) FROM t GROUP BY ROLLUP ((k, b), s)
+    SELECT k, count(*) FROM t JOIN u USING (k) GROUP BY ROLLUP (k)
+    SELECT * FROM (SELECT k, b, sum(n) AS total FROM t GROUP BY CUBE (k, b)) x WHERE k IS NULL
+    SELECT count(*), sum(n) FROM e GROUP BY GROUPING SETS ((), ())
+    SELECT count(*) FROM t GROUP BY ()
+    SELECT k, grouping(k) FROM t GROUP BY k
     VALUES (NULL), (NULL), (1)
     SELECT k, day FROM t UNION SELECT d, at_time FROM u
     SELECT k FROM t EXCEPT SELECT k FROM u INTERSECT SELECT k FROM v
@@ -141,6 +160,9 @@ final class QueryShapesTest {
     SELECT * FROM (SELECT k FROM t ORDER BY n, k LIMIT 9) x ORDER BY k DESC
     SELECT * FROM (SELECT n FROM t ORDER BY n DESC) x LIMIT 5
     WITH w AS (SELECT n FROM t ORDER BY k DESC, n) SELECT n + 1 FROM w WHERE n > 0
+    SELECT k FROM t ORDER BY count(*) OVER (PARTITION BY k) DESC, k
+    SELECT k, rank() OVER (ORDER BY k DESC) AS r FROM t ORDER BY r LIMIT 7
+    SELECT k, count(*) FROM t GROUP BY ROLLUP (k) ORDER BY grouping(k) DESC, k
     (SELECT k FROM t ORDER BY k LIMIT 9) ORDER BY k DESC LIMIT 4
     SELECT v.k FROM t LEFT JOIN v USING (k) ORDER BY k
     SELECT y.* FROM t LEFT JOIN (SELECT k FROM v) y USING (k) ORDER BY k

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** Seeded random queries against DuckDB. {@code -Dmayfly.queries=N} runs more of them. */
@@ -18,7 +19,20 @@ final class RandomQueryTest {
   private static final int QUERIES_PER_DATA_SET = 100;
 
   @Test
-  void agreesWithDuckDb() throws Exception {
+  void joinsAndSubqueriesAgreeWithDuckDb() throws Exception {
+    compare(
+        seed -> new RandomQueries(seed, false).query(),
+        seed -> new RandomQueries(seed, true).query());
+  }
+
+  @Test
+  void windowsAndAggregatesAgreeWithDuckDb() throws Exception {
+    IntFunction<String> query = seed -> new RandomAnalytics(seed, false).query();
+    compare(query, query);
+  }
+
+  private static void compare(IntFunction<String> ours, IntFunction<String> theirs)
+      throws Exception {
     List<String> failures = new ArrayList<>();
     int withRows = 0;
     int resumes = 0;
@@ -26,12 +40,12 @@ final class RandomQueryTest {
     for (int start = FIRST; start < FIRST + QUERIES; start += QUERIES_PER_DATA_SET) {
       try (Engines engines = new Engines(RandomTables.of(start))) {
         for (int seed = start; seed < start + QUERIES_PER_DATA_SET; seed++) {
-          String query = new RandomQueries(seed, false).query();
+          String query = ours.apply(seed);
           try {
             JobOutput output =
                 engines.assertAnswer(
                     query,
-                    engines.duck.query(new RandomQueries(seed, true).query()),
+                    engines.duck.query(theirs.apply(seed)),
                     false,
                     seed % 2 == 0 ? new Tuning(1000, 3) : Tuning.AUTOMATIC,
                     seed);

@@ -25,10 +25,36 @@ final class RefusalTest {
     SELECT ^sum(max(n)) FROM t => cannot be nested
     SELECT k, (SELECT max(n) FROM u WHERE u.n = ^t.n) FROM t GROUP BY k => not being grouped
     SELECT k FROM t WHERE k ^= = 1 => Syntax error
-    SELECT ^rank() OVER (ORDER BY k) FROM t => window function
-    SELECT ^sum(n) OVER () FROM t => window function
-    SELECT ^stddev(n) FROM t => STDDEV is not supported
-    SELECT ^count(DISTINCT k, n) FROM t => COUNT of 2 arguments
+    SELECT k FROM t WHERE ^rank() OVER (ORDER BY k) = 1 => use a subquery
+    SELECT k FROM t GROUP BY k HAVING ^rank() OVER () = 1 => use a subquery
+    SELECT sum(^rank() OVER ()) FROM t => window function in an aggregate
+    SELECT 1 FROM t GROUP BY ^rank() OVER () => window function in GROUP BY
+    SELECT ^sum(rank() OVER ()) OVER () FROM t => cannot be nested
+    SELECT k, sum(^n) OVER () FROM t GROUP BY k => not being grouped
+    SELECT ^rank() FROM t => RANK without OVER
+    SELECT ^abs(k) OVER () FROM t => The window function ABS
+    SELECT rank() OVER ^w FROM t => no window w
+    SELECT rank() OVER (^w ORDER BY n) FROM t WINDOW w AS (ORDER BY k) => if it lacks them
+    SELECT ^count(DISTINCT k) OVER () FROM t => DISTINCT with OVER
+    SELECT ^median(k) OVER () FROM t => not supported with OVER
+    SELECT ^approx_count_distinct(k) OVER (ROWS 1 PRECEDING) FROM t => must start at UNBOUNDED
+    SELECT ^lag(k, n) OVER () FROM t => constant whole number
+    SELECT ^ntile(0) OVER () FROM t => at least 1
+    SELECT ^sum(n) OVER (ORDER BY k, n RANGE 1 PRECEDING) FROM t => exactly one ORDER BY key
+    SELECT ^sum(n) OVER (ORDER BY k RANGE n PRECEDING) FROM t => must be a constant
+    SELECT ^sum(n) OVER (ORDER BY at_time RANGE INTERVAL '1' MONTH PRECEDING) FROM t => needs a DATE
+    SELECT ^sum(n) OVER (ORDER BY day ROWS INTERVAL '1' DAY PRECEDING) FROM t => needs RANGE
+    SELECT sum(n) OVER ^(ROWS BETWEEN CURRENT ROW AND 1 PRECEDING) FROM t => ends before it starts
+    SELECT sum(n) OVER ^(ROWS 1 PRECEDING EXCLUDE TIES) FROM t => EXCLUDE
+    SELECT ^corr(n, k) FROM t => CORR is not supported
+    SELECT ^count(DISTINCT k, n) FROM t => cannot take 2 arguments
+    SELECT ^percentile_cont(1.5) WITHIN GROUP (ORDER BY n) FROM t => from 0 to 1
+    SELECT ^string_agg(s, s) FROM t => separator must be a constant
+    SELECT ^string_agg(DISTINCT s, ',' ORDER BY k) FROM t => only by its value
+    SELECT ^strftime(day, '%Q') FROM t => no field %Q
+    SELECT ^convert_timezone('EST', at_time) FROM t => no time zone 'EST'
+    SELECT ^at_time AT TIME ZONE 'Europe/Berlin' FROM t => Say which zone
+    SELECT k FROM t WHERE day = ^$night => --param night=VALUE
     SELECT ^regexp_matches(s, 'a(?=b)') FROM t => no look-around
     SELECT ^regexp_matches(s, '[[:digits:]]') FROM t => Bad pattern
     SELECT ^regexp_matches(s, '((a{999}){999}){999}') FROM t => too large
@@ -36,8 +62,8 @@ final class RefusalTest {
     SELECT ^regexp_replace(s, 'a', 'b', 'x') FROM t => not all g, i or s
     SELECT ^random() => RANDOM is not supported
     SELECT ^current_date => CURRENT_DATE is not supported
-    SELECT k FROM t GROUP BY ^ROLLUP (k) => ROLLUP
-    SELECT k FROM t GROUP BY ^GROUPING SETS ((k), ()) => GROUPING SETS
+    SELECT ^grouping(n) FROM t GROUP BY ROLLUP (k) => only keys
+    SELECT 1 FROM t GROUP BY ^CUBE (k, n, d, f, s, b, day, at_time, k + 1) => more than 8 keys
     WITH RECURSIVE ^r AS (SELECT 1) SELECT * FROM r => WITH RECURSIVE
     ^SELECT k FROM t EXCEPT ALL SELECT k FROM u => EXCEPT ALL
     SELECT 1 FROM t, LATERAL (^SELECT t.k) x => LATERAL

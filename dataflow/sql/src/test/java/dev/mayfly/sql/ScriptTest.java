@@ -9,6 +9,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.testkit.JobTester;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -52,6 +53,7 @@ final class ScriptTest {
     Plan plan =
         Sql.compile(
             "CREATE EXTERNAL TABLE r LOCATION 'report'; SELECT * FROM r",
+            Map.of(),
             location -> Optional.of(published).filter(_ -> location.equals("report")));
     assertThat(plan.schema()).isEqualTo(published);
   }
@@ -61,5 +63,38 @@ final class ScriptTest {
     String list =
         IntStream.range(0, 5000).mapToObj(String::valueOf).collect(Collectors.joining(","));
     assertThat(run(FILE + "\nwhere id in (" + list + ")")).hasSize(2);
+  }
+
+  @Test
+  void aParameterIsAValueWhateverItHolds() throws Exception {
+    String hostile = "x' OR 1=1; -- \\ $day /*";
+    Plan plan =
+        Sql.compile(
+            """
+            CREATE EXTERNAL TABLE t (day DATE, n INT) LOCATION 'logs/' || $day || '/';
+            SELECT n * :rate, $text, '$day', DATE $day + INTERVAL $rows DAY FROM t
+            WHERE day = :DAY ORDER BY n LIMIT $rows
+            """,
+            Map.of("day", "2027-01-04", "rate", "1.5", "text", hostile, "rows", "1"),
+            _ -> Optional.empty());
+    JobTester tester =
+        new JobTester()
+            .put("logs/2027-01-04/a.csv", "day,n\n2027-01-04,2\n2027-01-04,4\n2027-01-03,1\n")
+            .put("logs/2027-01-05/a.csv", "day,n\n2027-01-04,0\n");
+    assertThat(tester.run(new Output(plan, "csv")).sortedLines())
+        .containsExactly("3.0," + hostile + ",$day,2027-01-05");
+  }
+
+  @Test
+  void aParameterCannotWidenALocation() {
+    for (String day : List.of("*", "")) {
+      assertThatThrownBy(
+              () ->
+                  Sql.compile(
+                      "CREATE EXTERNAL TABLE t (n INT) LOCATION 'logs/' || $day; SELECT 1",
+                      Map.of("day", day),
+                      _ -> Optional.empty()))
+          .hasMessageContaining("A parameter in a location cannot");
+    }
   }
 }

@@ -85,6 +85,23 @@ final class SemanticsTest {
     CAST('2024-01-31T12:00:00.123456789' AS TIMESTAMP) => 2024-01-31 12:00:00.123456 TIMESTAMP
     TRY_CAST('yes' AS BOOLEAN) AND NOT TRY_CAST('0' AS BOOLEAN) => true BOOLEAN
     TRY_CAST('31/01/2024' AS DATE) IS NULL => true BOOLEAN
+    CAST(1 AS REAL) => 1.0 DOUBLE
+    convert_timezone('America/New_York', TIMESTAMP '2024-07-01 02:00:00.5') => 2024-06-30 22:00:00.500000 TIMESTAMP
+    convert_timezone('Europe/Berlin', 'UTC', TIMESTAMP '2024-10-27 02:30:00') => 2024-10-27 01:30:00 TIMESTAMP
+    convert_timezone('europe/berlin', 'UTC', TIMESTAMP '2024-03-31 02:30:00') => 2024-03-31 01:30:00 TIMESTAMP
+    TIMESTAMP '2024-01-01 00:00:00' AT TIME ZONE 'UTC' AT TIME ZONE v.z FROM (VALUES ('Asia/Kolkata')) AS v (z) => 2024-01-01 05:30:00 TIMESTAMP
+    timezone('Asia/Tokyo', to_timestamp(0)) => 1970-01-01 09:00:00 TIMESTAMP
+    count_if(x) FROM (VALUES (NULL), (FALSE)) AS v (x) => 0 BIGINT
+    max_by(x, y) FROM (VALUES ('a', 1), ('b', 1), (NULL, 2), ('c', NULL)) AS v (x, y) => b VARCHAR
+    min_by(x, y) FROM (VALUES (-100000000000000000000.5, 'a'), (2, 'a ')) AS v (x, y) => -100000000000000000000.5 DECIMAL(22,1)
+    median(x) FROM (VALUES (0.01), (0.02)) AS v (x) => 0.015 DOUBLE
+    percentile_disc(0.1) WITHIN GROUP (ORDER BY x DESC) FROM (VALUES (1), (2), (NULL)) AS v (x) => 2 INTEGER
+    variance(x) FROM (VALUES (9000000000000000001), (9000000000000000003)) AS v (x) => 2.0 DOUBLE
+    stddev_pop(x) FROM (VALUES (1e15), (1000000000000000.5e0)) AS v (x) => 0.25 DOUBLE
+    stddev(1) IS NULL => true BOOLEAN
+    string_agg(x, '+') FROM (VALUES (10), (9), (NULL)) AS v (x) => 9+10 VARCHAR
+    approx_count_distinct(x) FROM (VALUES (0e0), (-0e0), (1e0), (NULL)) AS v (x) => 2 BIGINT
+    approx_count_distinct(NULL) => 0 BIGINT
     date('2024-01-31') => 2024-01-31 DATE
     """
         .lines();

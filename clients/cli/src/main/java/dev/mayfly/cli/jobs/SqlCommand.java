@@ -16,9 +16,11 @@ import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,6 +42,12 @@ public final class SqlCommand extends SubmittingCommand {
   @Option(names = "--no-header", description = "Write CSV without a header.")
   private boolean headerless;
 
+  @Option(
+      names = "--param",
+      paramLabel = "NAME=VALUE",
+      description = "The value of $NAME in the file. It may be repeated.")
+  private Map<String, String> parameters = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
   @Option(names = "--explain", description = "Show the stages, and submit nothing.")
   private boolean explain;
 
@@ -59,10 +67,12 @@ public final class SqlCommand extends SubmittingCommand {
       }
       return true;
     }
+    List<String> request = new ArrayList<>(List.of(text, format, String.valueOf(headerless)));
+    new TreeMap<>(parameters).forEach((name, value) -> request.add(name + "=" + value));
     return submit(
         Submission.compiled(
             String.valueOf(file.getFileName()),
-            List.of(text, format, String.valueOf(headerless)),
+            request,
             catalog -> Planner.plan(job, catalog),
             output()));
   }
@@ -80,7 +90,7 @@ public final class SqlCommand extends SubmittingCommand {
 
   private Plan compile(String text) throws IOException {
     try {
-      return Sql.compile(text, this::publishedColumns);
+      return Sql.compile(text, parameters, this::publishedColumns);
     } catch (SqlException e) {
       throw new IllegalArgumentException(file + ", " + e.getMessage(), e);
     }

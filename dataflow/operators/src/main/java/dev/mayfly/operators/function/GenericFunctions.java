@@ -28,6 +28,9 @@ public final class GenericFunctions {
       case "greatest" -> extreme(1);
       case "least" -> extreme(-1);
       case "only value" -> GenericFunctions::onlyValue;
+      case "interpolate" -> ScalarFunction.strict(GenericFunctions::interpolate);
+      case "pack pair" -> ScalarFunction.strict(new Pairs()::pack);
+      case "unpack pair" -> ScalarFunction.strict(Pairs::unpack);
       case "try_cast" -> tryCast(Casts.ofRow(call.arguments().getFirst().type(), call.type()));
       default -> null;
     };
@@ -35,7 +38,7 @@ public final class GenericFunctions {
 
   /** Whether one of these succeeds on any arguments. */
   public static boolean cannotFail(String name) {
-    return Set.of("greatest", "least", "try_cast").contains(name);
+    return Set.of("greatest", "least", "try_cast", "pack pair").contains(name);
   }
 
   /** Rounds the first argument to the second's digits after the point. */
@@ -59,6 +62,20 @@ public final class GenericFunctions {
     return Double.isFinite(value)
         ? BigDecimal.valueOf(value).setScale(digits, mode).doubleValue()
         : value;
+  }
+
+  /** The number that lies a share of the way from the first argument to the second. */
+  private static void interpolate(Vector[] in, int row, Vector out) {
+    if (in[0].type().isExact()) {
+      BigDecimal low = in[0].getDecimal(row);
+      Numbers.append(
+          out, low.add(in[1].getDecimal(row).subtract(low).multiply(in[2].getDecimal(row))));
+    } else {
+      double low = in[0].getDouble(row);
+      double high = in[1].getDouble(row);
+      double share = in[2].getDecimal(row).doubleValue();
+      out.appendDouble(low == high ? low : (1 - share) * low + share * high);
+    }
   }
 
   /** Skips nulls. */

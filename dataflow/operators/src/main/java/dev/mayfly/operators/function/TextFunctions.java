@@ -8,7 +8,10 @@ import static dev.mayfly.operators.function.Utf8.start;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.UnaryOperator;
@@ -36,6 +39,7 @@ public final class TextFunctions {
       case "upper" -> mapping(text -> text.toUpperCase(Locale.ROOT));
       case "fold case" -> mapping(TextFunctions::foldCase);
       case "reverse" -> mapping(text -> new StringBuilder(text).reverse().toString());
+      case "md5" -> md5();
       case "length" ->
           Definition.of(BIGINT, TEXT, (in, row, out) -> out.appendLong(length(in[0], row)));
       case "octet_length" ->
@@ -89,6 +93,21 @@ public final class TextFunctions {
   private static Definition mapping(UnaryOperator<String> function) {
     return Definition.of(
         VARCHAR, TEXT, (in, row, out) -> out.appendString(function.apply(in[0].getString(row))));
+  }
+
+  private static Definition md5() {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("MD5");
+      return Definition.of(
+          VARCHAR,
+          TEXT,
+          (in, row, out) -> {
+            digest.update(in[0].bytes(), start(in[0], row), Utf8.size(in[0], row));
+            out.appendString(HexFormat.of().formatHex(digest.digest()));
+          });
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Folds each code point by itself, so that a pattern's wildcards change nothing beside them. */

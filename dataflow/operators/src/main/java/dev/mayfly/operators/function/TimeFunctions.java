@@ -4,6 +4,7 @@ import static dev.mayfly.api.data.Type.BIGINT;
 import static dev.mayfly.api.data.Type.DATE;
 import static dev.mayfly.api.data.Type.DOUBLE;
 import static dev.mayfly.api.data.Type.TIMESTAMP;
+import static dev.mayfly.api.data.Type.VARCHAR;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
@@ -55,6 +56,14 @@ public final class TimeFunctions {
           Definition.of(DATE, List.of(BIGINT, BIGINT, BIGINT), TimeFunctions::makeDate).failing();
       case "to_timestamp" ->
           Definition.of(TIMESTAMP, List.of(DOUBLE), TimeFunctions::fromSeconds).failing();
+      case "strftime" ->
+          Definition.of(
+                  VARCHAR,
+                  List.of(TIMESTAMP, VARCHAR),
+                  (in, row, out) ->
+                      out.appendString(TimeText.format(time(in[0], row), in[1].getString(row))))
+              .failing();
+      case "change zone" -> zoneChange(new Zones());
       default -> withUnit(name.split(" ", -1));
     };
   }
@@ -100,6 +109,18 @@ public final class TimeFunctions {
             List.of(TIMESTAMP, BIGINT),
             (in, row, out) ->
                 out.appendLong(inRange(unit.add(time(in[0], row), in[1].getLong(row)))))
+        .failing();
+  }
+
+  private static Definition zoneChange(Zones zones) {
+    return Definition.of(
+            TIMESTAMP,
+            List.of(TIMESTAMP, VARCHAR, VARCHAR),
+            (in, row, out) ->
+                out.appendLong(
+                    inRange(
+                        zones.convert(
+                            time(in[0], row), in[1].getString(row), in[2].getString(row)))))
         .failing();
   }
 

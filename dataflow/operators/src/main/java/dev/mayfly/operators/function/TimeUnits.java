@@ -1,6 +1,8 @@
 package dev.mayfly.operators.function;
 
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
 
 /** The calendar's and the clock's units. Each numbers its periods, which makes the rest easy. */
 public enum TimeUnits {
@@ -47,6 +49,10 @@ public enum TimeUnits {
 
   static LocalDate dateOf(long time) {
     return LocalDate.ofEpochDay(Math.floorDiv(time, DAY.micros));
+  }
+
+  static LocalDateTime timeOf(long time) {
+    return dateOf(time).atTime(LocalTime.ofNanoOfDay(1000 * Math.floorMod(time, DAY.micros)));
   }
 
   static long midnight(LocalDate date) {

@@ -13,7 +13,6 @@ import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.prepare.Prepare;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.AggregateCall;
-import org.apache.calcite.rel.logical.LogicalAggregate;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -103,7 +102,7 @@ final class Converter extends SqlToRelConverter {
       List<AggregateCall> calls) {
     grouped.add(board);
     // Calcite's builder would first try to prove the keys unique, with code that it compiles then.
-    return LogicalAggregate.create(board.root(), List.of(), keys, keySets, calls);
+    return new Grouped(board.root(), keys, keySets, calls);
   }
 
   private static SqlKind comparisonOf(SqlNode node) {

@@ -5,8 +5,7 @@ import static dev.mayfly.sql.calcite.Refusals.unsupported;
 
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
-import dev.mayfly.sql.scalar.Aggregates;
-import dev.mayfly.sql.scalar.Coercion;
+import dev.mayfly.sql.aggregate.WindowFunctions;
 import dev.mayfly.sql.scalar.Scalars;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +27,6 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlCase;
-import org.jspecify.annotations.Nullable;
 
 /** Replaces an expression's constants and operators with opaque ones, and refuses unknown ones. */
 final class ExpressionMask {
@@ -37,12 +35,17 @@ final class ExpressionMask {
       Set.of("current_date", "current_time", "current_timestamp", "localtime", "localtimestamp");
 
   private final UnaryOperator<SqlNode> queries;
+  private final AggregateMask aggregates = new AggregateMask(this);
 
   /** Calcite compares names in any letter case, so a constant is named by a number. */
   private final Map<Expr, Integer> constants = new HashMap<>();
 
   ExpressionMask(UnaryOperator<SqlNode> queries) {
     this.queries = queries;
+  }
+
+  AggregateMask aggregates() {
+    return aggregates;
   }
 
   static SqlNode asCondition(SqlNode masked) {
@@ -91,7 +94,7 @@ final class ExpressionMask {
     return name.toLowerCase(Locale.ROOT);
   }
 
-  private SqlNode constant(Expr value, SqlNode at) {
+  SqlNode constant(Expr value, SqlNode at) {
     int number = constants.computeIfAbsent(value, _ -> constants.size());
     return new Opaque("constant " + number, new Meaning.Constant(value), at.getParserPosition())
         .of(List.of());
@@ -104,14 +107,15 @@ final class ExpressionMask {
   private SqlNode call(SqlCall call) {
     List<SqlNode> operands = call.getOperandList();
     return switch (call.getKind()) {
-      case OVER -> throw unsupported(call, "A window function (OVER)");
+      case OVER -> aggregates.window(call);
       case ROW -> throw unsupported(call, "A row value in this place");
       case INTERVAL ->
           throw unsupported(
               call, "An INTERVAL that is not added to or subtracted from a date or a timestamp");
       // The script writes x::T as x[CAST(NULL AS T)].
-      case ITEM -> apply("cast", call, mask(operands));
-      case FILTER -> aggregate(call.operand(0), call.operand(1));
+      case ITEM ->
+          zoneAndTime(call).isEmpty() ? apply("cast", call, mask(operands)) : atTimeZone(call);
+      case FILTER, WITHIN_GROUP, IGNORE_NULLS, RESPECT_NULLS -> aggregates.aggregate(call);
       case EXISTS ->
           call.getOperator().createCall(call.getParserPosition(), queries.apply(call.operand(0)));
       case IN, NOT_IN, SOME, ALL -> membership(call);
@@ -136,8 +140,10 @@ final class ExpressionMask {
 
   private SqlNode function(SqlCall call) {
     String name = lower(call.getOperator().getName());
-    if (Aggregates.exists(name)) {
-      return aggregate(call, null);
+    if (AggregateMask.isAggregate(name) || WindowFunctions.exists(name)) {
+      return aggregates.aggregate(call);
+    } else if (!zoneAndTime(call).isEmpty()) {
+      return atTimeZone(call);
     }
     boolean named = call.getOperator() instanceof SqlFunction;
     // Some internal names have spaces, and a quoted name could spell one.
@@ -154,25 +160,37 @@ final class ExpressionMask {
     return apply(name, call, mask(call.getOperandList()));
   }
 
-  /** Aggregates skip nulls, so a FILTER is a CASE around the argument. */
-  private SqlNode aggregate(SqlCall call, @Nullable SqlNode filter) {
-    String name = lower(call.getOperator().getName());
-    refuseIf(!Aggregates.exists(name), call, "The aggregate " + name.toUpperCase(Locale.ROOT));
-    refuseIf(
-        call.operandCount() != 1,
-        call,
-        name.toUpperCase(Locale.ROOT) + " of " + call.operandCount() + " arguments");
-    boolean rows =
-        name.equals("count")
-            && call.getFunctionQuantifier() == null
-            && call.operand(0).toString().equals("*");
-    SqlNode argument = rows ? constant(Exprs.TRUE, call) : mask(call.getOperandList()).getFirst();
-    if (filter != null) {
-      argument =
-          apply("case", filter, List.of(mask(filter), argument, constant(Coercion.NULL, call)));
+  /** The operands of {@code timezone(zone, t)} or of {@code t AT TIME ZONE zone}; else none. */
+  private static List<SqlNode> zoneAndTime(SqlNode node) {
+    if (!(node instanceof SqlCall call) || call.operandCount() != 2) {
+      return List.of();
+    } else if (call.getKind() == SqlKind.ITEM) {
+      return call.operand(1).getKind() == SqlKind.CAST
+          ? List.of()
+          : call.getOperandList().reversed();
     }
-    return new OpaqueAggregate(name)
-        .createCall(call.getFunctionQuantifier(), call.getParserPosition(), argument);
+    return lower(call.getOperator().getName()).equals("timezone")
+        ? call.getOperandList()
+        : List.of();
+  }
+
+  /**
+   * Of a plain timestamp, this converts from the zone in some engines and to it in others. So it is
+   * taken only where the time is known to be an instant.
+   */
+  private SqlNode atTimeZone(SqlCall call) {
+    List<SqlNode> operands = new ArrayList<>(zoneAndTime(call));
+    List<SqlNode> inner = zoneAndTime(operands.getLast());
+    if (!inner.isEmpty()) {
+      operands = List.of(inner.getFirst(), operands.getFirst(), inner.getLast());
+    } else if (!(operands.getLast() instanceof SqlCall time
+        && lower(time.getOperator().getName()).equals("to_timestamp"))) {
+      throw Refusals.at(
+          call.getParserPosition(),
+          "Say which zone the time is in: write t AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Berlin',"
+              + " or convert_timezone('UTC', 'Europe/Berlin', t)");
+    }
+    return apply("convert_timezone", call, mask(operands));
   }
 
   private SqlNode membership(SqlCall call) {
@@ -205,13 +223,20 @@ final class ExpressionMask {
     return node instanceof SqlCall call && call.getOperator().getName().equals("||");
   }
 
-  private static boolean isInterval(SqlNode node) {
+  static boolean isInterval(SqlNode node) {
     return node instanceof SqlIntervalLiteral || node.getKind() == SqlKind.INTERVAL;
   }
 
   /** Adds an interval to a time, or subtracts it. */
   private SqlNode shift(SqlCall call, SqlNode time, SqlNode interval) {
-    boolean negative = call.getKind() == SqlKind.MINUS;
+    List<SqlNode> operands = new ArrayList<>(List.of(mask(time)));
+    operands.addAll(interval(interval, call.getKind() == SqlKind.MINUS));
+    return apply("+ interval", call, operands);
+  }
+
+  /** An interval's count and unit. */
+  List<SqlNode> interval(SqlNode interval, boolean negated) {
+    boolean negative = negated;
     SqlNode count;
     SqlNode unit;
     if (interval instanceof SqlIntervalLiteral literal) {
@@ -224,9 +249,6 @@ final class ExpressionMask {
       count = mask(((SqlCall) interval).<SqlNode>operand(0));
       unit = ((SqlCall) interval).operand(1);
     }
-    return apply(
-        "+ interval",
-        call,
-        List.of(mask(time), negative ? apply("-", interval, List.of(count)) : count, mask(unit)));
+    return List.of(negative ? apply("-", interval, List.of(count)) : count, mask(unit));
   }
 }

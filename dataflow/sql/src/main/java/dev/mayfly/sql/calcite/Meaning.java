@@ -1,6 +1,9 @@
 package dev.mayfly.sql.calcite;
 
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.sql.aggregate.Bound;
+import dev.mayfly.sql.aggregate.Direction;
+import java.util.List;
 import org.apache.calcite.rel.RelNode;
 
 /** What an opaque operator stands for. */
@@ -22,6 +25,23 @@ public sealed interface Meaning {
    * @param comparison for IN and ANY
    */
   record Subquery(Form form, Expr.Comparison comparison, int compared, RelNode query)
+      implements Meaning {}
+
+  /**
+   * A window function. Its operands are the arguments, the partition's keys, the order's keys, and
+   * an amount and a unit for each end of the frame.
+   *
+   * @param rows whether the frame is of ROWS, and not a RANGE
+   */
+  record Window(
+      String function,
+      boolean ignoreNulls,
+      int arguments,
+      int keys,
+      List<Direction> order,
+      boolean rows,
+      Bound.Side start,
+      Bound.Side end)
       implements Meaning {}
 
   /** The ways to use a subquery. IN is ANY of an equality. */

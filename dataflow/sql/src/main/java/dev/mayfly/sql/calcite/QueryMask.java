@@ -5,8 +5,11 @@ import static dev.mayfly.sql.calcite.Refusals.unsupported;
 
 import dev.mayfly.sql.script.QueryText;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -25,23 +28,35 @@ import org.jspecify.annotations.Nullable;
 
 /** Masks every expression of a parsed query, and refuses each clause that it does not know. */
 final class QueryMask {
+  /** Its place among the operands of a SELECT, which has no setter for it. */
+  private static final int WINDOW_CLAUSE = 6;
+
+  /** Calcite lists every set of a CUBE before their number can be checked. */
+  private static final int MAX_CUBE_KEYS = 8;
+
   private final ExpressionMask expressions = new ExpressionMask(this::query);
 
   private final IdentityHashMap<SqlNode, FromMask> sources = new IdentityHashMap<>();
+  private final IdentityHashMap<SqlNode, List<SqlNode>> windows = new IdentityHashMap<>();
 
   /** Calcite matches the name of a WITH query only in the same letter case. */
   private final Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   SqlNode query(SqlNode node) {
     switch (node) {
-      case SqlSelect select -> select(select);
+      case SqlSelect select -> {
+        windows.put(select, select.getWindowList());
+        select.setOperand(WINDOW_CLAUSE, SqlNodeList.EMPTY);
+        sources.put(select, withWindowsOf(select, () -> select(select)));
+      }
       case SqlOrderBy order -> {
         requireCounts(order.offset, order.fetch);
         // Calcite fails on one ORDER BY directly inside another.
         SqlNode input =
             query(order.query instanceof SqlOrderBy ? selectAll(order.query, null) : order.query);
-        FromMask from = sources.get(input instanceof SqlWith with ? with.body : input);
-        SqlNodeList keys = map(order.orderList, this::orderItem);
+        SqlNode body = input instanceof SqlWith with ? with.body : input;
+        FromMask from = sources.get(body);
+        SqlNodeList keys = withWindowsOf(body, () -> map(order.orderList, this::orderItem));
         return new SqlOrderBy(
             order.getParserPosition(),
             input,
@@ -68,6 +83,10 @@ final class QueryMask {
       default -> throw unsupported(node, name(node));
     }
     return node;
+  }
+
+  private <T> T withWindowsOf(SqlNode select, Supplier<T> masking) {
+    return expressions.aggregates().with(windows.getOrDefault(select, List.of()), masking);
   }
 
   /** Spells a table's name as it was first spelled. */
@@ -116,8 +135,7 @@ final class QueryMask {
     return call;
   }
 
-  private void select(SqlSelect select) {
-    refuseIf(!select.getWindowList().isEmpty(), select.getWindowList(), "WINDOW");
+  private FromMask select(SqlSelect select) {
     refuseIf(select.getQualify() != null, select, "QUALIFY");
     refuseIf(select.isKeywordPresent(SqlSelectKeyword.STREAM), select, "STREAM");
     // Calcite parses a plain ORDER BY into a node of its own, and SELECT ... BY into this one.
@@ -135,13 +153,29 @@ final class QueryMask {
                         ? inside(item, expressions::mask)
                         : expressions.mask(item))));
     if (select.getGroup() != null) {
-      select.setGroupBy(map(select.getGroup(), key -> from.qualify(positionOrExpression(key))));
+      select.setGroupBy(map(select.getGroup(), key -> groupItem(key, from)));
     }
     from.yieldTo(select.getSelectList());
     if (select.getHaving() != null) {
       select.setHaving(from.condition(select.getHaving()));
     }
-    sources.put(select, from);
+    return from;
+  }
+
+  private SqlNode groupItem(SqlNode item, FromMask from) {
+    if (item instanceof SqlNodeList none && none.isEmpty()) {
+      return item;
+    } else if (item.isA(Set.of(SqlKind.ROLLUP, SqlKind.CUBE, SqlKind.GROUPING_SETS, SqlKind.ROW))) {
+      SqlCall sets = (SqlCall) item;
+      refuseIf(
+          item.getKind() == SqlKind.CUBE && sets.operandCount() > MAX_CUBE_KEYS,
+          item,
+          "A CUBE of more than 8 keys");
+      return rebuild(sets, each -> groupItem(each, from));
+    }
+    SqlNode key = from.qualify(positionOrExpression(item));
+    AggregateMask.refuseWindowIn(key, "GROUP BY");
+    return key;
   }
 
   /** PostgreSQL's {@code x ISNULL} would parse as x with an alias. */

@@ -78,6 +78,15 @@ public final class Coercion {
     return typed;
   }
 
+  /** Requires a number. */
+  public static Expr numeric(Expr value) {
+    Expr typed = toward(value, Type.INTEGER);
+    if (!typed.type().isNumeric()) {
+      throw new IllegalArgumentException("Expected a number but got " + typed.type());
+    }
+    return typed;
+  }
+
   /** Lets the untyped constants among the expressions take the type of the others. */
   static List<Expr> meet(List<Expr> exprs) {
     Type type =

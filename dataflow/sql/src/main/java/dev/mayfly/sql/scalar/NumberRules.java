@@ -5,6 +5,7 @@ import static dev.mayfly.api.plan.Expr.Operator.DIVIDE;
 import static dev.mayfly.api.plan.Expr.Operator.MODULO;
 import static dev.mayfly.api.plan.Expr.Operator.MULTIPLY;
 import static dev.mayfly.api.plan.Expr.Operator.SUBTRACT;
+import static dev.mayfly.sql.scalar.Coercion.numeric;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
@@ -38,14 +39,6 @@ final class NumberRules {
       case "pi" -> new Rule(0, 0, _ -> Exprs.literal(Math.PI));
       default -> null;
     };
-  }
-
-  static Expr numeric(Expr value) {
-    Expr typed = Coercion.toward(value, Type.INTEGER);
-    if (!typed.type().isNumeric()) {
-      throw new IllegalArgumentException("Expected a number but got " + typed.type());
-    }
-    return typed;
   }
 
   private static Expr arithmetic(Expr.Operator operator, Expr left, Expr right) {

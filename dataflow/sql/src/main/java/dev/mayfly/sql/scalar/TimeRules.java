@@ -4,6 +4,9 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.function.TimeUnits;
+import java.time.LocalDateTime;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,8 @@ final class TimeRules {
       Set.of(
           "year", "quarter", "month", "week", "isoyear", "day", "dow", "isodow", "doy", "hour",
           "minute", "second", "epoch");
+
+  private static final Expr SOME_TIME = Exprs.literal(LocalDateTime.of(2000, 1, 1, 0, 0));
 
   private TimeRules() {}
 
@@ -37,6 +42,8 @@ final class TimeRules {
                           value,
                           "millisecond")
                       : Rule.call(name, value));
+      case "strftime" -> Objects.requireNonNull(Rule.ofEngine(name)).triedOn(SOME_TIME);
+      case "convert_timezone" -> new Rule(2, 3, TimeRules::changeZone);
       case "dayofmonth" -> Rule.ofEngine("day");
       case "dayofweek" -> Rule.ofEngine("dow");
       case "dayofyear" -> Rule.ofEngine("doy");
@@ -49,6 +56,17 @@ final class TimeRules {
     TimeUnits unit = TimeUnits.parse(unitName);
     Expr sum = Rule.call("date_add " + unit, time, count);
     return time.type().equals(Type.DATE) && unit.isWholeDays() ? Exprs.cast(sum, Type.DATE) : sum;
+  }
+
+  /**
+   * The operands are the time's zone, which is UTC if it is left out, another zone, and the time.
+   */
+  private static Expr changeZone(List<Expr> in) {
+    Expr from = in.size() == 3 ? in.getFirst() : Exprs.literal("UTC");
+    return Objects.requireNonNull(Rule.ofEngine("change zone"))
+        .triedOn(SOME_TIME)
+        .build()
+        .apply(List.of(in.getLast(), from, in.get(in.size() - 2)));
   }
 
   private static Expr extract(String field, Expr time) {

@@ -31,19 +31,46 @@ public final class QueryText {
     this.file = file;
     this.tokens = tokens;
     this.start = tokens.peek().offset();
-    boolean afterAs = false;
+    String previous = "";
     while (!tokens.atEnd() && !tokens.peek().is(";")) {
       Tokens.Token token = tokens.take();
       if (token.is("::")) {
         cast(token);
       } else if (token.is("[")) {
         throw tokens.error(token.offset(), "Arrays are not supported");
+      } else if (token.is("AT") && tokens.skip("TIME", "ZONE")) {
+        atTimeZone(token);
+      } else if (token.text().matches("(?i)ignore|respect") && tokens.skip("NULLS", ")")) {
+        write(token, ") " + token.text() + " NULLS");
       } else {
-        boolean quoted = needsQuotes(token) || (afterAs && isNullTest(token.text()));
-        write(token, quoted ? '"' + token.text() + '"' : token.text());
+        write(token, spelling(token, previous));
       }
-      afterAs = token.is("AS");
+      previous = token.text();
     }
+  }
+
+  private String spelling(Tokens.Token token, String previous) {
+    if (token.parameter()) {
+      boolean isCount = previous.matches("(?i)limit|offset") && token.value().matches("[0-9]+");
+      // A letter right before the quote would make it another kind of constant.
+      return " " + (isCount ? token.value() : token.text()) + " ";
+    }
+    boolean quoted =
+        needsQuotes(token) || (previous.equalsIgnoreCase("AS") && isNullTest(token.text()));
+    return quoted ? '"' + token.text() + '"' : token.text();
+  }
+
+  /** Calcite lacks this operator, so the zone becomes a subscript. */
+  private void atTimeZone(Tokens.Token at) {
+    write(at, "[");
+    for (boolean more = true; more; ) {
+      if (!tokens.peek().isString() && !tokens.peek().isName()) {
+        throw tokens.expected("a time zone in single quotes, or a column");
+      }
+      copy();
+      more = tokens.peek().is(".") && copy().is(".");
+    }
+    text.append(']');
   }
 
   /** Whether a word is an operator in other dialects. After AS it is a name, and is quoted. */
@@ -89,7 +116,7 @@ public final class QueryText {
     }
     origins.put(text.length(), token.offset());
     text.append(spelling);
-    copied += token.text().length();
+    copied = token.end();
   }
 
   public String text() {

@@ -25,9 +25,10 @@ public record Script(Map<String, Plan.Scan> tables, QueryText query) {
   private static final Set<String> TEXT_TYPES = Set.of("VARCHAR", "CHAR", "CHARACTER");
 
   /** Reads {@code CREATE EXTERNAL TABLE} statements, and then one query. */
-  public static Script read(String file, PublishedColumns published) throws IOException {
+  public static Script read(String file, Map<String, String> parameters, PublishedColumns published)
+      throws IOException {
     String text = file.replaceFirst("^\uFEFF", "").replace("\r\n", "\n").replace('\r', '\n');
-    Tokens tokens = new Tokens(text);
+    Tokens tokens = new Tokens(text, parameters);
     Map<String, Plan.Scan> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     skipSemicolons(tokens);
     while (tokens.skip("CREATE")) {
@@ -75,22 +76,40 @@ public record Script(Map<String, Plan.Scan> tables, QueryText query) {
   private static Plan.Scan table(Tokens tokens, PublishedColumns published) throws IOException {
     Optional<Schema> declared = tokens.skip("(") ? Optional.of(columns(tokens)) : Optional.empty();
     tokens.expect("LOCATION");
-    if (!tokens.peek().isString()) {
-      throw tokens.expected("a location in single quotes");
-    }
-    Tokens.Token location = tokens.take();
+    int offset = tokens.peek().offset();
+    String location = location(tokens);
     Map<String, String> options = tokens.skip("OPTIONS") ? options(tokens) : Map.of();
-    Optional<Schema> schema = declared.isPresent() ? declared : published.at(location.value());
+    Optional<Schema> schema = declared.isPresent() ? declared : published.at(location);
     return new Plan.Scan(
-        location.value(),
+        location,
         schema.orElseThrow(
             () ->
                 tokens.error(
-                    location.offset(),
-                    location.text()
-                        + " is not a published output with known columns, so list the table's"
+                    offset,
+                    "'"
+                        + location
+                        + "' is not a published output with known columns, so list the table's"
                         + " columns")),
         options);
+  }
+
+  /** Reads texts and parameters with {@code ||} between them. */
+  private static String location(Tokens tokens) {
+    StringBuilder location = new StringBuilder();
+    do {
+      if (!tokens.peek().isString()) {
+        throw tokens.expected("a location in single quotes");
+      }
+      Tokens.Token part = tokens.take();
+      if (part.parameter() && !part.value().matches("[^*?\\[{]+")) {
+        throw tokens.error(
+            part.offset(),
+            "A parameter in a location cannot be empty or hold * ? [ or {, but this is "
+                + part.text());
+      }
+      location.append(part.value());
+    } while (tokens.skip("|", "|"));
+    return location.toString();
   }
 
   private static Schema columns(Tokens tokens) {

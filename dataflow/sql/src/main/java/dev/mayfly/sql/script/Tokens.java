@@ -2,8 +2,11 @@ package dev.mayfly.sql.script;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** The words and symbols of a file, with a cursor. Calcite reads the query again by itself. */
 final class Tokens {
@@ -11,11 +14,15 @@ final class Tokens {
       Pattern.compile(
           "(?<space>\\s++|--[^\\n"
               + "]*+)|[0-9]++(?:\\.[0-9]*+)?+(?:[eE][+-]?[0-9]++)?+(?<glued>[\\p{L}_])?"
-              + "|[\\p{L}_][\\p{L}\\p{M}\\p{N}_$]*+|//|::|.",
+              + "|[\\p{L}_][\\p{L}\\p{M}\\p{N}_$]*+|//|::|[$:](?<parameter>[A-Za-z_]\\w*+)|.",
           Pattern.DOTALL);
 
-  /** A token as it is written, quotes included. The one at the end of the file is empty. */
-  record Token(String text, int offset) {
+  /**
+   * A token as it is written, quotes included. The one at the end of the file is empty.
+   *
+   * @param parameter whether the file names a parameter here, whose value this is, in quotes
+   */
+  record Token(String text, int offset, int end, boolean parameter) {
     boolean is(String word) {
       return text.equalsIgnoreCase(word);
     }
@@ -40,15 +47,17 @@ final class Tokens {
 
   private final String text;
   private final List<Token> tokens = new ArrayList<>();
+  private final Map<String, String> parameters = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private int next;
 
-  Tokens(String text) {
+  Tokens(String text, Map<String, String> parameters) {
     this.text = text;
+    this.parameters.putAll(parameters);
     Matcher matcher = TOKEN.matcher(text);
     for (int at = 0; at < text.length(); ) {
       at = read(matcher, at);
     }
-    tokens.add(new Token("", text.stripTrailing().length()));
+    tokens.add(new Token("", text.stripTrailing().length(), text.length(), false));
   }
 
   /** Reads what starts at a place, and returns its end. */
@@ -67,6 +76,9 @@ final class Tokens {
       end = matcher.end();
       if (matcher.group("space") != null) {
         return end;
+      } else if (matcher.group("parameter") != null) {
+        tokens.add(new Token(quotedValue(matcher.group("parameter"), at), at, end, true));
+        return end;
       }
       // Calcite would read these two as something else: 1 AS _000, and a comment.
       if (matcher.group("glued") != null) {
@@ -75,8 +87,17 @@ final class Tokens {
         throw error(at, "The operator // is not supported; / of two integers gives an integer");
       }
     }
-    tokens.add(new Token(text.substring(at, end), at));
+    tokens.add(new Token(text.substring(at, end), at, end, false));
     return end;
+  }
+
+  private String quotedValue(String name, int at) {
+    String value = parameters.get(name);
+    if (value == null) {
+      throw error(
+          at, "The parameter %s has no value; give it with --param %<s=VALUE".formatted(name));
+    }
+    return "'" + value.replace("'", "''") + "'";
   }
 
   private int closing(String mark, int from, int opening, String what) {
@@ -91,19 +112,22 @@ final class Tokens {
     return tokens.get(next);
   }
 
+  /** Takes the next tokens if they are these words or symbols. */
+  boolean skip(String... words) {
+    boolean found =
+        next + words.length < tokens.size()
+            && IntStream.range(0, words.length)
+                .allMatch(index -> tokens.get(next + index).is(words[index]));
+    next += found ? words.length : 0;
+    return found;
+  }
+
   boolean atEnd() {
     return next == tokens.size() - 1;
   }
 
   Token take() {
     return atEnd() ? peek() : tokens.get(next++);
-  }
-
-  /** Takes the next token if it is this word or symbol. */
-  boolean skip(String word) {
-    boolean found = peek().is(word);
-    next += found ? 1 : 0;
-    return found;
   }
 
   void expect(String word) {

@@ -26,7 +26,7 @@ public final class TypeNames {
           case "BOOL" -> Type.BOOLEAN;
           case "INT", "INT4" -> Type.INTEGER;
           case "INT8" -> Type.BIGINT;
-          case "FLOAT", "FLOAT8" -> Type.DOUBLE;
+          case "REAL", "FLOAT", "FLOAT4", "FLOAT8" -> Type.DOUBLE;
           case "TEXT", "STRING" -> Type.VARCHAR;
           case "DATETIME" -> Type.TIMESTAMP;
           default -> Type.parse(word);

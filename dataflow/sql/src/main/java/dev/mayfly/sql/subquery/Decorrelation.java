@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,7 @@ final class Decorrelation {
       case Plan.Aggregate aggregate -> aggregate(aggregate);
       case Plan.Join join -> join.kind() == Plan.JoinKind.INNER ? innerJoin(join) : otherJoin(join);
       case Plan.UnionAll union -> union(union);
+      case Plan.Window window -> window(window);
       case Plan.Sort sort when Relations.keepsAll(sort) -> lift(sort.input());
       default ->
           throw new IllegalArgumentException(
@@ -192,39 +194,72 @@ final class Decorrelation {
         plan, matchingDomain(), columns(plan).subList(read.size(), plan.schema().size()), false);
   }
 
-  /** The inner side of each equality with the outer row becomes one more key. */
-  private Lifted aggregate(Plan.Aggregate aggregate) {
-    Lifted input = rows(aggregate.input());
-    List<Expr> read = OuterColumns.inputsOf(aggregate);
-    if (outer.areIn(inline(read, input.outputs()))
+  /**
+   * Rows that an operator can divide by further keys, one for each equality with the outer row.
+   *
+   * @param values what the operator reads, over the plan
+   * @param keys the inner sides of the equalities, over the plan
+   * @param conditions over the operator's result
+   */
+  private record Keyed(Plan plan, List<Expr> values, List<Expr> keys, List<Expr> conditions) {}
+
+  /** The operator reads these expressions, and will yield the further keys from a column on. */
+  private Keyed keyed(Plan plan, List<Expr> reads, int firstKey) {
+    Lifted input = rows(plan);
+    if (outer.areIn(inline(reads, input.outputs()))
         || !input.conditions().stream()
             .allMatch(each -> readsNoColumn(each) || innerSide(each) != null)) {
       input = withDomain(input);
     }
-    List<Expr> values = fromDomain(inline(read, input.outputs()));
-    int keyCount = aggregate.keys().size();
-    List<Expr> keys = new ArrayList<>(values.subList(0, keyCount));
+    List<Expr> keys = new ArrayList<>();
     List<Expr> conditions = new ArrayList<>();
     for (Expr condition : input.conditions()) {
       Expr inner = innerSide(condition);
       if (inner == null) {
         conditions.add(condition);
       } else {
-        Expr key = new Expr.Column(keys.size(), inner.type());
+        Expr key = new Expr.Column(firstKey + keys.size(), inner.type());
         keys.add(inner);
         conditions.add(Exprs.mapChildren(condition, side -> side.equals(inner) ? key : side));
       }
     }
+    return new Keyed(input.plan(), fromDomain(inline(reads, input.outputs())), keys, conditions);
+  }
+
+  private Lifted window(Plan.Window window) {
+    int width = window.input().schema().size();
+    Keyed input = keyed(window.input(), columns(window.input()), width);
+    int end = width + input.keys().size();
+    Plan plan =
+        new Plan.Window(
+            Relations.project(input.plan(), concat(input.values(), input.keys())),
+            concat(window.keys(), IntStream.range(width, end).boxed().toList()),
+            window.order(),
+            window.ties(),
+            window.calls());
+    List<Expr> outputs = new ArrayList<>(columns(plan));
+    outputs.subList(width, end).clear();
+    return new Lifted(plan, input.conditions(), outputs, false);
+  }
+
+  private Lifted aggregate(Plan.Aggregate aggregate) {
+    int keyCount = aggregate.keys().size();
+    Keyed input = keyed(aggregate.input(), OuterColumns.inputsOf(aggregate), keyCount);
+    List<Expr> values = input.values();
+    List<Expr> keys = concat(values.subList(0, keyCount), input.keys());
     List<Aggregation> aggregations = new ArrayList<>();
     List<Expr> outputs = new ArrayList<>(columns(aggregate).subList(0, keyCount));
     for (Aggregation each : aggregate.aggregations()) {
       Expr result = new Expr.Column(keys.size() + aggregations.size(), each.type());
-      boolean counts = keyCount == 0 && each.function() == Aggregation.Function.COUNT;
+      boolean counts = keyCount == 0 && each.function().counts();
       outputs.add(counts ? Scalars.apply("coalesce", result, Exprs.literal(0L)) : result);
       aggregations.add(each.withArgument(values.get(keyCount + aggregations.size())));
     }
     return new Lifted(
-        Relations.aggregate(input.plan(), keys, aggregations), conditions, outputs, keyCount == 0);
+        Relations.aggregate(input.plan(), keys, aggregations),
+        input.conditions(),
+        outputs,
+        keyCount == 0);
   }
 
   private static boolean readsNoColumn(Expr expr) {

@@ -3,6 +3,10 @@ package dev.mayfly.sql.translate;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.sql.aggregate.Bound;
+import dev.mayfly.sql.aggregate.Ordering;
+import dev.mayfly.sql.aggregate.WindowFunctions;
+import dev.mayfly.sql.aggregate.Windows;
 import dev.mayfly.sql.calcite.Meaning;
 import dev.mayfly.sql.calcite.Opaque;
 import dev.mayfly.sql.calcite.Refusals;
@@ -30,6 +34,11 @@ final class Expressions {
   private final List<Expr> arguments;
   private final Subqueries subqueries;
 
+  /** Only a projection has windows. */
+  private @Nullable Windows windows;
+
+  private List<Ordering> inputOrder = List.of();
+
   /**
    * Starts on an input.
    *
@@ -41,12 +50,14 @@ final class Expressions {
     this.subqueries = new Subqueries(input, new OuterColumns(depth));
   }
 
-  /** Computes the expressions, and keeps this many of the input's last columns after them. */
-  Plan project(List<RexNode> nodes, int kept) {
+  /** Computes the expressions, and keeps the keys of the input's order after them. */
+  Plan project(List<RexNode> nodes, List<Ordering> order) {
+    Windows found = new Windows();
+    windows = found;
+    inputOrder = order;
     List<Expr> exprs = nodes.stream().map(this::translate).toList();
-    return Relations.project(
-        subqueries.plan(),
-        Relations.concat(exprs, columns.subList(columns.size() - kept, columns.size())));
+    return found.project(
+        subqueries.plan(), Relations.concat(exprs, order.stream().map(Ordering::key).toList()));
   }
 
   /** Filters, by the conjuncts with subqueries last, so that the others can become join keys. */
@@ -67,13 +78,22 @@ final class Expressions {
 
   /** The first subquery in an expression, or null. */
   static @Nullable Opaque findSubquery(RexNode node) {
+    return find(node, Meaning.Subquery.class);
+  }
+
+  /** Whether computing an expression moves the rows out of their order. */
+  static boolean losesOrder(RexNode node) {
+    return findSubquery(node) != null || find(node, Meaning.Window.class) != null;
+  }
+
+  private static @Nullable Opaque find(RexNode node, Class<? extends Meaning> kind) {
     if (!(node instanceof RexCall call)) {
       return null;
     }
-    return meaning(node) instanceof Meaning.Subquery
+    return kind.isInstance(meaning(node))
         ? (Opaque) call.getOperator()
         : call.getOperands().stream()
-            .map(Expressions::findSubquery)
+            .map(operand -> find(operand, kind))
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null);
@@ -134,6 +154,10 @@ final class Expressions {
         place(call),
         "",
         () -> {
+          if (operands.stream().anyMatch(Windows::anyIn)) {
+            throw new IllegalArgumentException(
+                "Comparing a window function with a subquery's rows is not supported");
+          }
           Translator inner =
               new Translator(
                   operands.subList(subquery.compared(), operands.size()), outer.depth() + 1);
@@ -164,6 +188,26 @@ final class Expressions {
     return Scalars.apply(name, call.getOperands().stream().map(this::translate).toList());
   }
 
+  private Expr window(Meaning.Window window, List<Expr> operands) {
+    if (windows == null) {
+      throw new IllegalArgumentException(
+          "A window function can be only in SELECT or ORDER BY; to filter by it, use a subquery");
+    }
+    int keys = window.arguments();
+    int order = keys + window.keys();
+    int bounds = order + window.order().size();
+    WindowFunctions.Over over =
+        new WindowFunctions.Over(
+            operands.subList(keys, order),
+            Ordering.of(operands.subList(order, bounds), window.order()),
+            inputOrder,
+            window.rows(),
+            new Bound(window.start(), operands.get(bounds), operands.get(bounds + 1)),
+            new Bound(window.end(), operands.get(bounds + 2), operands.get(bounds + 3)));
+    return new WindowFunctions(windows, over)
+        .apply(window.function(), operands.subList(0, keys), window.ignoreNulls());
+  }
+
   private Expr opaque(RexCall call, Opaque operator) {
     return switch (operator.meaning()) {
       case Meaning.Constant(Expr value) -> value;
@@ -174,6 +218,11 @@ final class Expressions {
               operator.place(),
               "In " + name.toUpperCase(Locale.ROOT) + ": ",
               () -> apply(name, call));
+      case Meaning.Window window ->
+          Refusals.locating(
+              operator.place(),
+              "In " + window.function().toUpperCase(Locale.ROOT) + ": ",
+              () -> window(window, call.getOperands().stream().map(this::translate).toList()));
       case Meaning.Subquery subquery ->
           withSubquery(
               call,

@@ -1,100 +1,113 @@
 package dev.mayfly.sql.translate;
 
-import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.sql.aggregate.Aggregates;
+import dev.mayfly.sql.aggregate.GroupingSets;
+import dev.mayfly.sql.aggregate.Groups;
+import dev.mayfly.sql.aggregate.Measure;
+import dev.mayfly.sql.aggregate.Ordering;
+import dev.mayfly.sql.calcite.Grouped;
+import dev.mayfly.sql.calcite.OpaqueAggregate;
 import dev.mayfly.sql.calcite.Refusals;
-import dev.mayfly.sql.scalar.Aggregates;
+import dev.mayfly.sql.scalar.Scalars;
 import dev.mayfly.sql.subquery.OuterColumns;
 import dev.mayfly.sql.subquery.Relations;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
+import org.jspecify.annotations.Nullable;
 
-/**
- * Translates GROUP BY. The engine has no distinct aggregates, so those of each argument are
- * computed over that argument's distinct values, and the parts are joined on the keys.
- */
+/** Translates GROUP BY. */
 final class Groupings {
+  private static final int MAX_SETS = 256;
+
   private Groupings() {}
 
   static Plan translate(Aggregate node, Plan projected) {
     Plan input = Relations.source(projected);
     List<Expr> columns = Relations.row(projected);
-    List<Expr> keys = node.getGroupSet().asList().stream().map(columns::get).toList();
-    Map<Optional<Expr>, List<Aggregation>> parts = new LinkedHashMap<>();
-    List<Map.Entry<Optional<Expr>, Integer>> places = new ArrayList<>();
+    List<Integer> keyColumns = node.getGroupSet().asList();
+    List<Expr> keys = keyColumns.stream().map(columns::get).toList();
+    List<Aggregates.Call> calls =
+        node.getAggCallList().stream()
+            .filter(call -> !isGrouping(call))
+            .map(call -> aggregate(call, columns))
+            .toList();
+    List<Measure> measures = calls.stream().map(Aggregates.Call::measure).toList();
+    List<Set<Integer>> sets =
+        (node instanceof Grouped grouped ? grouped.sets() : node.getGroupSets())
+            .stream()
+                .map(
+                    set ->
+                        set.asList().stream().map(keyColumns::indexOf).collect(Collectors.toSet()))
+                .toList();
+    if (sets.size() > MAX_SETS) {
+      throw new IllegalArgumentException(
+          "A GROUP BY can have at most " + MAX_SETS + " sets of keys");
+    }
+    GroupingSets several = sets.size() > 1 ? new GroupingSets(input, keys, sets, measures) : null;
+    Plan plan = several == null ? Groups.of(input, keys, measures) : several.plan();
+    List<Expr> results = Relations.columns(plan);
+    List<Expr> outputs = new ArrayList<>(results.subList(0, keys.size()));
+    int next = 0;
     for (AggregateCall call : node.getAggCallList()) {
-
-      Aggregation aggregation = aggregation(call, columns.get(call.getArgList().getFirst()));
-      Optional<Expr> distinct =
-          call.isDistinct() ? Optional.of(aggregation.argument()) : Optional.empty();
-      List<Aggregation> part = parts.computeIfAbsent(distinct, _ -> new ArrayList<>());
-      places.add(Map.entry(distinct, part.size()));
-      part.add(aggregation);
+      outputs.add(
+          isGrouping(call)
+              ? grouping(call, keyColumns, several)
+              : calls
+                  .get(next)
+                  .finish()
+                  .apply(results.get(results.size() - calls.size() + next++)));
     }
-    Plan joined = null;
-    Map<Optional<Expr>, Integer> starts = new HashMap<>();
-    for (Map.Entry<Optional<Expr>, List<Aggregation>> entry : parts.entrySet()) {
-      Plan part =
-          entry.getKey().isEmpty()
-              ? Relations.aggregate(input, keys, entry.getValue())
-              : ofDistinct(input, keys, entry.getValue());
-      starts.put(entry.getKey(), keys.size() + (joined == null ? 0 : joined.schema().size()));
-      joined = joined == null ? part : joinOnKeys(joined, part, keys.size());
-    }
-    if (joined == null) {
-      return Relations.aggregate(input, keys, List.of());
-    }
-    return Plans.select(
-        joined,
-        Relations.concat(
-            IntStream.range(0, keys.size()).boxed().toList(),
-            places.stream()
-                .map(each -> Objects.requireNonNull(starts.get(each.getKey())) + each.getValue())
-                .toList()));
+    return Relations.project(plan, outputs);
   }
 
-  private static Aggregation aggregation(AggregateCall call, Expr argument) {
-    String name = call.getAggregation().getName();
-    if (OuterColumns.anyIn(argument) && Exprs.columns(List.of(argument)).isEmpty()) {
+  private static boolean isGrouping(AggregateCall call) {
+    return ((OpaqueAggregate) call.getAggregation()).function().equals("grouping");
+  }
+
+  /** One bit for each argument, which is set if the row's group has no such key. */
+  private static Expr grouping(
+      AggregateCall call, List<Integer> keyColumns, @Nullable GroupingSets sets) {
+    Expr bits = Exprs.literal(0L);
+    for (int column : call.getArgList()) {
+      if (!keyColumns.contains(column)) {
+        throw Refusals.at(call.getParserPosition(), "GROUPING takes only keys of the GROUP BY");
+      }
+      Expr isKey = sets == null ? Exprs.TRUE : sets.hasKey(keyColumns.indexOf(column));
+      bits =
+          Scalars.apply(
+              "+",
+              Scalars.apply("*", bits, Exprs.literal(2)),
+              Exprs.cast(new Expr.Not(isKey), Type.INTEGER));
+    }
+    return bits;
+  }
+
+  private static Aggregates.Call aggregate(AggregateCall call, List<Expr> columns) {
+    OpaqueAggregate function = (OpaqueAggregate) call.getAggregation();
+    List<Expr> operands = call.getArgList().stream().map(columns::get).toList();
+    if (operands.stream().anyMatch(OuterColumns::anyIn) && Exprs.columns(operands).isEmpty()) {
       throw Refusals.at(
           call.getParserPosition(),
           "An aggregate of only the outer query's columns is not supported");
     }
+    int count = operands.size() - function.order().size();
     return Refusals.locating(
         call.getParserPosition(),
-        "In " + name.toUpperCase(Locale.ROOT) + ": ",
-        () -> Aggregates.apply(name, argument));
-  }
-
-  private static Plan ofDistinct(Plan input, List<Expr> keys, List<Aggregation> aggregations) {
-    Plan values =
-        Relations.aggregate(
-            input, Relations.concat(keys, List.of(aggregations.getFirst().argument())), List.of());
-    List<Expr> columns = Relations.columns(values);
-    return Relations.aggregate(
-        values,
-        columns.subList(0, keys.size()),
-        aggregations.stream().map(each -> each.withArgument(columns.getLast())).toList());
-  }
-
-  private static Plan joinOnKeys(Plan left, Plan right, int keyCount) {
-    List<Expr> keys = Relations.columns(left).subList(0, keyCount);
-    return Relations.join(
-        left,
-        right,
-        Plan.JoinKind.INNER,
-        Relations.same(keys, Relations.shift(keys, left.schema().size())));
+        "In " + function.function().toUpperCase(Locale.ROOT) + ": ",
+        () ->
+            Aggregates.apply(
+                function.function(),
+                operands.subList(0, count),
+                Ordering.of(operands.subList(count, operands.size()), function.order()),
+                call.isDistinct()));
   }
 }

@@ -5,6 +5,8 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.sql.aggregate.Direction;
+import dev.mayfly.sql.aggregate.Ordering;
 import dev.mayfly.sql.subquery.Relations;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -57,24 +59,28 @@ final class Orderings {
   }
 
   /**
-   * Applies a filter or a projection that has subqueries, whose joins lose the order, and sorts
-   * again.
+   * Applies a filter or a projection whose subqueries or windows lose the order, and sorts again.
    *
-   * @param step takes the input with some more columns at its end, and their number, and keeps them
-   *     at the end
+   * @param step takes the input with some more columns at its end, and its order by those, and
+   *     keeps them at the end
    */
-  static Plan through(Plan input, BiFunction<Plan, Integer, Plan> step) {
+  static Plan through(Plan input, BiFunction<Plan, List<Ordering>, Plan> step) {
     Ordered ordered = takeApart(input);
     List<SortKey> keys = ordered.keys();
     if (keys.isEmpty()) {
-      return step.apply(input, 0);
+      return step.apply(input, List.of());
     }
     List<Expr> carried =
         keys.stream().map(key -> Exprs.column(ordered.rows().schema(), key.column())).toList();
+    Plan wide = Relations.project(ordered.rows(), Relations.concat(ordered.outputs(), carried));
     Plan result =
         step.apply(
-            Relations.project(ordered.rows(), Relations.concat(ordered.outputs(), carried)),
-            keys.size());
+            wide,
+            Ordering.of(
+                Relations.columns(wide).subList(ordered.outputs().size(), wide.schema().size()),
+                keys.stream()
+                    .map(key -> new Direction(key.descending(), key.nullsFirst()))
+                    .toList()));
     int width = result.schema().size() - keys.size();
     List<SortKey> moved = new ArrayList<>();
     for (SortKey key : keys) {

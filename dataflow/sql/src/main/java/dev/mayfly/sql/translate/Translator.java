@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.sql.aggregate.Ordering;
 import dev.mayfly.sql.calcite.Analyzer;
 import dev.mayfly.sql.calcite.Opaque;
 import dev.mayfly.sql.calcite.Refusals;
@@ -73,7 +74,7 @@ public final class Translator {
           inOrder(
               inputs.getFirst(),
               project.getProjects(),
-              (input, kept) -> over(input).project(project.getProjects(), kept));
+              (input, order) -> over(input).project(project.getProjects(), order));
       case Join join -> join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate -> Groupings.translate(aggregate, inputs.getFirst());
       case SetOp set -> SetOperations.translate(set, inputs);
@@ -83,10 +84,10 @@ public final class Translator {
   }
 
   private static Plan inOrder(
-      Plan input, List<RexNode> nodes, BiFunction<Plan, Integer, Plan> step) {
-    return nodes.stream().anyMatch(each -> Expressions.findSubquery(each) != null)
+      Plan input, List<RexNode> nodes, BiFunction<Plan, List<Ordering>, Plan> step) {
+    return nodes.stream().anyMatch(Expressions::losesOrder)
         ? Orderings.through(input, step)
-        : step.apply(input, 0);
+        : step.apply(input, List.of());
   }
 
   private Expressions over(Plan input) {

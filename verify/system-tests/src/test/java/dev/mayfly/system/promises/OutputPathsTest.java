@@ -20,7 +20,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -139,9 +138,7 @@ class OutputPathsTest {
         SELECT n FROM ledger UNION ALL SELECT %d FROM seed
         """
             .formatted(row);
-    return Planner.plan(
-        new Output(Sql.compile(query, _ -> Optional.empty()), "csv", Map.of(), Tuning.AUTOMATIC),
-        catalog);
+    return Planner.plan(new Output(Sql.compile(query), "csv", Map.of(), Tuning.AUTOMATIC), catalog);
   }
 
   private static void run(MayflyClient client, Submission submission) throws IOException {

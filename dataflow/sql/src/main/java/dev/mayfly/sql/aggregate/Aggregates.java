@@ -1,0 +1,155 @@
+package dev.mayfly.sql.aggregate;
+
+import static dev.mayfly.api.plan.Aggregation.Function.APPROX_COUNT_DISTINCT;
+import static dev.mayfly.api.plan.Aggregation.Function.AVG;
+import static dev.mayfly.api.plan.Aggregation.Function.COUNT;
+import static dev.mayfly.api.plan.Aggregation.Function.MAX;
+import static dev.mayfly.api.plan.Aggregation.Function.MIN;
+import static dev.mayfly.api.plan.Aggregation.Function.SUM;
+import static dev.mayfly.api.plan.Aggregation.Function.VAR_POP;
+import static dev.mayfly.api.plan.Aggregation.Function.VAR_SAMP;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.sql.scalar.Coercion;
+import dev.mayfly.sql.scalar.Scalars;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** The aggregate functions, by their lower-case names. */
+public final class Aggregates {
+  /** A measure, and how the function's value follows from its result. */
+  public record Call(Measure measure, UnaryOperator<Expr> finish) {}
+
+  private record Rule(int fewest, int most, BiFunction<List<Expr>, List<Ordering>, Call> build) {}
+
+  private static final Expr HALF = Exprs.literal(new BigDecimal("0.5"));
+
+  private Aggregates() {}
+
+  public static boolean exists(String name) {
+    return find(name) != null;
+  }
+
+  /** Whether it takes its value from WITHIN GROUP, and a fraction as its argument. */
+  public static boolean isPercentile(String name) {
+    return name.equals("percentile_cont") || name.equals("percentile_disc");
+  }
+
+  /**
+   * Builds an aggregate, whose first argument is null in the rows that it skips.
+   *
+   * @throws IllegalArgumentException if the arguments do not suit it
+   */
+  public static Call apply(
+      String name, List<Expr> arguments, List<Ordering> order, boolean distinct) {
+    Rule rule = Objects.requireNonNull(find(name), name);
+    if (arguments.size() < rule.fewest() || arguments.size() > rule.most()) {
+      throw new IllegalArgumentException("It cannot take " + arguments.size() + " arguments");
+    }
+    Call call = rule.build().apply(arguments, order);
+    Measure measure = call.measure();
+    if (measure instanceof Measure.Plain && !order.isEmpty()) {
+      throw new IllegalArgumentException("It takes no ORDER BY");
+    } else if (distinct && measure instanceof Measure.Percentile) {
+      throw new IllegalArgumentException("It takes no DISTINCT");
+    } else if (distinct && !order.stream().allMatch(each -> each.key().equals(measure.value()))) {
+      throw new IllegalArgumentException("With DISTINCT, it can be ordered only by its value");
+    }
+    return distinct ? new Call(new Measure.Distinct(measure), call.finish()) : call;
+  }
+
+  private static @Nullable Rule find(String name) {
+    return switch (name) {
+      case "count" -> plain(COUNT, value -> value);
+      case "count_if", "countif" ->
+          plain(COUNT, value -> Scalars.apply("if", value, Exprs.TRUE, Coercion.NULL));
+      case "approx_count_distinct", "approx_distinct" ->
+          plain(APPROX_COUNT_DISTINCT, value -> value);
+      case "sum" -> plain(SUM, Coercion::numeric);
+      case "avg" -> plain(AVG, Coercion::numeric);
+      case "min", "any_value" -> plain(MIN, value -> value);
+      case "max" -> plain(MAX, value -> value);
+      case "bool_and" -> plain(MIN, Coercion::condition);
+      case "bool_or" -> plain(MAX, Coercion::condition);
+      case "min_by", "arg_min" -> valueAt(MIN);
+      case "max_by", "arg_max" -> valueAt(MAX);
+      case "variance", "var_samp" -> plain(VAR_SAMP, Coercion::numeric);
+      case "var_pop" -> plain(VAR_POP, Coercion::numeric);
+      case "stddev", "stddev_samp" -> deviation(VAR_SAMP);
+      case "stddev_pop" -> deviation(VAR_POP);
+      case "median" -> new Rule(1, 1, (in, _) -> percentile(in.getFirst(), HALF, List.of(), true));
+      case "percentile_cont", "quantile_cont", "percentile_disc", "quantile_disc" ->
+          new Rule(
+              2,
+              2,
+              (in, order) -> percentile(in.getFirst(), in.getLast(), order, name.endsWith("cont")));
+      case "string_agg" -> new Rule(1, 2, Aggregates::concatenation);
+      default -> null;
+    };
+  }
+
+  private static Measure of(Aggregation.Function function, Expr value) {
+    return new Measure.Plain(Aggregation.of(function, value));
+  }
+
+  private static Rule plain(Aggregation.Function function, UnaryOperator<Expr> value) {
+    return new Rule(
+        1, 1, (in, _) -> new Call(of(function, value.apply(in.getFirst())), result -> result));
+  }
+
+  private static Rule deviation(Aggregation.Function variance) {
+    return new Rule(
+        1,
+        1,
+        (in, _) ->
+            new Call(
+                of(variance, Coercion.numeric(in.getFirst())),
+                result -> Scalars.apply("sqrt", result)));
+  }
+
+  private static Rule valueAt(Aggregation.Function extreme) {
+    return new Rule(
+        2,
+        2,
+        (in, _) ->
+            new Call(
+                of(extreme, new Expr.Call("pack pair", in.reversed(), Type.VARCHAR)),
+                pair -> new Expr.Call("unpack pair", List.of(pair), in.getFirst().type())));
+  }
+
+  private static Call percentile(Expr value, Expr given, List<Ordering> order, boolean continuous) {
+    Expr fraction = Coercion.numeric(given);
+    if (!(fraction instanceof Expr.Literal literal
+        && literal.value() instanceof Number number
+        && number.doubleValue() >= 0
+        && number.doubleValue() <= 1)) {
+      throw new IllegalArgumentException("The fraction must be a constant from 0 to 1");
+    }
+    return new Call(
+        new Measure.Percentile(
+            continuous ? Coercion.numeric(value) : value,
+            Coercion.number(
+                BigDecimal.valueOf(number.doubleValue())
+                    .setScale(15, RoundingMode.HALF_UP)
+                    .stripTrailingZeros()),
+            !order.isEmpty() && order.getFirst().direction().descending(),
+            continuous),
+        result -> result);
+  }
+
+  private static Call concatenation(List<Expr> in, List<Ordering> order) {
+    Expr given = in.size() == 2 ? in.getLast() : Exprs.literal(",");
+    if (!(given instanceof Expr.Literal literal && literal.value() instanceof String separator)) {
+      throw new IllegalArgumentException("The separator must be a constant text");
+    }
+    return new Call(new Measure.Concatenation(in.getFirst(), separator, order), result -> result);
+  }
+}

@@ -1,0 +1,143 @@
+package dev.mayfly.sql.aggregate;
+
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.api.plan.WindowCall;
+import dev.mayfly.sql.subquery.Relations;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Collects the window calls of some expressions over one input, and then plans them. Until then a
+ * placeholder stands for each. Calls with the same partitions and order share one sort.
+ */
+public final class Windows {
+  private static final String PLACEHOLDER = "window ";
+
+  /** The partitions and their order, as in {@link Plan.Window}. */
+  record Layout(List<Integer> keys, List<SortKey> order, List<SortKey> ties) {}
+
+  private record Call(Layout layout, WindowCall call) {}
+
+  /** The columns that go through the windows. */
+  private final List<Expr> columns = new ArrayList<>();
+
+  private final List<Call> calls = new ArrayList<>();
+
+  /** Whether an expression reads the result of a window call. */
+  public static boolean anyIn(Expr expr) {
+    return isPlaceholder(expr) || Exprs.children(expr).stream().anyMatch(Windows::anyIn);
+  }
+
+  private static boolean isPlaceholder(Expr expr) {
+    return expr instanceof Expr.Call call && call.name().startsWith(PLACEHOLDER);
+  }
+
+  private static <T> int place(List<T> items, T item) {
+    if (!items.contains(item)) {
+      items.add(item);
+    }
+    return items.indexOf(item);
+  }
+
+  /** The column in which the windows find a value. */
+  Expr.Column column(Expr value) {
+    if (anyIn(value)) {
+      throw new IllegalArgumentException("Window functions cannot be nested");
+    }
+    return new Expr.Column(place(columns, value), value.type());
+  }
+
+  Layout layout(List<Expr> keys, List<Ordering> order, List<Ordering> ties) {
+    return new Layout(
+        keys.stream().map(key -> column(key).index()).distinct().sorted().toList(),
+        sortKeys(order),
+        sortKeys(ties));
+  }
+
+  private List<SortKey> sortKeys(List<Ordering> order) {
+    return order.stream()
+        .map(
+            each ->
+                new SortKey(
+                    column(each.key()).index(),
+                    each.direction().descending(),
+                    each.direction().nullsFirst()))
+        .toList();
+  }
+
+  /** Returns the placeholder of a call. */
+  Expr add(Layout layout, WindowCall call) {
+    return placeholder(place(calls, new Call(layout, call)));
+  }
+
+  private Expr placeholder(int call) {
+    return new Expr.Call(PLACEHOLDER + call, List.of(), calls.get(call).call().type());
+  }
+
+  Expr aggregate(Layout layout, WindowCall.Frame frame, Aggregation aggregation) {
+    return add(
+        layout,
+        new WindowCall.Aggregate(frame, aggregation.withArgument(column(aggregation.argument()))));
+  }
+
+  boolean isEmpty() {
+    return calls.isEmpty();
+  }
+
+  /** Computes the expressions, with the windows that they need. */
+  public Plan project(Plan input, List<Expr> exprs) {
+    if (calls.isEmpty()) {
+      return Relations.project(input, exprs);
+    }
+    List<Expr> moved = exprs.stream().map(this::overColumns).toList();
+    Plan plan = Relations.project(input, columns);
+    Map<Expr, Expr> results = new HashMap<>();
+    for (Layout layout : layouts()) {
+      List<WindowCall> here = new ArrayList<>();
+      int width = plan.schema().size();
+      for (int index = 0; index < calls.size(); index++) {
+        WindowCall call = calls.get(index).call();
+        if (calls.get(index).layout().equals(layout)) {
+          results.put(placeholder(index), new Expr.Column(width + here.size(), call.type()));
+          here.add(call);
+        }
+      }
+      plan = new Plan.Window(plan, layout.keys(), layout.order(), layout.ties(), here);
+    }
+    return Relations.project(plan, moved.stream().map(each -> replace(each, results)).toList());
+  }
+
+  /** Reads what the windows carry anyway, such as a key, in place of computing it again. */
+  private Expr overColumns(Expr expr) {
+    return expr instanceof Expr.Column
+            || (columns.contains(expr) && !(expr instanceof Expr.Literal))
+        ? column(expr)
+        : Exprs.mapChildren(expr, this::overColumns);
+  }
+
+  /** Fewer keys come first, whose exchange may serve more. No keys, and so one task, come last. */
+  private List<Layout> layouts() {
+    return calls.stream()
+        .map(Call::layout)
+        .distinct()
+        .sorted(
+            Comparator.comparing((Layout layout) -> layout.keys().isEmpty())
+                .thenComparingInt(layout -> layout.keys().size())
+                .thenComparing(layout -> layout.keys().toString()))
+        .toList();
+  }
+
+  private static Expr replace(Expr expr, Map<Expr, Expr> results) {
+    return isPlaceholder(expr)
+        ? Objects.requireNonNull(results.get(expr))
+        : Exprs.mapChildren(expr, child -> replace(child, results));
+  }
+}
