@@ -52,6 +52,11 @@ public interface ObjectStore {
   /** As {@link #abortUploads(String)}, for the chosen keys only. */
   void abortUploads(String prefix, Predicate<String> chosen) throws IOException;
 
+  /** Another bucket at the same servers, with the same credentials. For its own name, itself. */
+  default ObjectStore bucket(String name) {
+    throw new UnsupportedOperationException("this store has only one bucket");
+  }
+
   /** Grows while large writes are on their way, which tells a slow write from a hung one. */
   default long sentBytes() {
     return 0;

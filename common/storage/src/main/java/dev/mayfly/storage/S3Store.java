@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,9 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   private static final int MAX_GET_BYTES = Integer.MAX_VALUE - 8;
 
   private final StorageSettings settings;
+  private final Patience patience;
   private final S3Transport transport;
+  private final Map<String, S3Store> others = new ConcurrentHashMap<>();
 
   public S3Store(StorageSettings settings) {
     this(settings, Patience.DEFAULT);
@@ -22,6 +26,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   public S3Store(StorageSettings settings, Patience patience) {
     this.settings = settings;
+    this.patience = patience;
     this.transport = new S3Transport(settings, patience);
   }
 
@@ -56,6 +61,13 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   /** The requests sent since this store was made. */
   public RequestCounts requests() {
     return transport.requests();
+  }
+
+  @Override
+  public S3Store bucket(String name) {
+    return name.equals(settings.bucket())
+        ? this
+        : others.computeIfAbsent(name, _ -> new S3Store(settings.withBucket(name), patience));
   }
 
   @Override
@@ -166,6 +178,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   @Override
   public void close() {
     transport.close();
+    others.values().forEach(S3Store::close);
   }
 
   private void deleteOne(String key) throws IOException {

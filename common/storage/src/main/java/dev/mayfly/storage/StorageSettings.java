@@ -71,6 +71,10 @@ public record StorageSettings(
         Tls.fromEnvironment(environment));
   }
 
+  StorageSettings withBucket(String name) {
+    return new StorageSettings(endpoints, name, region, credentials, proxy, tls);
+  }
+
   /** The variables that let another process reach the bucket. They never name a keystore. */
   public Map<String, String> toEnvironment() {
     StringJoiner urls = new StringJoiner(",");

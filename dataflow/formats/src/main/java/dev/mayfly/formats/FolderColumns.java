@@ -90,7 +90,11 @@ public final class FolderColumns {
     int[] needed =
         Arrays.stream(format.needed()).filter(each -> !has(each)).map(stored::indexOf).toArray();
     return new TableFormat(
-        format.location(), format.declared().select(stored), needed, format.options());
+        format.location(),
+        format.declared().select(stored),
+        needed,
+        format.options(),
+        format.jsonPaths());
   }
 
   /** Completes the rows from a reader of {@link #rest}. */

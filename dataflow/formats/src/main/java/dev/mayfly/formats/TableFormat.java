@@ -3,11 +3,13 @@ package dev.mayfly.formats;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.formats.json.JsonPath;
 import java.io.DataInput;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +18,21 @@ import org.jspecify.annotations.Nullable;
  * @param location names the table in findings
  * @param needed the indexes in {@code declared} of the columns to read, in the order wanted. Other
  *     columns must be there, but their values are neither read nor checked.
+ * @param jsonPaths by name, the columns that the job reads only at these paths. A reader may leave
+ *     out the rest of their values.
  */
-public record TableFormat(String location, Schema declared, int[] needed, TableOptions options)
+public record TableFormat(
+    String location,
+    Schema declared,
+    int[] needed,
+    TableOptions options,
+    Map<String, List<JsonPath>> jsonPaths)
     implements Serializable {
+  /** Reads whole values. */
+  public TableFormat(String location, Schema declared, int[] needed, TableOptions options) {
+    this(location, declared, needed, options, Map.of());
+  }
+
   /**
    * Starts or resumes a scan of {@code [position, end)}.
    *

@@ -10,6 +10,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph.Task;
+import dev.mayfly.formats.json.JsonPath;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -61,6 +62,12 @@ final class MemoryTable implements FileSource {
   /** Marks the files as the output of a job. */
   MemoryTable published() {
     checksums = List.of(0);
+    return this;
+  }
+
+  MemoryTable reading(String column, String path) {
+    var paths = Map.of(column, List.of(JsonPath.parse(path)));
+    format = new TableFormat("t", format.declared(), format.needed(), format.options(), paths);
     return this;
   }
 

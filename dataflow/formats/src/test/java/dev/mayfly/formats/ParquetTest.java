@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.assertj.core.data.Index;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +61,8 @@ class ParquetTest {
   void everyEncodingReadsTheSameUnderCutsAndResumes(String name) throws IOException {
     MemoryTable table = new MemoryTable(COLUMNS).with("a.parquet", fixture(name));
     assertThat(table.rows()).isEqualTo(ROWS);
+    assertThat(new MemoryTable("nested VARCHAR").with("a.parquet", fixture(name)).rows())
+        .contains(Row.of("{\"a\":299,\"b\":[299,299]}"), Index.atIndex(299));
     for (int seed = 0; seed < 20; seed++) {
       assertThat(table.rowsUnderChurn(0, table.size(), 9, new Random(seed)))
           .as("seed %d", seed)
@@ -94,7 +97,7 @@ class ParquetTest {
     assertRefused(table("money DECIMAL(8,1)"), "'-1.49'", "excess_digits");
     assertRefused(table("seen DATE"), "time of day");
     assertRefused(table("seen BIGINT"), "column seen", "Declare it TIMESTAMP");
-    assertRefused(table("nested VARCHAR"), "column nested", "nested");
+    assertRefused(table("nested BIGINT"), "column nested", "Declare it VARCHAR");
     assertRefused(table("id BIGINT, other DATE"), "no column other", "missing_columns");
     assertThat(table("id BIGINT, other DATE", "missing_columns", "null").rows().get(5))
         .isEqualTo(Row.of(5L, null));

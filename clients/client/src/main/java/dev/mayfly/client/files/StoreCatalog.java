@@ -10,6 +10,7 @@ import dev.mayfly.manifest.Manifests;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.OutputPaths;
+import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectInfo;
@@ -93,6 +94,10 @@ public final class StoreCatalog implements Catalog {
 
   @Override
   public List<InputFile> resolve(String location, HiddenFiles hidden) throws IOException {
+    BucketKey url = BucketKey.parse(location.replaceFirst("^s3[an]://", "s3://"));
+    if (url != null) {
+      return resolveIn(url, hidden);
+    }
     String name = location.replaceFirst("^/+", "");
     if (name.isEmpty()) {
       throw new BadInputException("an input's location cannot be empty; '**' names every file");
@@ -136,6 +141,33 @@ public final class StoreCatalog implements Catalog {
     }
     return pinAll(
         TableMembers.of(found, isGlob ? alternatives(name, found) : List.of(_ -> true)), name);
+  }
+
+  private List<InputFile> resolveIn(BucketKey url, HiddenFiles hidden) throws IOException {
+    if (!url.bucket().matches("[A-Za-z0-9][\\w.-]+")) {
+      throw new BadInputException("'" + url + "' does not start with the name of a bucket");
+    }
+    ObjectStore bucket = store.bucket(url.bucket());
+    String location = url.key().isEmpty() ? "**" : url.key();
+    if (bucket.equals(store)) {
+      return resolve(location, hidden);
+    }
+    String prefix = new BucketKey(url.bucket(), "").toString();
+    try {
+      return new StoreCatalog(bucket, slots, notices)
+          .resolve(location, hidden).stream()
+              .map(
+                  file ->
+                      new InputFile(
+                          prefix + file.key(),
+                          file.size(),
+                          file.etag(),
+                          file.checksums(),
+                          prefix + file.folder()))
+              .toList();
+    } catch (BadInputException e) {
+      throw new BadInputException("in the bucket " + url.bucket() + ", " + e.getMessage(), e);
+    }
   }
 
   /** Otherwise each run would count the last run's rows too. Only an output may replace itself. */
@@ -192,7 +224,7 @@ public final class StoreCatalog implements Catalog {
 
   private InputStream readUnchecked(InputFile file, long offset, long length) throws IOException {
     try {
-      return store.read(file.key(), offset, length, file.etag());
+      return BucketKey.read(store, file.key(), offset, length, file.etag());
     } catch (NoSuchObjectException | ObjectChangedException e) {
       throw new BadInputException(file.key() + " changed while the job was being planned", e);
     }
@@ -226,7 +258,8 @@ public final class StoreCatalog implements Catalog {
 
   private String hint(String name) throws IOException {
     return files(name).isEmpty()
-        ? "; a location is a key in the cluster's bucket, where 'mayfly put' stores local files"
+        ? "; a location is s3://BUCKET/KEY, or a key in the cluster's bucket, where 'mayfly put'"
+              + " stores local files"
         : "; for the names that start so, write '" + name + "*'";
   }
 

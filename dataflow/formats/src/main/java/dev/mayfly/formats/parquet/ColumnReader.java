@@ -1,6 +1,7 @@
 package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Schema.Column;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.ahead.ReadAhead.Range;
 import dev.mayfly.formats.parquet.Footer.Field;
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.List;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -16,14 +18,16 @@ import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
-import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one flat column of one row group after another, holding a page and a dictionary. */
-final class ColumnReader {
+/**
+ * Reads one stored column of one row group after another, holding a page and a dictionary. In a
+ * leaf of a nested field, what this calls a row is an entry, and a row may have many.
+ */
+final class ColumnReader implements FieldReader {
   private static final int LARGEST_PAGE = 256 << 20;
 
   /** Bounds the text that a batch can take from a dictionary, which may be repeated without end. */
@@ -33,7 +37,6 @@ final class ColumnReader {
   private static final int SKIP_BATCH_ROWS = 8192;
 
   private final Field field;
-  private final boolean optional;
   private final ChunkStream chunk = new ChunkStream();
   private final ValueDecoders decoders;
   private final Vector dictionary;
@@ -42,13 +45,14 @@ final class ColumnReader {
   private int[] flags = {};
   private int longestEntry;
   private long row;
+  private long chunkRows;
   private int leftInPage;
   private @Nullable RunLengthDecoder definitions;
+  private @Nullable RunLengthDecoder repetitions;
   private Decoder values = (_, _) -> {};
 
   ColumnReader(Field field, Column column, Conversion conversion) {
     this.field = field;
-    this.optional = field.element().getRepetition_type() != FieldRepetitionType.REQUIRED;
     this.decoders = new ValueDecoders(field.element(), conversion);
     this.dictionary = new Vector(column.type());
   }
@@ -60,7 +64,7 @@ final class ColumnReader {
     if (metadata == null || stored.isSetCrypto_metadata()) {
       throw new IOException("encrypted columns are not supported");
     }
-    if (metadata.getNum_values() != group.getNum_rows()) {
+    if (field.repetition() == 0 && metadata.getNum_values() != group.getNum_rows()) {
       throw new IOException("a column has another number of rows than its row group");
     }
     long data = metadata.getData_page_offset();
@@ -77,6 +81,7 @@ final class ColumnReader {
     dictionary.clear();
     longestEntry = 1;
     row = 0;
+    chunkRows = metadata.getNum_values();
     leftInPage = 0;
   }
 
@@ -84,8 +89,17 @@ final class ColumnReader {
     chunk.close();
   }
 
-  /** Takes a bounded step towards a row of the group, and returns true once it is there. */
-  boolean skipTo(long target) throws IOException {
+  Type type() {
+    return dictionary.type();
+  }
+
+  @Override
+  public List<ColumnReader> leaves() {
+    return List.of(this);
+  }
+
+  @Override
+  public boolean skipTo(long target) throws IOException {
     long work = 0;
     while (row < target && work < SKIP_STEP_BYTES) {
       if (leftInPage == 0) {
@@ -99,15 +113,16 @@ final class ColumnReader {
     return row == target;
   }
 
-  /** Returns how many rows the next {@link #read} may take, which is at least one. */
-  int available() throws IOException {
+  @Override
+  public int available() throws IOException {
     while (leftInPage == 0) {
       nextPage(0);
     }
     return Math.clamp(MOST_TEXT_IN_A_BATCH / longestEntry, 1, leftInPage);
   }
 
-  void read(int count, Vector out) {
+  @Override
+  public void read(int count, Vector out) {
     leftInPage -= count;
     row += count;
     if (definitions == null || definitions.skipIfAll(1, count)) {
@@ -118,9 +133,31 @@ final class ColumnReader {
       flags = new int[count];
     }
     definitions.read(flags, count);
+    appendDefined(count, flags, out);
+  }
+
+  boolean hasEntries() {
+    return row < chunkRows;
+  }
+
+  /** As {@link #read}, with each entry's levels. An entry without a value is null. */
+  void readEntries(int count, Vector out, int[] definitionLevels, int[] repetitionLevels) {
+    leftInPage -= count;
+    row += count;
+    if (definitions != null) {
+      definitions.read(definitionLevels, count);
+    }
+    if (repetitions != null) {
+      repetitions.read(repetitionLevels, count);
+    }
+    appendDefined(count, definitionLevels, out);
+  }
+
+  private void appendDefined(int count, int[] levels, Vector out) {
+    int defined = field.definition();
     for (int start = 0; start < count; ) {
       int stop = start;
-      while (stop < count && flags[stop] == 1) {
+      while (stop < count && levels[stop] == defined) {
         stop++;
       }
       if (stop > start) {
@@ -153,17 +190,20 @@ final class ColumnReader {
     } else if (rows <= unwanted) {
       row += rows;
     } else if (first != null) {
-      if (optional && first.getDefinition_level_encoding() != Encoding.RLE) {
-        throw new IOException("only RLE is supported for definition levels");
+      if ((field.definition() > 0 && first.getDefinition_level_encoding() != Encoding.RLE)
+          || (field.repetition() > 0 && first.getRepetition_level_encoding() != Encoding.RLE)) {
+        throw new IOException("only RLE is supported for levels");
       }
       ByteBuffer in = expand(codec, stored, 0, size);
-      startPage(rows, in, optional ? in.getInt() : 0, first.getEncoding());
+      repetitions = levels(in, field.repetition() > 0 ? in.getInt() : 0, field.repetition());
+      startPage(rows, in, field.definition() > 0 ? in.getInt() : 0, first.getEncoding());
     } else if (second != null) {
-      int repetitions = second.getRepetition_levels_byte_length();
+      int repeats = second.getRepetition_levels_byte_length();
       int levels = second.getDefinition_levels_byte_length();
       CompressionCodec used = second.isIs_compressed() ? codec : CompressionCodec.UNCOMPRESSED;
-      ByteBuffer in = expand(used, stored, repetitions + levels, size);
-      startPage(rows, in.position(repetitions), levels, second.getEncoding());
+      ByteBuffer in = expand(used, stored, repeats + levels, size);
+      repetitions = levels(in, repeats, field.repetition());
+      startPage(rows, in, levels, second.getEncoding());
     }
     return header.getCompressed_page_size();
   }
@@ -191,10 +231,15 @@ final class ColumnReader {
 
   private void startPage(int rows, ByteBuffer in, int levelBytes, Encoding encoding)
       throws IOException {
-    ByteBuffer levels = Bits.section(in, levelBytes);
-    definitions = optional ? new RunLengthDecoder(levels, 1) : null;
+    definitions = levels(in, levelBytes, field.definition());
     values = decoders.open(encoding, in, dictionary);
     leftInPage = rows;
+  }
+
+  private static @Nullable RunLengthDecoder levels(ByteBuffer in, int length, int highest) {
+    ByteBuffer section = Bits.section(in, length);
+    int width = Integer.SIZE - Integer.numberOfLeadingZeros(highest);
+    return highest == 0 ? null : new RunLengthDecoder(section, width);
   }
 
   private void readDictionary(ByteBuffer in, int entries) throws IOException {

@@ -100,7 +100,7 @@ final class Conversion {
     }
   }
 
-  /** Appends text, a wide decimal, a UUID or an INT96 timestamp. */
+  /** Appends text, a wide decimal, a UUID, a 16-bit float or an INT96 timestamp. */
   void appendBytes(byte[] bytes, int from, int to, Vector out) {
     if (stored.meaning() == Meaning.TEXT) {
       parser.append(bytes, from, to, out);
@@ -118,6 +118,8 @@ final class Conversion {
     switch (stored.meaning()) {
       case EXACT ->
           appendExact(new BigDecimal(new BigInteger(bytes, from, to - from), stored.scale()), out);
+      case FLOATING ->
+          appendFloating(Float.float16ToFloat(in.order(ByteOrder.LITTLE_ENDIAN).getShort()), out);
       case UUID -> out.appendString(new UUID(in.getLong(), in.getLong()).toString());
       case TIMESTAMP -> {
         long nanos = in.order(ByteOrder.LITTLE_ENDIAN).getLong();

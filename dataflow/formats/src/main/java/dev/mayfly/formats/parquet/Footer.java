@@ -11,6 +11,8 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -23,8 +25,30 @@ record Footer(List<Field> fields, List<RowGroup> rowGroups) {
   private static final int TRAILER = 8;
   private static final int LARGEST = 64 << 20;
 
-  /** A top-level field, and the index of its first column chunk in each row group. */
-  record Field(SchemaElement element, int chunk) {}
+  /**
+   * A node of the schema.
+   *
+   * @param chunk the index of its first column chunk in each row group
+   * @param definition how many nodes down to this one may be absent
+   * @param repetition how many of those may repeat
+   */
+  record Field(
+      SchemaElement element, int chunk, int definition, int repetition, List<Field> children) {
+    boolean isRepeated() {
+      return element.getRepetition_type() == FieldRepetitionType.REPEATED;
+    }
+
+    boolean isList() {
+      return element.getConverted_type() == ConvertedType.LIST
+          || (element.isSetLogicalType() && element.getLogicalType().isSetLIST());
+    }
+
+    boolean isMap() {
+      return element.getConverted_type() == ConvertedType.MAP
+          || element.getConverted_type() == ConvertedType.MAP_KEY_VALUE
+          || (element.isSetLogicalType() && element.getLogicalType().isSetMAP());
+    }
+  }
 
   static Footer read(InputFile file, Chunks chunks) throws IOException {
     long size = file.size();
@@ -42,25 +66,43 @@ record Footer(List<Field> fields, List<RowGroup> rowGroups) {
     FileMetaData metadata =
         Util.readFileMetaData(
             new ByteArrayInputStream(tail, tail.length - TRAILER - length, length));
-    return new Footer(fields(metadata.getSchema().iterator()), metadata.getRow_groups());
+    Tree tree = new Tree(metadata.getSchema().iterator());
+    return new Footer(tree.children(tree.schema.next(), 0, 0, 0), metadata.getRow_groups());
   }
 
-  // The schema is a tree in depth-first order, and only its leaves have column chunks.
-  private static List<Field> fields(Iterator<SchemaElement> schema) {
-    List<Field> fields = new ArrayList<>();
-    int leaves = 0;
-    long descendants = 0;
-    schema.next();
-    while (schema.hasNext()) {
-      SchemaElement element = schema.next();
-      if (descendants == 0) {
-        fields.add(new Field(element, leaves));
-      } else {
-        descendants--;
-      }
-      descendants += element.getNum_children();
-      leaves += element.getNum_children() == 0 && element.isSetType() ? 1 : 0;
+  /** The schema is a tree in depth-first order, and only its leaves have column chunks. */
+  private static final class Tree {
+    private static final int DEEPEST = 100;
+
+    final Iterator<SchemaElement> schema;
+    private int leaves;
+
+    Tree(Iterator<SchemaElement> schema) {
+      this.schema = schema;
     }
-    return fields;
+
+    List<Field> children(SchemaElement parent, int definition, int repetition, int depth)
+        throws IOException {
+      if (depth > DEEPEST) {
+        throw new IOException("its schema is over " + DEEPEST + " levels deep");
+      }
+      List<Field> children = new ArrayList<>();
+      while (children.size() < parent.getNum_children()) {
+        SchemaElement element = schema.next();
+        FieldRepetitionType kind = element.getRepetition_type();
+        int defined = definition + (kind == FieldRepetitionType.REQUIRED ? 0 : 1);
+        int repeated = repetition + (kind == FieldRepetitionType.REPEATED ? 1 : 0);
+        int chunk = leaves;
+        leaves += element.getNum_children() == 0 && element.isSetType() ? 1 : 0;
+        children.add(
+            new Field(
+                element,
+                chunk,
+                defined,
+                repeated,
+                children(element, defined, repeated, depth + 1)));
+      }
+      return children;
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema.Column;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.TableFormat;
@@ -43,7 +44,10 @@ public final class ParquetReader implements RowReader {
   private final List<Group> groups = new ArrayList<>();
 
   /** Null for a column that the file lacks. */
-  private final List<@Nullable ColumnReader> columns = new ArrayList<>();
+  private final List<@Nullable FieldReader> columns = new ArrayList<>();
+
+  /** The stored columns that those read. */
+  private final List<ColumnReader> leaves = new ArrayList<>();
 
   private final Chunks chunks;
 
@@ -123,7 +127,9 @@ public final class ParquetReader implements RowReader {
     for (int index = 0; index < found.length; index++) {
       Column column = format.declared().columns().get(format.needed()[index]);
       boolean missing = found[index] == ColumnNames.MISSING;
-      columns.add(missing ? null : reader(footer.fields().get(found[index]), column));
+      FieldReader reader = missing ? null : reader(footer.fields().get(found[index]), column);
+      columns.add(reader);
+      leaves.addAll(reader == null ? List.of() : reader.leaves());
     }
     long offset = 0;
     long row = 0;
@@ -145,10 +151,8 @@ public final class ParquetReader implements RowReader {
     List<List<Range>> located = new ArrayList<>();
     for (Group each : groups) {
       located.add(new ArrayList<>());
-      for (ColumnReader column : columns) {
-        if (column != null) {
-          located.getLast().add(column.locate(each.stored()));
-        }
+      for (ColumnReader leaf : leaves) {
+        located.getLast().add(leaf.locate(each.stored()));
       }
     }
     return located;
@@ -162,11 +166,28 @@ public final class ParquetReader implements RowReader {
     return size;
   }
 
-  private ColumnReader reader(Field field, Column column) {
+  private FieldReader reader(Field field, Column column) {
+    if (field.children().isEmpty() && !field.isRepeated()) {
+      return leafReader(field, column);
+    }
+    if (!column.type().equals(Type.VARCHAR)) {
+      throw error(
+          "column %s is nested. Declare it VARCHAR, to read it as JSON.".formatted(column.name()));
+    }
+    return new NestedReader(
+        field,
+        format.jsonPaths().getOrDefault(column.name(), List.of()),
+        leaf -> {
+          String name = column.name() + "." + leaf.element().getName();
+          return leafReader(leaf, new Column(name, StoredType.of(leaf.element()).widest()));
+        });
+  }
+
+  private ColumnReader leafReader(Field field, Column column) {
     StoredType stored = StoredType.of(field.element());
     if (stored.meaning() == Meaning.UNSUPPORTED) {
       throw error(
-          "column %s is nested or has a type that can't be read, such as a list or a time of day. Leave it out of the query."
+          "column %s has a type that can't be read, such as a time of day. Leave it out of the query."
               .formatted(column.name()));
     }
     if (!stored.canBeReadAs(column.type())) {
@@ -182,9 +203,12 @@ public final class ParquetReader implements RowReader {
     Group next = groups.get(index);
     Iterator<InputStream> bytes = streams.get(index).iterator();
     cursor = Math.max(cursor, next.firstRow());
-    for (ColumnReader column : columns) {
+    for (ColumnReader leaf : leaves) {
+      leaf.start(next.stored(), bytes.next());
+    }
+    for (FieldReader column : columns) {
       if (column != null) {
-        column.start(next.stored(), bytes.next());
+        column.startGroup();
       }
     }
     return next;
@@ -192,7 +216,7 @@ public final class ParquetReader implements RowReader {
 
   private void readRows(Group current, Batch batch, int maxRows) throws IOException {
     int count = (int) Math.min(maxRows, current.endRow() - cursor);
-    for (ColumnReader column : columns) {
+    for (FieldReader column : columns) {
       if (column != null) {
         if (!column.skipTo(cursor - current.firstRow())) {
           return;
@@ -202,7 +226,7 @@ public final class ParquetReader implements RowReader {
     }
     batchStart = cursor;
     for (int index = 0; index < columns.size(); index++) {
-      ColumnReader column = columns.get(index);
+      FieldReader column = columns.get(index);
       Vector vector = batch.column(index);
       try {
         if (column != null) {
@@ -245,10 +269,8 @@ public final class ParquetReader implements RowReader {
 
   @Override
   public void close() throws IOException {
-    for (ColumnReader column : columns) {
-      if (column != null) {
-        column.close();
-      }
+    for (ColumnReader leaf : leaves) {
+      leaf.close();
     }
   }
 }

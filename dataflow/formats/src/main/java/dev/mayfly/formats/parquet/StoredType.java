@@ -1,7 +1,6 @@
 package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Type;
-import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimeUnit;
@@ -37,7 +36,7 @@ record StoredType(Meaning meaning, int scale) {
   }
 
   static StoredType of(SchemaElement element) {
-    if (!element.isSetType() || element.getRepetition_type() == FieldRepetitionType.REPEATED) {
+    if (!element.isSetType()) {
       return new StoredType(Meaning.UNSUPPORTED);
     }
     if (element.isSetLogicalType()) {
@@ -78,8 +77,21 @@ record StoredType(Meaning meaning, int scale) {
         yield new StoredType(
             Meaning.TIMESTAMP, unit.isSetMILLIS() ? 3 : unit.isSetMICROS() ? 6 : 9);
       }
+      case FLOAT16 -> new StoredType(Meaning.FLOATING);
       case UNKNOWN -> new StoredType(Meaning.ALWAYS_NULL);
       case null, default -> new StoredType(Meaning.UNSUPPORTED);
+    };
+  }
+
+  /** A type that holds every value. */
+  Type widest() {
+    return switch (meaning) {
+      case BOOLEAN -> Type.BOOLEAN;
+      case EXACT, UNSIGNED -> Type.decimal(Type.MAX_PRECISION, scale);
+      case FLOATING -> Type.DOUBLE;
+      case DATE -> Type.DATE;
+      case TIMESTAMP -> Type.TIMESTAMP;
+      case TEXT, UUID, ALWAYS_NULL, UNSUPPORTED -> Type.VARCHAR;
     };
   }
 

@@ -7,6 +7,7 @@ import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Slice;
+import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectStore;
@@ -88,7 +89,9 @@ final class Reads {
     activity.awaits(range.key());
     try {
       stream =
-          new Stream(range, store.read(range.key(), range.offset(), range.length(), range.etag()));
+          new Stream(
+              range,
+              BucketKey.read(store, range.key(), range.offset(), range.length(), range.etag()));
     } catch (IOException e) {
       throw blame(range, e);
     } finally {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.manifest.Manifest;
+import dev.mayfly.storage.S3Store;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
@@ -37,12 +38,36 @@ class InputsTest {
     }
   }
 
+  @Test
+  void logsAreReadInTheBucketWhereTheyLand() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      S3Store landing = (S3Store) cluster.store().bucket("landing");
+      landing.ensureBucket();
+      landing.put("clicks/dt=2027-01-04/a", "{\"p\":{\"n\":5}}{\"p\":{\"n\":6}}".getBytes(UTF_8));
+      landing.put("clicks/dt=2027-01-05/a", "{\"p\":{\"n\":70}}".getBytes(UTF_8));
+      String query =
+          """
+          CREATE EXTERNAL TABLE t (dt DATE, p VARCHAR) LOCATION 's3://%s/clicks' OPTIONS (format 'jsonl');
+          SELECT sum(CAST(json_extract(p, '$.n') AS INT)) AS n FROM t WHERE dt < '2027-01-05'\
+          """;
+
+      run(cluster, query.formatted("absent")).assertFailedWith("absent", "NoSuchBucket");
+      run(cluster, query.formatted("landing")).assertSucceeded();
+
+      assertThat(cluster.lines("out")).containsExactly("n", "11");
+    }
+  }
+
   private Command sql(TestCluster cluster, int allowed, String select)
       throws IOException, InterruptedException {
     String table =
         "CREATE EXTERNAL TABLE t (id INT, rare INT, never INT) LOCATION 'in' OPTIONS (max_bad_records %d);"
             .formatted(allowed);
-    Path query = Files.writeString(folder.resolve("query.sql"), table + select);
+    return run(cluster, table + select);
+  }
+
+  private Command run(TestCluster cluster, String script) throws IOException, InterruptedException {
+    Path query = Files.writeString(folder.resolve("query.sql"), script);
     return Command.run(cluster.folder(), "sql", query, "--output", "out");
   }
 }

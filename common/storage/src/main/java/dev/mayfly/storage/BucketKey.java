@@ -1,0 +1,36 @@
+package dev.mayfly.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/** A name of the form {@code s3://BUCKET/KEY}, for input that lies in another bucket. */
+public record BucketKey(String bucket, String key) {
+  private static final String SCHEME = "s3://";
+
+  /** Returns null for a plain key. */
+  public static @Nullable BucketKey parse(String name) {
+    if (!name.startsWith(SCHEME)) {
+      return null;
+    }
+    int slash = name.indexOf('/', SCHEME.length());
+    return slash < 0
+        ? new BucketKey(name.substring(SCHEME.length()), "")
+        : new BucketKey(name.substring(SCHEME.length(), slash), name.substring(slash + 1));
+  }
+
+  /** As {@link ObjectStore#read}, for such a name or for a key in the store's own bucket. */
+  public static InputStream read(
+      ObjectStore store, String name, long offset, long length, @Nullable String etag)
+      throws IOException {
+    BucketKey other = parse(name);
+    return other == null
+        ? store.read(name, offset, length, etag)
+        : store.bucket(other.bucket()).read(other.key(), offset, length, etag);
+  }
+
+  @Override
+  public String toString() {
+    return SCHEME + bucket + "/" + key;
+  }
+}

@@ -1,0 +1,22 @@
+package dev.mayfly.formats.parquet;
+
+import dev.mayfly.api.data.Vector;
+import java.io.IOException;
+import java.util.List;
+
+/** Reads one top-level field of one row group after another. */
+interface FieldReader {
+  /** The stored columns that it reads, which the caller starts on each group. */
+  List<ColumnReader> leaves();
+
+  /** Follows the start of its leaves on a group. */
+  default void startGroup() {}
+
+  /** Takes a bounded step towards a row of the group, and returns true once it is there. */
+  boolean skipTo(long row) throws IOException;
+
+  /** Returns how many rows the next {@link #read} may take, which is at least one. */
+  int available() throws IOException;
+
+  void read(int count, Vector out) throws IOException;
+}

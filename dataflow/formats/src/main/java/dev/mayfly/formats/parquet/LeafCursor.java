@@ -1,0 +1,88 @@
+package dev.mayfly.formats.parquet;
+
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.json.JsonValues;
+import dev.mayfly.formats.value.TextBuffer;
+import java.io.IOException;
+
+/** Goes through one leaf of a nested field, an entry at a time. An entry is a value or a gap. */
+final class LeafCursor {
+  private static final int BLOCK = 1024;
+  private static final int SKIP_STEP_ENTRIES = 4 << 20;
+
+  private final ColumnReader column;
+  private final Vector values;
+  private final int[] definitions = new int[BLOCK];
+  private final int[] repetitions = new int[BLOCK];
+  private int next;
+
+  /** How many of the group's rows have an entry that was passed. */
+  private long rowsBegun;
+
+  LeafCursor(ColumnReader column) {
+    this.column = column;
+    this.values = new Vector(column.type());
+  }
+
+  ColumnReader column() {
+    return column;
+  }
+
+  void startGroup() {
+    values.clear();
+    next = 0;
+    rowsBegun = 0;
+  }
+
+  /** The next entry's definition level. */
+  int definition() throws IOException {
+    require();
+    return definitions[next];
+  }
+
+  /** The next entry's repetition level, which is zero at the start of a row and at the end. */
+  int repetition() throws IOException {
+    return buffer() ? repetitions[next] : 0;
+  }
+
+  void pass() throws IOException {
+    require();
+    rowsBegun += repetitions[next++] == 0 ? 1 : 0;
+  }
+
+  void write(TextBuffer text, boolean asKey) throws IOException {
+    require();
+    if (asKey && !values.isNull(next)) {
+      JsonValues.writeString(values, next, text);
+    } else {
+      JsonValues.write(values, next, text);
+    }
+    pass();
+  }
+
+  /** Takes a bounded step towards a row of the group, and returns true once it is there. */
+  boolean skipTo(long row) throws IOException {
+    for (int left = SKIP_STEP_ENTRIES; rowsBegun < row || repetition() > 0; left--) {
+      if (left == 0) {
+        return false;
+      }
+      pass();
+    }
+    return true;
+  }
+
+  private void require() throws IOException {
+    if (!buffer()) {
+      throw new IOException("a nested column ends before its last row");
+    }
+  }
+
+  private boolean buffer() throws IOException {
+    if (next == values.size() && column.hasEntries()) {
+      values.clear();
+      next = 0;
+      column.readEntries(Math.min(BLOCK, column.available()), values, definitions, repetitions);
+    }
+    return next < values.size();
+  }
+}

@@ -1,0 +1,233 @@
+package dev.mayfly.formats.parquet;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.json.JsonPath;
+import dev.mayfly.formats.json.JsonValues;
+import dev.mayfly.formats.parquet.Footer.Field;
+import dev.mayfly.formats.value.BadValueException;
+import dev.mayfly.formats.value.TextBuffer;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a struct, a list or a map as JSON text. Parquet stores each leaf of such a field as a
+ * column of its own, with two levels for each value: how much of its path is defined, and at which
+ * list it starts a new element. Only the leaves that the job's JSON paths can reach are read.
+ */
+final class NestedReader implements FieldReader {
+  private static final List<JsonPath> EVERYTHING = List.of(new JsonPath(List.of()));
+
+  /** Writes the next value of part of the field, and moves its leaves past that. */
+  private interface Part {
+    void write() throws IOException;
+  }
+
+  private final Function<Field, ColumnReader> readers;
+  private final List<LeafCursor> leaves = new ArrayList<>();
+  private final LastValue target = new LastValue();
+  private final TextBuffer text = new TextBuffer(target);
+  private final Part root;
+  private int rowsAtOnce = 16;
+
+  /** With no paths, it reads the whole field. */
+  NestedReader(Field field, List<JsonPath> paths, Function<Field, ColumnReader> readers) {
+    this.readers = readers;
+    this.root = member(field, paths.isEmpty() ? EVERYTHING : paths);
+  }
+
+  private Part member(Field field, List<JsonPath> paths) {
+    if (field.isRepeated()) {
+      return repeated(field, '[', ']', () -> content(field, inside(paths, null)));
+    }
+    int from = leaves.size();
+    Part content = content(field, paths);
+    if (field.children().isEmpty()) {
+      return content;
+    }
+    LeafCursor[] own = leavesFrom(from);
+    return () -> {
+      if (own[0].definition() >= field.definition()) {
+        content.write();
+      } else {
+        JsonValues.writeNull(text);
+        pass(own);
+      }
+    };
+  }
+
+  /** A field's value, given that it has one. */
+  private Part content(Field field, List<JsonPath> paths) {
+    if (field.children().isEmpty()) {
+      LeafCursor leaf = leaf(field);
+      return () -> leaf.write(text, false);
+    }
+    Field inner = field.children().getFirst();
+    boolean wraps = field.children().size() == 1 && inner.isRepeated();
+    if (wraps && field.isMap() && inner.children().size() == 2) {
+      return repeated(inner, '{', '}', () -> entry(inner, inside(paths, null)));
+    }
+    if (wraps && field.isList()) {
+      // Old writers leave out the level between a list and its elements.
+      String name = inner.element().getName();
+      boolean bare =
+          inner.children().size() != 1 || name.equals("array") || name.endsWith("_tuple");
+      List<JsonPath> rest = inside(paths, null);
+      return repeated(
+          inner,
+          '[',
+          ']',
+          () -> bare ? content(inner, rest) : member(inner.children().getFirst(), rest));
+    }
+    return struct(field, paths);
+  }
+
+  private Part struct(Field field, List<JsonPath> paths) {
+    List<byte[]> keys = new ArrayList<>();
+    List<Part> parts = new ArrayList<>();
+    for (Field child : field.children()) {
+      List<JsonPath> rest = inside(paths, child.element().getName());
+      // One leaf is needed in any case, to tell a null from an object.
+      if (!rest.isEmpty() || (parts.isEmpty() && child == field.children().getLast())) {
+        keys.add(JsonValues.key(child.element().getName()));
+        parts.add(member(child, rest));
+      }
+    }
+    return () -> {
+      for (int index = 0; index < parts.size(); index++) {
+        text.append(index == 0 ? '{' : ',');
+        text.append(keys.get(index));
+        parts.get(index).write();
+      }
+      text.append('}');
+    };
+  }
+
+  private Part entry(Field pair, List<JsonPath> paths) {
+    if (!pair.children().getFirst().children().isEmpty()) {
+      throw new IllegalArgumentException("the keys of a map are nested");
+    }
+    LeafCursor key = leaf(pair.children().getFirst());
+    Part value = member(pair.children().getLast(), paths);
+    return () -> {
+      key.write(text, true);
+      text.append(':');
+      value.write();
+    };
+  }
+
+  private Part repeated(Field field, char open, char close, Supplier<Part> planned) {
+    int from = leaves.size();
+    Part element = planned.get();
+    LeafCursor[] own = leavesFrom(from);
+    return () -> {
+      text.append(open);
+      if (own[0].definition() < field.definition()) {
+        pass(own);
+      } else {
+        element.write();
+        while (own[0].repetition() == field.repetition()) {
+          text.append(',');
+          element.write();
+        }
+      }
+      text.append(close);
+    };
+  }
+
+  /** What is left of the paths that go into a key, or with no key, into any element. */
+  private static List<JsonPath> inside(List<JsonPath> paths, @Nullable String key) {
+    return paths.stream()
+        .filter(
+            path ->
+                path.steps().isEmpty() || key == null || key.equals(path.steps().getFirst().key()))
+        .map(path -> path.steps().isEmpty() ? path : path.rest())
+        .toList();
+  }
+
+  private LeafCursor leaf(Field field) {
+    leaves.add(new LeafCursor(readers.apply(field)));
+    return leaves.getLast();
+  }
+
+  private LeafCursor[] leavesFrom(int from) {
+    return leaves.subList(from, leaves.size()).toArray(LeafCursor[]::new);
+  }
+
+  private static void pass(LeafCursor[] own) throws IOException {
+    for (LeafCursor leaf : own) {
+      leaf.pass();
+    }
+  }
+
+  @Override
+  public List<ColumnReader> leaves() {
+    return leaves.stream().map(LeafCursor::column).toList();
+  }
+
+  @Override
+  public void startGroup() {
+    leaves.forEach(LeafCursor::startGroup);
+  }
+
+  @Override
+  public boolean skipTo(long row) throws IOException {
+    boolean there = true;
+    for (LeafCursor leaf : leaves) {
+      there = there && leaf.skipTo(row);
+    }
+    return there;
+  }
+
+  @Override
+  public int available() {
+    return rowsAtOnce;
+  }
+
+  @Override
+  public void read(int count, Vector out) throws IOException {
+    target.vector = out;
+    for (int row = 0; row < count; row++) {
+      out.appendEmpty(1);
+      try {
+        root.write();
+      } catch (BadValueException e) {
+        // A leaf decodes a block ahead, so this is only the earliest row that can be at fault.
+        out.resize(row);
+        throw e;
+      }
+      text.drain();
+      int start = out.offsets()[out.size() - 1];
+      if (out.bytes()[start] == 'n') {
+        out.resize(out.size() - 1);
+        out.appendNull();
+      }
+    }
+    rowsAtOnce = Batch.rowsThatFit(out.usedBytes(), count);
+  }
+
+  /** Adds what is written to the last value of a vector. */
+  private static final class LastValue extends OutputStream {
+    private @Nullable Vector vector;
+
+    @Override
+    public void write(int b) {
+      write(new byte[] {(byte) b}, 0, 1);
+    }
+
+    @Override
+    public void write(byte[] bytes, int from, int length) {
+      Vector out = Objects.requireNonNull(vector);
+      int end = out.offsets()[out.size()];
+      out.reserveBytes(Math.addExact(end, length));
+      System.arraycopy(bytes, from, out.bytes(), end, length);
+      out.offsets()[out.size()] = end + length;
+    }
+  }
+}
