@@ -64,6 +64,7 @@ class MisleadingFilesTest {
       MemoryTable table = new MemoryTable("a INTEGER").with("a.csv", "a\n1\n\n2\n\n");
       assertRefused(table.dripping(drip), "line 5", "empty_rows");
     }
+    assertRefused(new MemoryTable("a INTEGER").with("a.csv", "a\n1\n  \n2\n"), "empty_rows");
   }
 
   @ParameterizedTest

@@ -259,7 +259,7 @@ public final class StoreCatalog implements Catalog {
   private String hint(String name) throws IOException {
     return files(name).isEmpty()
         ? "; a location is s3://BUCKET/KEY, or a key in the cluster's bucket, where 'mayfly put'"
-              + " stores local files"
+            + " stores local files"
         : "; for the names that start so, write '" + name + "*'";
   }
 

@@ -147,8 +147,8 @@ public final class CsvReader extends TextReader {
     }
     if (count == 1 && window.isBlank(start, cuts[at + 1])) {
       // In a file of one column, a blank line is how a null is written.
-      boolean last = window.position() == window.limit();
-      return width == 1 && !options.skipBlankLines() && (!last || isEmptyRowData(start));
+      boolean usual = cuts[at + 1] == start && window.position() < window.limit();
+      return width == 1 && !options.skipBlankLines() && (usual || isEmptyRowData(start));
     }
     if (count != width && !mayLackLastFields(count)) {
       return rejectEachLine(start, wrongWidth(start, count));
@@ -200,10 +200,10 @@ public final class CsvReader extends TextReader {
         ColumnNames.quote(window.line(start))
             + (same
                 ? " seems to be a header. Set the table option repeated_headers = 'skip' to leave"
-                      + " such lines out, or 'data' to read them."
+                    + " such lines out, or 'data' to read them."
                 : " seems to be a header with other columns, or in another order. Store its rows as"
-                      + " a file of their own, or if it is a row, set the table option"
-                      + " repeated_headers = 'data'."));
+                    + " a file of their own, or if it is a row, set the table option"
+                    + " repeated_headers = 'data'."));
   }
 
   private void refuseStrayQuotes(int start, int at, int count) {

@@ -89,7 +89,8 @@ final class FalseRows {
       }
     }
     if (seen.isEmpty()) {
-      return empty == count && count > 1 ? Kind.EMPTY : Kind.ROW;
+      // In a file of one column, two quotes are an empty string.
+      return empty == count && (count > 1 || bytes[cuts[at] + 1] != quote) ? Kind.EMPTY : Kind.ROW;
     }
     if (inPlace == names.size()) {
       return Kind.SAME_HEADER;

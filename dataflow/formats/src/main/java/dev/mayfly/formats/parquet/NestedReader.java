@@ -94,7 +94,7 @@ final class NestedReader implements FieldReader {
     for (Field child : field.children()) {
       List<JsonPath> rest = inside(paths, child.element().getName());
       // One leaf is needed in any case, to tell a null from an object.
-      if (!rest.isEmpty() || (parts.isEmpty() && child == field.children().getLast())) {
+      if (!rest.isEmpty() || (parts.isEmpty() && child.equals(field.children().getLast()))) {
         keys.add(JsonValues.key(child.element().getName()));
         parts.add(member(child, rest));
       }
