@@ -1,0 +1,52 @@
+# The log and the bucket vouch for each other
+
+## Problem
+
+The vote floor repairs one member's old disk from the other two. Nothing noticed when the whole log
+or the whole bucket went back. Scheduler folders that were copied mid-job and restored after the job
+had succeeded ran it again, failed it on its own manifest, and swept the published files. An old
+bucket gave a sum of 14 for 1,014. Two clusters on one bucket both published version 1 of a path.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| One object that holds the log's index, overwritten | A late write or a deposed leader puts an older number back, which looks just like an old bucket. Stores differ on conditional writes |
+| Compare each job's manifest with the log | A request for each remembered job, and blind to an old bucket that only lacks inputs. A prune looks like a loss |
+| A marker for every log entry | A write for each batch of commits, for work that can simply be done again |
+| **Numbered markers with a nonce, each intended before it is written and confirmed afterwards** | Chosen. Every key is written once, so a late write changes nothing, and a crash at any step leaves a state that both sides can explain |
+
+A marker costs two log records, one write and one listing, and all who are waiting share it. One is
+written before a success is reported and before a sweep deletes, and one follows a submit, a cancel
+and a `put`. The cost does not depend on the number of tasks.
+
+## Details that matter
+
+- **The listing comes between the write and the confirmation.** With the listing first, a bucket
+  that went back just before the write would get the new marker, and the evidence would be gone.
+- **A suspicious listing is judged only after a record has gone through the log.** A deposed leader
+  sees its successor's markers and has no intent for them. It cannot log, so it never raises the
+  alarm. The mutation `hasty_alarm` takes this out, and the simulator reports it.
+- **A loss is not logged.** It is what the last listing showed, so putting the right disk back ends
+  it with no command. It cannot heal falsely, since no marker is written while it lasts.
+- **The nonce identifies a history, and the cluster's id only words the message.** So the id can be
+  derived from the cluster's secret, which every member already has, and changing the secret does no
+  harm. A cluster from before markers needs no migration: its first leader finds none and writes one.
+- **Accepting a loss jumps 1,000 numbers ahead,** so a marker that the lost history or the previous
+  owner still has on its way lands below the floor.
+- **Markers alone do not protect published files.** A log can go back to a moment after the last
+  marker and before a manifest, and an operator can accept a loss. So every sweep also reads the
+  job's own manifest first, and a job whose manifest exists is logged as succeeded.
+- **Unfinished jobs fail when a loss is accepted.** In the lost history one may have been cancelled,
+  or lost its JAR, or have been sealed with files that are now gone.
+
+## What went wrong
+
+The first search for a job's own manifest could answer late, after the same leader had sealed the
+job and written the manifest, and then logged success with no marker. Two of 3,000 seeds found it.
+
+## Unreachable is not stale
+
+Status requests share one listing for 250 ms, and wait for it for at most 2 s. Making them wait for
+storage would hide a job's reason for waiting exactly when storage is that reason. `get` and `put`
+go on with a note if no scheduler answers, since published data must stay readable without one.
