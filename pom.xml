@@ -12,6 +12,13 @@
   <name>Mayfly</name>
   <description>A batch dataflow engine whose tasks run on short-lived function workers.</description>
 
+  <licenses>
+    <license>
+      <name>Apache-2.0</name>
+      <url>https://www.apache.org/licenses/LICENSE-2.0.txt</url>
+    </license>
+  </licenses>
+
   <modules>
     <module>api</module>
     <module>examples</module>

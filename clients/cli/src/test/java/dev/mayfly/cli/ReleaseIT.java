@@ -18,6 +18,12 @@ class ReleaseIT {
     new Shell(Path.of("tar"), folder).ok("xzf", archive);
     var release = new Installation(folder.resolve("mayfly-" + Installation.VERSION));
     assertThat(release.home().resolve("maven/dev/mayfly/mayfly-testkit")).isNotEmptyDirectory();
+    assertThat(release.home().resolve("LICENSE")).content().contains("Apache License");
+    String kit = "mayfly-testkit/%s/mayfly-testkit-%<s.pom".formatted(Installation.VERSION);
+    assertThat(release.home().resolve("maven/dev/mayfly/" + kit))
+        .content()
+        .contains("mayfly-parent")
+        .doesNotContain("relativePath");
     assertThat(release.jar("benchmarks")).startsWith(release.home());
 
     Path link = Files.createSymbolicLink(folder.resolve("link"), release.home().resolve("mayfly"));

@@ -51,8 +51,8 @@ class ScriptTest {
     Path script = Installation.find().home().resolve("mayfly");
     Files.copy(script, home.resolve("mayfly"), StandardCopyOption.COPY_ATTRIBUTES);
     program("scripts/java-home", "echo '" + home + "'");
+    program("scripts/maven", "true");
     program("bin/java", "true");
-    program("bin/mvn", "true");
     List<String> modules = List.of("cli", "scheduler", "examples");
     Files.write(
         home.resolve("pom.xml"), modules.stream().map("  <module>%s</module>"::formatted).toList());

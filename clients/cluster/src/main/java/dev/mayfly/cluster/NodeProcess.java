@@ -3,6 +3,7 @@ package dev.mayfly.cluster;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.client.files.PrivateFiles;
+import dev.mayfly.http.LogRotation;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -53,6 +54,7 @@ record NodeProcess(String name, Path data, Path pidFile, Path log) {
     endOffspring();
     Files.createDirectories(data);
     Files.createDirectories(log.resolveSibling(""));
+    LogRotation.rotateIfFull(log);
     long logOffset = Files.exists(log) ? Files.size(log) : 0;
     List<String> detached = new ArrayList<>(command);
     detached.addFirst(Tools.onPath("setsid").map(Path::toString).orElse("nohup"));
@@ -63,6 +65,7 @@ record NodeProcess(String name, Path data, Path pidFile, Path log) {
             .redirectOutput(Redirect.appendTo(log.toFile()));
     builder.environment().keySet().removeIf(variable -> variable.matches("(MAYFLY|AWS|MINIO)_.*"));
     builder.environment().putAll(environment);
+    builder.environment().put(LogRotation.VARIABLE, log.toString());
     Process process = builder.start();
     try {
       Optional<ProcessIdentity> identity = ProcessIdentity.of(process.pid());
@@ -119,7 +122,8 @@ record NodeProcess(String name, Path data, Path pidFile, Path log) {
 
   private static List<String> printed(Path log, long offset) throws IOException {
     try (InputStream in = Files.newInputStream(log)) {
-      in.skipNBytes(offset);
+      // A shorter log has been rotated since.
+      in.skipNBytes(offset <= Files.size(log) ? offset : 0);
       return new String(in.readNBytes(LOG_READ_BYTES), UTF_8).lines().toList();
     }
   }

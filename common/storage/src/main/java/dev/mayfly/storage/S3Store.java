@@ -41,7 +41,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
       transport.call(listing("").parameter("max-keys", "1"));
       return;
     } catch (S3Exception e) {
-      if (!e.is("NoSuchBucket")) {
+      if (!lacksBucket(e)) {
         throw e;
       }
     }
@@ -56,6 +56,11 @@ public final class S3Store implements ObjectStore, AutoCloseable {
         throw e;
       }
     }
+  }
+
+  /** Whether a failure is the store's answer that it has no such bucket. */
+  public static boolean lacksBucket(IOException failure) {
+    return failure instanceof S3Exception answer && answer.is("NoSuchBucket");
   }
 
   /** The requests sent since this store was made. */

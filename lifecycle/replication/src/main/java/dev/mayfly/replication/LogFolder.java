@@ -51,6 +51,10 @@ final class LogFolder implements AutoCloseable {
     return settings.dir().resolve("ratis");
   }
 
+  static boolean isOpenSegment(Path file) {
+    return file.getFileName().toString().startsWith("log_inprogress_");
+  }
+
   private void checkOwner() throws IOException {
     Path file = settings.dir().resolve("owner");
     List<String> names = settings.members().stream().map(Member::name).sorted().toList();
@@ -64,7 +68,7 @@ final class LogFolder implements AutoCloseable {
 
   private void recover() throws IOException {
     for (Path path : SyncedFiles.tree(ratisDir(settings))) {
-      if (path.getFileName().toString().startsWith("log_inprogress_")) {
+      if (isOpenSegment(path)) {
         cutTornTail(path);
       }
     }

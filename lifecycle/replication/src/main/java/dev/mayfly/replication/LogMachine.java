@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -58,6 +59,14 @@ final class LogMachine extends BaseStateMachine {
         ByteBuffer.allocate(Long.BYTES + entry.length).putLong(term).put(entry).array());
   }
 
+  /** What was appended, unless the entry is to be skipped. */
+  static Optional<byte[]> unwrap(LogEntryProto entry) {
+    ByteString data = entry.getStateMachineLogEntry().getLogData();
+    return data.substring(0, Long.BYTES).asReadOnlyByteBuffer().getLong() == entry.getTerm()
+        ? Optional.of(data.substring(Long.BYTES).toByteArray())
+        : Optional.empty();
+  }
+
   static boolean wasApplied(RaftClientReply reply) {
     return reply.isSuccess() && reply.getMessage().getContent().isEmpty();
   }
@@ -73,12 +82,10 @@ final class LogMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    ByteString data = entry.getStateMachineLogEntry().getLogData();
-    boolean current =
-        data.substring(0, Long.BYTES).asReadOnlyByteBuffer().getLong() == entry.getTerm();
-    if (current) {
+    Optional<byte[]> current = unwrap(entry);
+    if (current.isPresent()) {
       try {
-        delivery.apply(entry.getTerm(), entry.getIndex(), data.substring(Long.BYTES).toByteArray());
+        delivery.apply(entry.getTerm(), entry.getIndex(), current.get());
       } catch (IOException | RuntimeException e) {
         if (delivery.isStopped()) {
           return CompletableFuture.completedFuture(SKIPPED);
@@ -87,9 +94,9 @@ final class LogMachine extends BaseStateMachine {
       }
     }
     entriesSinceSnapshot.incrementAndGet();
-    bytesSinceSnapshot.addAndGet(data.size());
+    bytesSinceSnapshot.addAndGet(entry.getStateMachineLogEntry().getLogData().size());
     notifyTermIndexUpdated(entry.getTerm(), entry.getIndex());
-    return CompletableFuture.completedFuture(current ? Message.EMPTY : SKIPPED);
+    return CompletableFuture.completedFuture(current.isPresent() ? Message.EMPTY : SKIPPED);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * listener's bytes. Thread-safe.
  */
 final class SnapshotStore implements StateMachineStorage {
+  /** Ratis's name for the folder of snapshots. */
+  static final String FOLDER = "sm";
+
   private static final Pattern NAME = Pattern.compile("snapshot\\.(\\d+)_(\\d+)");
   private static final int MAGIC = 0x4d46534e;
   private static final int VERSION = 1;
@@ -67,16 +71,23 @@ final class SnapshotStore implements StateMachineStorage {
 
   private synchronized void scan() {
     for (String name : names()) {
-      Matcher parts = NAME.matcher(name);
       SingleFileSnapshotInfo best = latest;
-      if (parts.matches() && (best == null || Long.parseLong(parts.group(2)) > best.getIndex())) {
-        latest =
-            new SingleFileSnapshotInfo(
-                new FileInfo(folder().resolve(name), null),
-                Long.parseLong(parts.group(1)),
-                Long.parseLong(parts.group(2)));
-      }
+      describe(folder().resolve(name))
+          .filter(found -> best == null || found.getIndex() > best.getIndex())
+          .ifPresent(found -> latest = found);
     }
+  }
+
+  /** The place in the log that a file's name gives, if it is a snapshot's. */
+  static Optional<SingleFileSnapshotInfo> describe(Path file) {
+    Matcher parts = NAME.matcher(file.getFileName().toString());
+    return parts.matches()
+        ? Optional.of(
+            new SingleFileSnapshotInfo(
+                new FileInfo(file, null),
+                Long.parseLong(parts.group(1)),
+                Long.parseLong(parts.group(2))))
+        : Optional.empty();
   }
 
   void write(TermIndex at, byte[] state) throws IOException {

@@ -1,6 +1,7 @@
 package dev.mayfly.platform;
 
 import dev.mayfly.http.Durations;
+import dev.mayfly.http.LogRotation;
 import java.io.IOException;
 import java.time.Duration;
 import picocli.CommandLine;
@@ -24,6 +25,7 @@ public final class PlatformMain {
   private PlatformMain() {}
 
   public static void main(String[] arguments) {
+    LogRotation.start();
     CommandLine command =
         new CommandLine(new PlatformMain())
             // The worker's command line has @files that are meant for its JVM.

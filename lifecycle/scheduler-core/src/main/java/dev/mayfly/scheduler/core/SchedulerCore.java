@@ -32,6 +32,11 @@ public final class SchedulerCore {
   /** The {@code format_version} of the entries that this build writes. */
   public static final int LOG_FORMAT = 1;
 
+  /** Names the plans and checkpoint state of this build, which can run no others. */
+  public static final int PLAN_FORMAT = 2;
+
+  private static final int JOBS_NAMED = 5;
+
   private final Settings settings;
   private final String cluster;
   private final RandomGenerator random;
@@ -84,6 +89,24 @@ public final class SchedulerCore {
     if (leader != null) {
       leader.entryApplied();
     }
+  }
+
+  /** Why this build must not lead, if a job of another version has not ended. */
+  public Optional<String> upgradeProblem() {
+    List<String> jobs =
+        state.activeJobs().stream()
+            .filter(job -> job.planFormat() != PLAN_FORMAT)
+            .map(Job::id)
+            .toList();
+    if (jobs.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("this version cannot run jobs that another version of Mayfly accepted, and %s (%s)."
+                + " Start that version again, let its jobs end or cancel them, and then upgrade")
+            .formatted(
+                jobs.size() == 1 ? "one is unfinished" : jobs.size() + " are unfinished",
+                String.join(", ", jobs.subList(0, Math.min(JOBS_NAMED, jobs.size())))));
   }
 
   /** Starts to lead. Every entry of earlier terms must have been applied. */

@@ -105,6 +105,7 @@ final class Scheduler implements AutoCloseable {
   private void startParts(ObjectStore store, Consumer<Throwable> fatal) throws IOException {
     Users users = new Users(options.users);
     Files.createDirectories(options.dir);
+    Upgrade.check(options.dir, logSettings());
     LambdaInvoker invoker = own(new LambdaInvoker(platform(), settings, this::invocation));
     Outside outside = new Outside(invoker::invoke, own(new Chores(store))::start);
     AuditTrail audit = options.audit == null ? null : own(new AuditTrail(options.audit));

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.server;
 
+import dev.mayfly.http.LogRotation;
 import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StorageSettings;
 import java.io.IOException;
@@ -18,6 +19,7 @@ public final class SchedulerMain {
   private SchedulerMain() {}
 
   public static void main(String[] arguments) {
+    LogRotation.start();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
     SchedulerOptions options = new SchedulerOptions();
     CommandLine parser = options.parser();

@@ -26,7 +26,10 @@ class WebPageTest {
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
-    assumeTrue(Browser.find().isPresent(), "chromium is not on the PATH");
+    assumeTrue(
+        Browser.find().isPresent() || Boolean.getBoolean("mayfly.ci"),
+        "chromium must be on the PATH");
+    assertThat(Browser.find()).as("chromium must be on the PATH").isPresent();
     browser = new Browser(Browser.find().orElseThrow(), dir.resolve("profile"));
     rig = Rig.started(dir, 3, "--election-timeout=2s");
     leader = rig.leader();

@@ -1,5 +1,6 @@
 package dev.mayfly.storage.server;
 
+import dev.mayfly.http.LogRotation;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.Tls;
@@ -53,6 +54,7 @@ public final class StorageMain implements Callable<Integer> {
   boolean help;
 
   public static void main(String[] arguments) {
+    LogRotation.start();
     int status = new CommandLine(new StorageMain()).execute(arguments);
     if (status != 0) {
       System.exit(status);

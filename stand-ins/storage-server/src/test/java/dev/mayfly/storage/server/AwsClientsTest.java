@@ -2,7 +2,6 @@ package dev.mayfly.storage.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,7 +68,7 @@ class AwsClientsTest {
 
   @Test
   void theCommandLineWorks() throws Exception {
-    assumeTrue(Fixtures.program("aws").isPresent(), "aws is not installed");
+    Fixtures.require("aws");
     Path source = Files.write(folder.resolve("source"), Fixtures.random(9 << 20));
     try (var server = Fixtures.server(folder.resolve("data"), "{}")) {
       aws(server, "cp", source.toString(), "s3://bucket/in/a b");

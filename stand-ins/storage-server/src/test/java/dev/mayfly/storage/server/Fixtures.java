@@ -2,6 +2,7 @@ package dev.mayfly.storage.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectInfo;
@@ -64,6 +65,13 @@ final class Fixtures {
 
   static String jdkTool(String name) {
     return Path.of(System.getProperty("java.home"), "bin", name).toString();
+  }
+
+  /** Skips a test if a program is missing, except in CI, where the test fails. */
+  static void require(String name) throws IOException {
+    assumeTrue(
+        program(name).isPresent() || Boolean.getBoolean("mayfly.ci"), name + " must be installed");
+    assertThat(program(name)).as(name + " must be installed").isPresent();
   }
 
   /** Looks on the PATH, and then in the project's {@code .tools} folder. */

@@ -1,7 +1,6 @@
 package dev.mayfly.storage.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.S3Store;
@@ -30,7 +29,7 @@ final class Minio {
 
   /** Starts one node or four, and returns a client of their bucket. */
   S3Store startAll(int nodes) throws IOException {
-    assumeTrue(Fixtures.program("minio").isPresent(), "minio is not installed");
+    Fixtures.require("minio");
     while (endpoints.size() < nodes) {
       try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
         URI uri = URI.create("http://127.0.0.1:" + free.getLocalPort());

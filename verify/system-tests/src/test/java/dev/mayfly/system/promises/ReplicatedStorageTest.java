@@ -24,7 +24,10 @@ class ReplicatedStorageTest {
 
   @Test
   void aDiskIsEmptiedMidJobAndNothingIsComputedAgain() throws Exception {
-    assumeTrue(Minio.find(Installation.find()).isPresent(), "minio is not installed");
+    assumeTrue(
+        Minio.find(Installation.find()).isPresent() || Boolean.getBoolean("mayfly.ci"),
+        "minio must be installed");
+    assertThat(Minio.find(Installation.find())).as("minio must be installed").isPresent();
     Counting counting = Counting.of(folder, 4).withStoredState().holdingFrom(3);
     try (TestCluster cluster = TestCluster.start(folder, spec -> spec.storageNodes(4))) {
       RunningJob job = cluster.submit(counting);

@@ -14,6 +14,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.Outcome;
+import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Verdict;
 import java.util.HashMap;
@@ -54,6 +55,7 @@ final class Requests {
             .setAnalyst(request.caller().analyst())
             .setAdmin(request.caller().admin())
             .setKey(body.key())
+            .setPlanFormat(SchedulerCore.PLAN_FORMAT)
             .setRequestHash(body.requestHash())
             .setFirstTriedAtMs(body.firstTriedAt())
             .setOutput(body.output())

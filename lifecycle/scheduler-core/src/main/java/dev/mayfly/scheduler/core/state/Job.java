@@ -87,6 +87,10 @@ public final class Job {
     return Collections.unmodifiableList(stages);
   }
 
+  public int planFormat() {
+    return reservation.getPlanFormat();
+  }
+
   public long firstTriedAtMs() {
     return reservation.getFirstTriedAtMs();
   }

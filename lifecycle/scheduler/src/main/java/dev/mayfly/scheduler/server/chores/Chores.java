@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.S3Store;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -107,7 +108,15 @@ public final class Chores implements AutoCloseable {
   /** A store that is healing can leave an object out of a listing, so a miss is asked by name. */
   private List<String> markers(@Nullable MarkerKey expected) throws IOException {
     SortedSet<String> keys = new TreeSet<>();
-    store.list(MarkerKey.PREFIX).forEach(marker -> keys.add(marker.key()));
+    try {
+      store.list(MarkerKey.PREFIX).forEach(marker -> keys.add(marker.key()));
+    } catch (IOException e) {
+      // A store that comes back with an empty disk has no bucket at all.
+      if (expected != null && S3Store.lacksBucket(e)) {
+        return List.of();
+      }
+      throw e;
+    }
     if (expected != null && !keys.contains(expected.toString())) {
       store.head(expected.toString()).ifPresent(marker -> keys.add(marker.key()));
     }

@@ -8,6 +8,7 @@ import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.server.metrics.Metrics;
@@ -18,6 +19,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -56,6 +58,8 @@ public final class Driver implements AutoCloseable {
           Thread.ofPlatform().name("ticker").daemon().factory());
   private final AtomicBoolean tickQueued = new AtomicBoolean();
   private final AtomicLong lastRequest = new AtomicLong();
+  private final OperatorLog operatorLog = new OperatorLog();
+  private final List<String> startedJobs = new ArrayList<>();
   private final List<String> endedJobs = new ArrayList<>();
   private volatile @Nullable ReplicatedLog log;
   private @Nullable Reign reign;
@@ -215,6 +219,12 @@ public final class Driver implements AutoCloseable {
 
   void lead(long term) {
     follow();
+    // The check at the start misses a job that a member of another version has accepted since.
+    Optional<String> problem = core.upgradeProblem();
+    if (problem.isPresent()) {
+      feed.failed(problem.get());
+      return;
+    }
     reign = new Reign(term, new Proposals(), new Links(), new Waiters());
     core.lead(clock.instant());
   }
@@ -244,6 +254,7 @@ public final class Driver implements AutoCloseable {
     handle(new Event.Tick());
     if (reign != null && ticks++ % TICKS_PER_GAUGE_READING == 0) {
       metrics.showCluster(core.cluster());
+      operatorLog.loss(core.loss().orElse(null));
     }
   }
 
@@ -257,6 +268,9 @@ public final class Driver implements AutoCloseable {
       case Effect.Applied applied -> {
         if (audit != null) {
           audit.add(applied);
+        }
+        if (applied.record().hasSubmit() && applied.outcome() == Outcome.DONE) {
+          startedJobs.add(applied.record().getSubmit().getJob());
         }
       }
       case Effect.JobEnded(var job) -> endedJobs.add(job);
@@ -299,12 +313,17 @@ public final class Driver implements AutoCloseable {
         append(openLog, current);
       }
       current.links().flush();
+      startedJobs.forEach(job -> core.job(job).ifPresent(operatorLog::started));
       for (String job : endedJobs) {
-        if (current.waiters().isWatched(job)) {
-          core.job(job).ifPresent(current.waiters()::ended);
-        }
+        core.job(job)
+            .ifPresent(
+                status -> {
+                  current.waiters().ended(status);
+                  operatorLog.ended(status);
+                });
       }
     }
+    startedJobs.clear();
     endedJobs.clear();
   }
 

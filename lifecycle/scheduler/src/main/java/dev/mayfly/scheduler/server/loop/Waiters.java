@@ -52,10 +52,6 @@ final class Waiters {
     others.add(end);
   }
 
-  boolean isWatched(String job) {
-    return watchers.containsKey(job);
-  }
-
   void ended(JobStatus status) {
     List<CompletableFuture<JobStatus>> ends = watchers.remove(status.id());
     if (ends != null) {

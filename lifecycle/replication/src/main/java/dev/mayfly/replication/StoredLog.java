@@ -1,0 +1,68 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+
+/** Reads a member's folder without opening the log, and so without changing a byte of it. */
+public final class StoredLog {
+  private StoredLog() {}
+
+  /**
+   * Passes on the snapshot, if there is one, and then every later entry. The last entries may never
+   * have been committed.
+   */
+  public static void read(LogSettings settings, Consumer<byte[]> snapshot, Consumer<byte[]> entries)
+      throws IOException {
+    Path folder = LogFolder.ratisDir(settings);
+    List<Path> files = Files.exists(folder) ? SyncedFiles.tree(folder) : List.of();
+    SingleFileSnapshotInfo latest =
+        files.stream()
+            .filter(file -> file.resolveSibling("").endsWith(SnapshotStore.FOLDER))
+            .flatMap(file -> SnapshotStore.describe(file).stream())
+            .max(Comparator.comparingLong(SingleFileSnapshotInfo::getIndex))
+            .orElse(null);
+    if (latest != null) {
+      snapshot.accept(SnapshotStore.read(latest));
+    }
+    long covered = latest == null ? -1 : latest.getIndex();
+    List<LogSegmentPath> segments =
+        files.stream()
+            .map(LogSegmentPath::matchLogSegment)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparing(LogSegmentPath::getStartEnd))
+            .toList();
+    for (LogSegmentPath segment : segments) {
+      read(
+          segment,
+          entry -> {
+            if (entry.getIndex() > covered && entry.hasStateMachineLogEntry()) {
+              LogMachine.unwrap(entry).ifPresent(entries);
+            }
+          });
+    }
+  }
+
+  /** A torn write can only be at the end of the open segment. */
+  private static void read(LogSegmentPath segment, Consumer<LogEntryProto> entries)
+      throws IOException {
+    LogSegment.readSegmentFile(
+        segment.getPath().toFile(),
+        segment.getStartEnd(),
+        RatisOptions.MAX_RECORD,
+        LogFolder.isOpenSegment(segment.getPath())
+            ? CorruptionPolicy.WARN_AND_RETURN
+            : CorruptionPolicy.EXCEPTION,
+        null,
+        entries);
+  }
+}

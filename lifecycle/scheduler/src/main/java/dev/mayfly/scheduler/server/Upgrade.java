@@ -1,0 +1,51 @@
+package dev.mayfly.scheduler.server;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mayfly.proto.LogEntry;
+import dev.mayfly.replication.LogSettings;
+import dev.mayfly.replication.StoredLog;
+import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.Settings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.Random;
+
+/** Keeps a member from opening a log whose unfinished jobs only another version can run. */
+final class Upgrade {
+  private Upgrade() {}
+
+  /**
+   * Throws before anything in the folder has changed, so that the other version can go on. An empty
+   * file notes a pass, so the log is read twice only on the first start after an upgrade.
+   */
+  static void check(Path folder, LogSettings log) throws IOException {
+    Path passed = folder.resolve("plan-format-" + SchedulerCore.PLAN_FORMAT);
+    if (Files.exists(passed)) {
+      return;
+    }
+    // It never leads, so it draws nothing and has no effects but to note what it applied.
+    SchedulerCore core = new SchedulerCore(Settings.DEFAULTS, "none", new Random(0), _ -> {});
+    try {
+      StoredLog.read(log, core::restore, entry -> core.apply(parse(entry), Instant.EPOCH));
+    } catch (IOException | IllegalStateException | UncheckedIOException e) {
+      throw new IOException("cannot read the log in " + log.dir() + ": " + e.getMessage(), e);
+    }
+    Optional<String> problem = core.upgradeProblem();
+    if (problem.isPresent()) {
+      throw new IOException(problem.get());
+    }
+    Files.write(passed, new byte[0]);
+  }
+
+  private static LogEntry parse(byte[] entry) {
+    try {
+      return LogEntry.parseFrom(entry);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

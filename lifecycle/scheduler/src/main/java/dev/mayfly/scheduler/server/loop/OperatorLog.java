@@ -1,0 +1,54 @@
+package dev.mayfly.scheduler.server.loop;
+
+import dev.mayfly.scheduler.api.JobStatus;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The lines that a leader prints about jobs and losses. Owned by the loop. */
+final class OperatorLog {
+  private static final Logger LOG = LoggerFactory.getLogger(OperatorLog.class);
+
+  private @Nullable String loss;
+
+  void started(JobStatus job) {
+    LOG.info(
+        "job {} started: {} by {}, to {}",
+        job.id(),
+        quoted(job.name()),
+        quoted(job.analyst()),
+        quoted(job.output()));
+  }
+
+  void ended(JobStatus job) {
+    JobStatus.Failure failure = job.failure();
+    String detail = failure == null ? job.manifest() : failure.message();
+    LOG.info(
+        "job {} ended: {} after {} ms{}",
+        job.id(),
+        job.state().name().toLowerCase(Locale.ROOT),
+        Math.max(0, job.endedAt() - Math.max(job.reservedAt(), job.submittedAt())),
+        detail == null ? "" : ", " + quoted(detail));
+  }
+
+  /** Prints only changes. */
+  void loss(@Nullable String now) {
+    if (Objects.equals(loss, now)) {
+      return;
+    }
+    loss = now;
+    if (now == null) {
+      LOG.warn("the loss of history is over");
+    } else {
+      LOG.error("every request is refused: {}", now);
+    }
+  }
+
+  /** Users' text cannot start a line of its own. */
+  private static String quoted(String text) {
+    return JsonMapper.shared().writeValueAsString(text);
+  }
+}

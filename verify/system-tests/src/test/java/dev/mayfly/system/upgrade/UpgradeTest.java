@@ -1,0 +1,207 @@
+package dev.mayfly.system.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.api.dataflow.Job;
+import dev.mayfly.protocol.Hashes;
+import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Folders;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+import java.util.spi.ToolProvider;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Opens what commit 1a8a18c wrote. {@code scripts/upgrade-fixture} makes and describes it. */
+class UpgradeTest {
+  private static final int PORTS = 32;
+  private static final String EXAMPLES = "dev.mayfly.examples.";
+
+  /** The fixture's jobs must not age out of the history. */
+  private static final Object[] UP = {"up", "--workers=2", "--set=scheduler.history=876000h"};
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void unpack() throws Exception {
+    Process tar = new ProcessBuilder("tar", "-xzf", "-", "-C", folder.toString()).start();
+    try (InputStream fixture = getClass().getResourceAsStream("/upgrade-from-0.1.0.tar.gz");
+        OutputStream in = tar.getOutputStream()) {
+      fixture.transferTo(in);
+    }
+    assertThat(tar.waitFor()).isZero();
+    moveToFreePorts();
+  }
+
+  @Test
+  void resultsUsersAndHistoryAreWholeAndOldJarsRun() throws Exception {
+    Path cluster = folder.resolve("finished");
+    Command.run(cluster, UP).assertSucceeded();
+    try {
+      JsonNode history = JsonMapper.shared().readTree(ana("jobs", "--json"));
+      assertContains(history, JsonMapper.shared().readTree(folder.resolve("jobs.json")));
+      for (String output : List.of("totals", "columns", "running", "nightly", "long")) {
+        assertThat(digests(download(output))).isEqualTo(digests(folder.resolve("got/" + output)));
+      }
+      Path running = folder.resolve("running.jar");
+      Path examples = folder.resolve("examples.jar");
+      ana("submit", running, "Running", "--output=running", "--key=running", "--", "sales");
+      assertThat(JsonMapper.shared().readTree(ana("jobs", "--json")))
+          .as("after a repeat of an old key")
+          .hasSameSizeAs(history);
+
+      ana("submit", running, "Running", "--output=running", "--replace", "--", "sales");
+      ana("submit", examples, EXAMPLES + "NightlyJob", "--output=new", "--", "clicks", "billing");
+      ana("submit", examples, EXAMPLES + "LongAggregation", "--output=sums", "--", "state-mb=1");
+      assertThat(lines(download("running"))).isEqualTo(lines(folder.resolve("got/running")));
+      assertThat(lines(download("new"))).isEqualTo(lines(folder.resolve("got/nightly")));
+      assertThat(lines(download("sums"))).isEqualTo(lines(folder.resolve("got/long")));
+
+      String query = "CREATE EXTERNAL TABLE t LOCATION 'columns'; SELECT * FROM t";
+      ana("sql", Files.writeString(folder.resolve("q.sql"), query), "--output=totals", "--replace");
+      assertThat(ana("prune", "totals")).contains("2 old versions");
+      assertThat(lines(download("totals"))).isEqualTo(lines(folder.resolve("got/totals")));
+      assertThat(cluster.resolve("logs/scheduler-1.log"))
+          .content()
+          .containsPattern("job \\w+ started: \"q.sql\" by \"ana\", to \"totals\"")
+          .containsPattern("job \\w+ ended: succeeded after \\d+ ms, \"totals/manifest-0+3-");
+    } finally {
+      Command.run(cluster, "down").assertSucceeded();
+    }
+  }
+
+  @Test
+  void anUnfinishedJobStopsTheStartAndItsLogAndBucketStayAsTheyWere() throws Exception {
+    Path cluster = folder.resolve("unfinished");
+    Map<Path, String> log = digests(cluster.resolve("scheduler-1"));
+    Map<Path, String> bucket = digests(cluster.resolve("storage-1"));
+    String job = Files.readString(folder.resolve("unfinished-job")).strip();
+
+    Command up = Command.run(cluster, UP);
+    Command.run(cluster, "down").assertSucceeded();
+
+    up.assertFailedWith("another version of Mayfly", job, "Start that version again");
+    assertThat(digests(cluster.resolve("scheduler-1"))).isNotEmpty().isEqualTo(log);
+    assertThat(digests(cluster.resolve("storage-1"))).isNotEmpty().isEqualTo(bucket);
+  }
+
+  @Test
+  void everyMemberOfTheOldApiIsStillThere() throws Exception {
+    String api =
+        Path.of(Job.class.getProtectionDomain().getCodeSource().getLocation().toURI()) + "";
+    var classes =
+        Pattern.compile("(?ms)^public [^\n]*?(?:class|interface) ([\\w.$]+).*?\\{\n(.*?)^}")
+            .matcher(Files.readString(folder.resolve("api.txt")))
+            .results()
+            .toList();
+
+    assertThat(classes).hasSizeGreaterThan(20);
+    for (var old : classes) {
+      StringWriter now = new StringWriter();
+      PrintWriter out = new PrintWriter(now, true);
+      ToolProvider.findFirst("javap")
+          .orElseThrow()
+          .run(out, out, "-protected", "-cp", api, old.group(1));
+      assertThat(members(now.toString())).as(old.group(1)).containsAll(members(old.group(2)));
+    }
+  }
+
+  /** Without the words that a caller's JAR does not depend on. */
+  private static List<String> members(String listing) {
+    return listing.replaceAll("(abstract|default|final) | throws [^;]*", "").lines().toList();
+  }
+
+  /** A later version may say more, but nothing else. */
+  private static void assertContains(JsonNode now, JsonNode old) {
+    if (old.isObject()) {
+      old.forEachEntry((name, value) -> assertContains(now.path(name), value));
+    } else if (old.isArray()) {
+      assertThat(now).hasSameSizeAs(old);
+      IntStream.range(0, old.size()).forEach(i -> assertContains(now.get(i), old.get(i)));
+    } else {
+      assertThat(now.toString()).isEqualTo(old.toString());
+    }
+  }
+
+  private String ana(Object... arguments) throws Exception {
+    return Command.run(folder.resolve("ana"), arguments).assertSucceeded();
+  }
+
+  private Path download(String output) throws Exception {
+    Path local = Files.createTempDirectory(folder, "download-");
+    ana("get", output, local);
+    return local;
+  }
+
+  /** The sorted lines of a result, with the header once, since the number of files may differ. */
+  private static List<String> lines(Path result) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Path file : digests(result).keySet()) {
+      List<String> own = Files.readAllLines(result.resolve(file));
+      lines.addAll(
+          lines.isEmpty() || !own.getFirst().equals(lines.getFirst())
+              ? own
+              : own.subList(1, own.size()));
+    }
+    assertThat(lines).isNotEmpty();
+    return lines.stream().sorted().toList();
+  }
+
+  private static Map<Path, String> digests(Path root) throws IOException {
+    Map<Path, String> digests = new TreeMap<>();
+    for (Path file : Folders.tree(root)) {
+      if (Files.isRegularFile(file)) {
+        byte[] bytes = Files.readAllBytes(file);
+        digests.put(root.relativize(file), bytes.length + " bytes, " + Hashes.crc32c(bytes));
+      }
+    }
+    return digests;
+  }
+
+  /** The ports that the fixture was made with may be in use here. */
+  private void moveToFreePorts() throws IOException {
+    JsonNode topology = JsonMapper.shared().readTree(folder.resolve("finished/cluster.json"));
+    int from = topology.at("/ports/base").asInt();
+    int to =
+        ThreadLocalRandom.current()
+            .ints(100, 10_240 / PORTS, 32_768 / PORTS)
+            .map(block -> block * PORTS)
+            .filter(base -> IntStream.range(base, base + PORTS).allMatch(UpgradeTest::isFree))
+            .findFirst()
+            .orElseThrow();
+    Pattern port = Pattern.compile("(127\\.0\\.0\\.1\\\\?:|\"base\" : )(\\d+)");
+    for (Path file : Folders.tree(folder)) {
+      if (file.toString().endsWith(".properties") || file.endsWith("cluster.json")) {
+        Files.writeString(
+            file,
+            port.matcher(Files.readString(file))
+                .replaceAll(found -> "$1" + (Integer.parseInt(found.group(2)) - from + to)));
+      }
+    }
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException taken) {
+      return false;
+    }
+  }
+}
