@@ -15,6 +15,7 @@ final class JobModel {
 
   final Event.Planned plan;
   final List<List<Task>> stages = new ArrayList<>();
+  final List<List<Integer>> inputs = new ArrayList<>();
 
   /** The ids of the checkpoints that counted. */
   final Set<String> committed = new HashSet<>();
@@ -51,6 +52,7 @@ final class JobModel {
     long position;
     String head = START;
     boolean finished;
+    boolean planned;
     long token;
     String worker = "";
 
@@ -69,17 +71,27 @@ final class JobModel {
       position = start;
       head = START;
       finished = false;
+      planned = false;
       token = 0;
     }
   }
 
   JobModel(Event.Planned plan) {
     this.plan = plan;
-    for (Event.Stage stage : plan.stages()) {
-      List<Task> tasks = new ArrayList<>();
-      stage.tasks().forEach(range -> tasks.add(new Task(range.start(), range.end())));
-      stages.add(tasks);
-    }
+    plan.stages().forEach(this::add);
+  }
+
+  void add(Event.Stage stage) {
+    List<Task> tasks = new ArrayList<>();
+    stage.tasks().forEach(range -> tasks.add(new Task(range.start(), range.end())));
+    stages.add(tasks);
+    inputs.add(stage.inputs());
+  }
+
+  /** Drops the stages that a planning stage added. */
+  void dropAfter(int stage) {
+    stages.subList(stage + 1, stages.size()).clear();
+    inputs.subList(stage + 1, inputs.size()).clear();
   }
 
   @Nullable Task task(Line line) {
@@ -95,7 +107,7 @@ final class JobModel {
   }
 
   boolean inputsFinished(int stage) {
-    return plan.stages().get(stage).inputs().stream()
+    return inputs.get(stage).stream()
         .allMatch(input -> stages.get(input).stream().allMatch(task -> task.finished));
   }
 

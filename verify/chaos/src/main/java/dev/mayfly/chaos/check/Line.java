@@ -1,5 +1,6 @@
 package dev.mayfly.chaos.check;
 
+import dev.mayfly.chaos.history.Event;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
@@ -31,6 +32,22 @@ record Line(JsonNode json) {
 
   List<String> texts(String field) {
     return json.path(field).valueStream().map(JsonNode::asString).toList();
+  }
+
+  /** The stages that a commit adds. */
+  List<Event.Stage> plan() {
+    return json.path("plan")
+        .valueStream()
+        .map(
+            stage ->
+                new Event.Stage(
+                    stage.path("inputs").valueStream().map(JsonNode::asInt).toList(),
+                    stage
+                        .path("tasks")
+                        .valueStream()
+                        .map(task -> new Event.Range(task.get(0).asLong(), task.get(1).asLong()))
+                        .toList()))
+        .toList();
   }
 
   @Override

@@ -124,10 +124,13 @@ final class LogCheck {
         lost);
     Set<Integer> reopened = new HashSet<>();
     for (int stage = 0; stage < job.stages.size(); stage++) {
-      boolean downstream =
-          job.plan.stages().get(stage).inputs().stream().anyMatch(reopened::contains);
+      boolean downstream = job.inputs.get(stage).stream().anyMatch(reopened::contains);
       for (Task task : job.stages.get(stage)) {
         if (downstream || wrote(task, lost)) {
+          if (task.planned) {
+            job.dropAfter(stage);
+            findings.count("plans dropped");
+          }
           task.reset();
           reopened.add(stage);
         }

@@ -162,6 +162,16 @@ final class TaskCheck {
       task.token = 0;
     }
     findings.count("commits: " + kind.toLowerCase(Locale.ROOT));
+    if (!line.plan().isEmpty()) {
+      findings.require(
+          EXACT_OUTPUT,
+          task.finished && job.stages.getLast().equals(List.of(task)),
+          "%s: it adds stages, and is not the result of the last stage's one task",
+          line);
+      task.planned = true;
+      line.plan().forEach(job::add);
+      findings.count("plans made at run time");
+    }
   }
 
   private void endLease(Task task, Line line) {

@@ -11,9 +11,10 @@ import dev.mayfly.chaos.jobs.ShuffleJob;
 import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Parallel;
-import dev.mayfly.client.submit.Plans;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.cluster.Installation;
+import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -32,6 +33,9 @@ import java.util.function.Consumer;
 final class Analyst implements Crew.Round {
   private static final Duration POLL = Duration.ofMillis(400);
   private static final int SHORT_TASK_MILLIS = 600;
+
+  /** With these, a small job is planned while it runs and merged in levels, as a large one is. */
+  private static final Costs AS_IF_LARGE = new Costs(1e-3, 1e-3, 1e-3, 0.02, 0.03, 0.4, 0);
 
   private final int number;
   private final MayflyClient client;
@@ -132,7 +136,8 @@ final class Analyst implements Crew.Round {
     for (Map.Entry<String, String> file : LedgerJob.inputs(work).entrySet()) {
       client.store().put(prefix + file.getKey(), file.getValue().getBytes(UTF_8));
     }
-    return Plans.of(new LedgerJob(), client.catalog(), List.of(prefix));
+    Costs costs = work.seed() % 2 == 0 ? Costs.CLOUD : AS_IF_LARGE;
+    return Planner.plan(new LedgerJob().define(List.of(prefix)), client.catalog(), costs);
   }
 
   private static Event.Stage shape(TaskGraph.Stage stage) {

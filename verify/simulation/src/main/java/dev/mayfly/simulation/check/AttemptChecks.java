@@ -34,6 +34,7 @@ public final class AttemptChecks {
   private record Save(long from, Checkpoint checkpoint) {}
 
   private static final class Attempt {
+    final TaskAccount task;
     final String worker;
     final @Nullable Checkpoint head;
     final long start;
@@ -48,6 +49,7 @@ public final class AttemptChecks {
     int accepted;
 
     Attempt(TaskAccount task, String worker, long grantedInTerm, boolean healthy) {
+      this.task = task;
       this.worker = worker;
       this.grantedInTerm = grantedInTerm;
       this.healthy = healthy;
@@ -93,7 +95,7 @@ public final class AttemptChecks {
   /** A worker is about to run a grant. */
   public void started(Grant grant, String worker) {
     Attempt attempt = attempt(grant.getLease().getToken());
-    TaskAccount task = accounts.task(grant.getLease());
+    TaskAccount task = attempt.task;
     Invariant.FENCING.require(
         attempt.worker.equals(worker), () -> task + " was sent to a worker without its lease");
     Invariant.SAFE_RESUME.require(
@@ -135,7 +137,14 @@ public final class AttemptChecks {
       task.fruitlessGrants = commit.getKind() == Commit.Kind.PERIODIC ? 1 : 0;
       task.fruitlessInStorm = !attempt.healthy;
     }
-    task.head = checkpoint.toBuilder().clearSegments().build();
+    task.head = checkpoint.toBuilder().clearSegments().clearPlan().build();
+    if (checkpoint.getPlanCount() > 0) {
+      Invariant.EXACT_OUTPUT.require(
+          task.stage == task.job.stages.size() - 1, () -> task + " planned on top of another plan");
+      task.planned = true;
+      task.job.addStages(checkpoint.getPlanList());
+      world.reach(Branch.PLANNED_AT_RUN_TIME);
+    }
     List<String> named = task.stateKeys();
     for (ObjectRef segment : checkpoint.getSegmentsList()) {
       task.segments.add(segment.getKey());
@@ -222,6 +231,10 @@ public final class AttemptChecks {
         if (lostWork(task, record.getKeysList()) || downstream) {
           world.reachIf(downstream && task.head != null, Branch.ROLLED_BACK_DOWNSTREAM);
           reopened.add(stage);
+          if (task.planned) {
+            job.stages.subList(stage + 1, job.stages.size()).clear();
+            world.reach(Branch.PLAN_DROPPED);
+          }
           task.reset();
         }
       }

@@ -51,7 +51,11 @@ final class JobAccount {
 
   void start() {
     state = JobState.RUNNING;
-    for (StageSpec stage : plan.spec().getStagesList()) {
+    addStages(plan.submitted().getStagesList());
+  }
+
+  void addStages(List<StageSpec> specs) {
+    for (StageSpec stage : specs) {
       stages.add(new ArrayList<>());
       stage.getTasksList().forEach(task -> add(stages.size() - 1, task.getStart(), task.getEnd()));
     }

@@ -82,6 +82,9 @@ public final class Oracle {
     if (job.state != JobState.RUNNING) {
       return;
     }
+    Invariant.DURABLE_JOBS.require(
+        held != null && held.stages().size() == job.stages.size(),
+        () -> "a member that is up to date does not have the stages of job " + job.id);
     for (List<TaskAccount> stage : job.stages) {
       for (TaskAccount task : stage) {
         Task known = state.task(job.id, task.stage, task.index);

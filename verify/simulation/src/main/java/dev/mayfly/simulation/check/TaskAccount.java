@@ -17,6 +17,9 @@ final class TaskAccount {
   @Nullable Checkpoint head;
   boolean finished;
 
+  /** Whether the stages after its own came from its result. */
+  boolean planned;
+
   /** The token of its live lease, or zero. */
   long holder;
 
@@ -56,6 +59,7 @@ final class TaskAccount {
   void reset() {
     head = null;
     finished = false;
+    planned = false;
     holder = 0;
     segments.clear();
   }

@@ -104,7 +104,7 @@ public final class Submission {
           bucket.put(Layout.jobFolder(job) + Layout.uploadName("jar"), plan.jar());
           if (world.chance(terminated ? 0.3 : 0.95)) {
             call(
-                () -> number -> new Event.Submit(number, caller, job, plan.spec()),
+                () -> number -> new Event.Submit(number, caller, job, plan.submitted()),
                 _ -> submitted(job));
           }
         });

@@ -59,6 +59,10 @@ public record Plan(
     if (world.chance(0.02)) {
       return stage.build();
     }
+    // One task that can't be split plans all the stages after its own.
+    if (world.chance(0.2)) {
+      return stage.setMinSplit(0).addTasks(TaskSpec.newBuilder().setEnd(positions)).build();
+    }
     int[] cuts =
         IntStream.range(0, world.between(0, 6))
             .map(_ -> world.between(0, positions))
@@ -75,6 +79,14 @@ public record Plan(
   /** Whether it may replace anyone's output. */
   public boolean byAdministrator() {
     return analyst.equals("root");
+  }
+
+  /** What the client submits: the stages up to the first that plans the rest. */
+  public JobSpec submitted() {
+    return spec.toBuilder()
+        .clearStages()
+        .addAllStages(LaterStages.fold(spec.getStagesList()))
+        .build();
   }
 
   /** Whether no run can succeed. */

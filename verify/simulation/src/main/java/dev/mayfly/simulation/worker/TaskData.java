@@ -10,6 +10,7 @@ import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SegmentList;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.simulation.job.Blobs;
+import dev.mayfly.simulation.job.LaterStages;
 import dev.mayfly.simulation.job.Row;
 import dev.mayfly.simulation.job.StageCode;
 import dev.mayfly.simulation.world.Branch;
@@ -63,6 +64,7 @@ final class TaskData {
   /** Reads the JAR, the input and the saved state. It may be repeated. */
   void restore() {
     var _ = read(grant.getJar());
+    var _ = read(grant.getPayload());
     inputByRoute.clear();
     for (int i = 0; i < grant.getInputsCount(); i++) {
       List<ObjectRef> segments = segmentsIn(grant.getInputs(i));
@@ -117,6 +119,14 @@ final class TaskData {
           checkpoint.setState(Blobs.stored(name, bytes));
         }
       }
+    }
+    if (finished && !grant.getPayload().getInline().isEmpty()) {
+      ByteString bytes = ByteString.copyFromUtf8("a payload from " + attemptFolder);
+      ObjectRef pack = write(bytes, ".payloads", objects);
+      Blob stored = Blobs.stored(pack.getKey().substring(jobFolder.length()), bytes);
+      checkpoint.addKept(pack);
+      checkpoint.addAllPlan(
+          LaterStages.plan(platform.world, grant.getPayload().getInline(), stored));
     }
     return new Snapshot(checkpoint.addAllKept(kept).build(), objects);
   }

@@ -9,6 +9,7 @@ import dev.mayfly.proto.CheckpointId;
 import dev.mayfly.proto.CommitCheckpoint;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.StageSpec;
 import dev.mayfly.scheduler.core.Effect;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -140,6 +141,14 @@ public final class AuditTrail implements AutoCloseable {
             .put("position", checkpoint.getPosition())
             .putArray("segments");
     checkpoint.getSegmentsList().forEach(segment -> segments.add(segment.getKey()));
+    for (StageSpec stage : checkpoint.getPlanList()) {
+      ObjectNode planned = line.withArrayProperty("plan").addObject();
+      stage.getInputsList().forEach(planned.putArray("inputs")::add);
+      ArrayNode tasks = planned.putArray("tasks");
+      stage
+          .getTasksList()
+          .forEach(task -> tasks.addArray().add(task.getStart()).add(task.getEnd()));
+    }
   }
 
   private static ObjectNode describe(LeaseRef lease, ObjectNode line) {
