@@ -88,7 +88,12 @@ final class CheckpointPacer {
 
   /** Takes in a checkpoint that was asked for at {@code askedAt}. Returns when the next is due. */
   Duration measured(Saved saved, Duration askedAt, Duration now) {
-    cost = saved.pause().plus(REQUEST_COST.multipliedBy(saved.objects() + 1L));
+    // An upload does not stop the task, but thousands of them at once can fill the store's links.
+    cost =
+        saved
+            .pause()
+            .plus(transferTime(saved.bytes()))
+            .plus(REQUEST_COST.multipliedBy(saved.objects() + 1L));
     Duration due = Times.max(askedAt.plus(saved.pause()).plus(interval()), now);
     double grown = Math.max(0, saved.bytes() - bytes) / (saved.bytes() + 1.0);
     double horizon =
