@@ -1,108 +1,98 @@
 package dev.mayfly.dataflow;
 
 import static dev.mayfly.api.dataflow.Measure.count;
-import static dev.mayfly.api.dataflow.Measure.sum;
-import static dev.mayfly.api.dataflow.Term.column;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.dataflow.On;
+import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
-import dev.mayfly.api.task.TaskGraph;
-import dev.mayfly.operators.planner.Planner;
-import dev.mayfly.proto.Failure.Cause;
+import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.testkit.JobOutput;
-import dev.mayfly.testkit.TaskFailedException;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Random;
-import java.util.zip.CRC32C;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Both layouts of a segment, each too large to be fetched whole. */
+/** Exchanges and joins that are planned from what earlier stages wrote. */
 class ExchangeTest {
-  private static final Tuning TUNING = new Tuning(Tuning.TASK_PER_FILE, 16);
+  private static final Tuning TASK_PER_FILE = new Tuning(Tuning.TASK_PER_FILE, 0);
 
-  private final Tables tables = new Tables();
   private final Random random = new Random(1);
+  private final AtomicInteger segmentReads = new AtomicInteger();
+  private final Tables tables = new Tables(countingStore());
 
   @Test
-  void evenPartitionsAreSlotted() throws IOException {
-    check(evenGroups(tables), ".slots");
+  void aReaderTakesItsBucketsOfASegmentInOneRequest() throws IOException {
+    Dataflow flow = tables.random("t/", 40_000, 900, 2, random).groupBy("id").aggregate(count());
+
+    tables.check(tables.tester, flow.plan(), new Tuning(Tuning.TASK_PER_FILE, 16));
+
+    assertThat(segmentReads).hasValue(2 * 16);
   }
 
   @Test
-  void partitionsWithAHotKeyArePacked() throws IOException {
-    Dataflow facts = tables.random("facts/", 20_000, 5000, 1, random);
-    Dataflow others = tables.random("others/", 20, 5000, 1, random).select("k");
-    check(facts.leftJoin(others, On.columns("k").partitioned()), ".rows");
+  void aTinyAnswerCostsAboutOneReadForEachProducer() throws IOException {
+    Dataflow flow = tables.random("t/", 20_000, 900, 2000, random).groupBy("n").aggregate(count());
+
+    tables.check(tables.tester.withSlots(500), flow.plan(), TASK_PER_FILE);
+
+    assertThat(segmentReads.get()).isBetween(2000, 2100);
   }
 
   @Test
-  void aValidBlockOfAnotherPartitionIsALostObject() throws IOException {
+  void aRightSideIsBroadcastOnlyIfItFitsInWhatTheOthersLeave() throws IOException {
+    Dataflow flow = tables.random("facts/", 30_000, 4000, 4, random).select("id", "k");
+    for (String name : List.of("a", "b", "c")) {
+      List<Row> rows = LongStream.range(0, 4000).mapToObj(key -> Row.of(key, -key)).toList();
+      Schema schema = Schema.parse("k BIGINT, " + name + " BIGINT");
+      flow = flow.leftJoin(tables.add(name + "/", schema, rows, 1), On.columns("k"));
+    }
+    Costs slowToShuffle = new Costs(1e-3, 0, 0, 0, 0, 0.4, 0);
+
+    JobOutput roomy = tables.check(tables.tester, flow.plan(), TASK_PER_FILE, slowToShuffle);
+    JobOutput tight =
+        tables.check(tables.tester.withHeap(1700 << 10), flow.plan(), TASK_PER_FILE, slowToShuffle);
+
+    assertThat(roomy.stages())
+        .hasSize(5)
+        .endsWith("4 scan facts/, broadcast join, broadcast join, broadcast join, write");
+    assertThat(tight.stages()).contains("4 scan facts/, broadcast join, broadcast join");
+    assertThat(tight.stages().getLast()).endsWith("partitioned join, write");
+  }
+
+  @Test
+  void theRowsOfAHotKeyAreJoinedBySeveralTasks() throws IOException {
+    List<Row> rows =
+        LongStream.range(0, 40_000).mapToObj(id -> Row.of(id, id % 4 == 0 ? id : 7L)).toList();
+    Dataflow facts = tables.add("facts/", Schema.parse("id BIGINT, k BIGINT"), rows, 8);
+    Dataflow others = tables.random("others/", 20, 10, 1, random).select("k");
+    Plan plan = facts.leftJoin(others, On.columns("k").partitioned()).plan();
+
+    JobOutput output =
+        tables.check(tables.tester.withSlots(8), plan, TASK_PER_FILE, Tables.AS_IF_LARGE);
+
+    assertThat(output.files()).allMatch(file -> file.rows() < output.rows() / 2);
+  }
+
+  private ObjectStore countingStore() {
     MemoryStore memory = new MemoryStore();
-    InvocationHandler misplaces =
+    InvocationHandler counts =
         (_, method, arguments) -> {
-          if (method.getName().equals("put") && arguments[0].toString().endsWith(".slots")) {
-            giveFirstBlockToNextPartition((byte[]) arguments[1]);
+          if (method.getName().equals("read") && arguments[0].toString().endsWith(".rows")) {
+            segmentReads.incrementAndGet();
           }
           return method.invoke(memory, arguments);
         };
     Class<?>[] types = {ObjectStore.class};
-    Tables faulty =
-        new Tables(
-            (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(), types, misplaces));
-    Dataflow flow = evenGroups(faulty);
-    assertThatThrownBy(() -> faulty.tester.run(Tables.output(flow.plan(), TUNING)))
-        .isInstanceOfSatisfying(
-            TaskFailedException.class,
-            failure -> assertThat(failure.kind()).isEqualTo(Cause.LOST_OBJECT))
-        .hasMessageContaining("has a block in the wrong partition");
-  }
-
-  /** Leaves the index alone and mends the block's checksum, so only its tag gives it away. */
-  private static void giveFirstBlockToNextPartition(byte[] segment) {
-    ByteBuffer bytes = ByteBuffer.wrap(segment);
-    int start = (int) bytes.getLong(0);
-    int length = bytes.getInt(start);
-    int tag = start + length - 8;
-    int salt = bytes.getInt(start + 4) ^ checksum(segment, start, length);
-    bytes.putInt(tag, bytes.getInt(tag) + 1);
-    bytes.putInt(start + 4, salt ^ checksum(segment, start, length));
-  }
-
-  private static int checksum(byte[] segment, int start, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(segment, start + 8, length - 8);
-    return (int) checksum.getValue();
-  }
-
-  private Dataflow evenGroups(Tables source) throws IOException {
-    return source
-        .random("t/", 40_000, 900, 1, random)
-        .groupBy("id", "s")
-        .aggregate(count(), sum(column("wide")));
-  }
-
-  private void check(Dataflow flow, String extension) throws IOException {
-    TaskGraph graph = Planner.plan(Tables.output(flow.plan(), TUNING), tables.tester.catalog());
-    TaskGraph.Stage scan = graph.stages().getFirst();
-    JobOutput segments = tables.tester.run(new TaskGraph(List.of(scan), "rows", List.of()));
-    assertThat(segments.files())
-        .singleElement()
-        .satisfies(
-            segment -> {
-              assertThat(segment.key()).endsWith(extension);
-              assertThat(segment.bytes().length).isGreaterThan(256 << 10);
-            });
-    tables.check(tables.tester, flow.plan(), TUNING);
-    assertThat(tables.check(tables.tester.withFaults(1), flow.plan(), TUNING).faults().resumes())
-        .isPositive();
+    return (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(), types, counts);
   }
 }

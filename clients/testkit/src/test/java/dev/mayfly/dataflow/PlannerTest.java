@@ -82,11 +82,14 @@ class PlannerTest {
             .aggregate(sum(column("x")), min(column("s")));
     Tuning tuning = new Tuning(Tuning.TASK_PER_FILE, 12);
     assertThat(stages(flow, tuning))
-        .containsExactly("400 scan t/, partial aggregate", "20 merge", "12 aggregate, write");
-    TaskGraph graph = Planner.plan(Tables.output(flow.plan(), tuning), tables.tester.catalog());
-    assertThat(graph.stages().get(1).minSplit()).as("the merge stays whole").isZero();
-    assertThat(tables.check(tables.tester.withFaults(1), flow.plan(), tuning).faults().resumes())
-        .isPositive();
+        .containsExactly("400 scan t/, partial aggregate", "1 plan the rest from measured sizes");
+
+    JobOutput output = tables.check(tables.tester.withFaults(1), flow.plan(), tuning);
+
+    assertThat(output.faults().resumes()).isPositive();
+    assertThat(output.stages()).hasSize(5);
+    assertThat(output.stages().get(2)).matches("\\d merge \\(400 segments, .*");
+    assertThat(output.stages().getLast()).matches("12 read \\(\\d segments, .*, aggregate, write");
   }
 
   @Test
@@ -136,8 +139,8 @@ class PlannerTest {
     Tuning tuning = new Tuning(Tuning.TASK_PER_FILE, 3);
     assertThat(stages(flow, tuning))
         .containsExactly(
-            "3 scan facts/, partial aggregate",
             "1 scan rates/",
+            "3 scan facts/, partial aggregate",
             "3 aggregate, partitioned join, aggregate, write");
     tables.check(tables.tester.withFaults(4), flow.plan(), tuning);
   }

@@ -20,6 +20,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomPlanTest {
   private static final List<JobOutput.Faults> FIRED = new ArrayList<>();
 
+  private static final List<String> STAGES = new ArrayList<>();
+
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("mayfly.plans", 120));
   }
@@ -44,6 +46,30 @@ class RandomPlanTest {
         tables
             .check(random.nextBoolean() ? tester : tester.withHeap(256 << 10), plan, tuning)
             .faults());
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void matchesTheReferenceWhenPlannedFromMeasuredSizes(int seed) throws IOException {
+    Random random = new Random(new SplittableRandom(~seed).nextLong());
+    Tables tables = new Tables();
+    List<Plan> leaves =
+        List.of(
+            tables.random("large/", 4000, 300, 1 + random.nextInt(24), random).plan(),
+            tables.random("medium/", 700, 500, 5, random).plan(),
+            tables.random("small/", random.nextInt(6), 3, 1, random).plan());
+    Plan plan = new RandomPlans(random, tables, leaves).plan(2 + random.nextInt(3));
+    JobTester tester = tables.tester.withFaults(seed).withSlots(2 + random.nextInt(11));
+    Tuning tuning = new Tuning(Tuning.TASK_PER_FILE, random.nextInt(4) == 0 ? 3 : 0);
+    JobTester sized = random.nextBoolean() ? tester : tester.withHeap(256 << 10);
+    STAGES.addAll(tables.check(sized, plan, tuning, Tables.AS_IF_LARGE).stages());
+  }
+
+  @AfterAll
+  static void runTimePlansTookEveryTurn() {
+    for (String step : List.of("merge (", "read (", "broadcast join", "partitioned join")) {
+      assertThat(STAGES).anyMatch(stage -> stage.contains(step));
+    }
   }
 
   @AfterAll

@@ -19,7 +19,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,13 +27,10 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Storage answers one read with valid bytes from another place, and the reader must notice. */
 class StrayReadTest {
-  private static final int ENTRY_BYTES = 20;
-  private static final String BAD_ENTRY = "has an index entry that fails its checksum";
   private static final String BAD_BLOCK = "has a block that fails its checksum";
 
   private record Read(String key, long offset, long length) {}
@@ -44,24 +40,28 @@ class StrayReadTest {
   private final Random random = new Random(1);
 
   @Test
-  void anEmptyEntryInPlaceOfAFullOne() throws IOException {
-    Tables tables = straying(".rows", this::emptyEntry);
-    Dataflow flow = joined(tables, tables.random("t/", 20_000, 3, 1, random));
-    checkLost(tables.tester, flow, 16, BAD_ENTRY);
+  void theBucketsOfAnotherReader() throws IOException {
+    Tables tables =
+        straying(
+            ".rows",
+            read ->
+                Optional.of(new Read(read.key(), 0, read.length())).filter(_ -> read.offset() > 0));
+    checkLost(tables.tester, joined(tables, rowsOfOneWidth(tables, 1)), 16, BAD_BLOCK);
   }
 
   @Test
-  void theFirstSlotOfAnotherSegment() throws IOException {
-    Tables tables = straying(".slots", read -> read.offset() == 0 ? twin(read) : Optional.empty());
+  void theFirstBucketOfAnotherSegment() throws IOException {
+    Tables tables = straying(".rows", read -> read.offset() == 0 ? twin(read) : Optional.empty());
     Dataflow flow =
         tables.random("t/", 80_000, 900, 2, random).groupBy("id", "s").aggregate(count());
-    checkLost(tables.tester, flow, 16, BAD_ENTRY);
+    checkLost(tables.tester, flow, 16, BAD_BLOCK);
   }
 
   @Test
   void theBlocksOfAnotherSegment() throws IOException {
     Tables tables = straying(".rows", this::twin);
-    checkLost(tables.tester, joined(tables, rowsOfOneWidth(tables, 2)), 1, BAD_BLOCK);
+    checkLost(
+        tables.tester, joined(tables, rowsOfOneWidth(tables, 2)), 1, ".rows fails its checksum");
   }
 
   /** Only a resumed task reads part of a spool, which the object's own checksum does not cover. */
@@ -102,22 +102,6 @@ class StrayReadTest {
         .findFirst()
         .filter(_ -> Objects.requireNonNull(objects.get(read.key())).length > 64 << 10)
         .map(other -> new Read(other.getKey(), read.offset(), read.length()));
-  }
-
-  private Optional<Read> emptyEntry(Read read) {
-    if (read.length() != ENTRY_BYTES || isEmptyEntry(read)) {
-      return Optional.empty();
-    }
-    return LongStream.range(0, 16)
-        .mapToObj(partition -> new Read(read.key(), partition * ENTRY_BYTES, ENTRY_BYTES))
-        .filter(this::isEmptyEntry)
-        .findFirst();
-  }
-
-  private boolean isEmptyEntry(Read read) {
-    ByteBuffer segment = ByteBuffer.wrap(Objects.requireNonNull(objects.get(read.key())));
-    int entry = (int) read.offset();
-    return segment.getLong(entry) == segment.getLong(entry + Long.BYTES);
   }
 
   /** Tables whose store misdirects the first read for which it is given another place. */

@@ -12,6 +12,8 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.formats.BatchWriter;
 import dev.mayfly.formats.OutputFormat;
+import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.testkit.JobOutput;
@@ -39,6 +41,9 @@ final class Tables {
       List.of("", "a", "b,c", "a longer piece of text", "é", "\uFF5E", "😀");
 
   private static final Map<String, String> NO_HEADER = Map.of("header", "false");
+
+  /** With links and cores this slow, a few rows are planned as terabytes would be. */
+  static final Costs AS_IF_LARGE = new Costs(1e-3, 1e-3, 1e-3, 0.02, 0.03, 0.4, 0);
 
   final JobTester tester;
   private final Map<String, List<Row>> rows = new HashMap<>();
@@ -94,9 +99,14 @@ final class Tables {
 
   /** Runs a plan, and checks that it gives the reference's rows, in order if it ends in a sort. */
   JobOutput check(JobTester configured, Plan plan, Tuning tuning) throws IOException {
+    return check(configured, plan, tuning, Costs.CLOUD);
+  }
+
+  JobOutput check(JobTester configured, Plan plan, Tuning tuning, Costs costs) throws IOException {
     List<String> expected =
         new ArrayList<>(csv(plan.schema(), NO_HEADER, expected(plan)).lines().toList());
-    JobOutput output = configured.run(output(plan, tuning));
+    JobOutput output =
+        configured.run(Planner.plan(output(plan, tuning), configured.catalog(), costs));
     List<String> actual = new ArrayList<>(output.lines());
     if (!(plan instanceof Plan.Sort)) {
       Collections.sort(expected);

@@ -23,8 +23,6 @@ public final class TableFiles {
   /** What a request for one more file costs, in bytes that could have been read instead. */
   private static final long COST_OF_OPENING = 32 << 10;
 
-  private static final int MOST_FILES_IN_A_TASK = 2000;
-
   /** Planning reads no footers, and narrower pieces would mostly hold no row group's start. */
   private static final long NARROWEST_PARQUET_PIECE = 16 << 20;
 
@@ -103,56 +101,42 @@ public final class TableFiles {
         : files.stream().map(file -> pack(List.of(file))).toList();
   }
 
-  /**
-   * Divides the table into tasks of about {@code targetBytes} of {@link #estimatedBytes}, in the
-   * order of its rows. There is always at least one.
-   */
+  /** The work of reading it all: its {@link #estimatedBytes}, and a little for each file. */
+  public long weight() {
+    return files.stream().mapToLong(this::weight).sum();
+  }
+
+  /** Divides the table into tasks of about {@code targetBytes} of {@link #estimatedBytes}. */
   public List<Task> tasks(long targetBytes) {
-    List<Task> tasks = new ArrayList<>();
-    List<InputFile> packed = new ArrayList<>();
-    long packedWeight = 0;
-    for (InputFile file : files) {
-      long pieces = pieces(file, Math.max(1, targetBytes));
-      boolean full =
-          packedWeight + weight(file) / 2 > targetBytes || packed.size() == MOST_FILES_IN_A_TASK;
-      if (!packed.isEmpty() && (full || pieces > 1)) {
-        tasks.add(pack(packed));
-        packed.clear();
-        packedWeight = 0;
-      }
-      if (pieces > 1) {
-        split(file, pieces, tasks);
-      } else {
-        packed.add(file);
-        packedWeight += weight(file);
-      }
-    }
-    if (!packed.isEmpty() || tasks.isEmpty()) {
-      tasks.add(pack(packed));
-    }
-    return tasks;
+    double target = (double) Math.max(1, targetBytes);
+    // Small files are packed by what it costs to open them, but that is no reason to cut one.
+    long packs = Math.min(files.size(), Math.round((double) weight() / target));
+    return evenTasks(Math.max(1, Math.max(packs, Math.round((double) estimatedBytes() / target))));
+  }
+
+  /**
+   * Divides the table, in the order of its rows, into this many tasks of even weight, or as near as
+   * its files allow. There is always at least one.
+   */
+  public List<Task> evenTasks(long count) {
+    return new TaskCutter()
+        .cut(
+            files.stream()
+                .map(file -> new TaskCutter.Weighed(file, weight(file), narrowest(file)))
+                .toList(),
+            count);
   }
 
   private long weight(InputFile file) {
     return Math.max(COST_OF_OPENING, estimatedBytes(file));
   }
 
-  private long pieces(InputFile file, long targetBytes) {
+  private long narrowest(InputFile file) {
     FileKind kind = FileKind.of(file.key(), options);
-    long wanted = Math.round((double) estimatedBytes(file) / targetBytes);
     if (kind.syntax() == Syntax.PARQUET) {
-      return Math.min(wanted, file.size() / NARROWEST_PARQUET_PIECE);
+      return NARROWEST_PARQUET_PIECE;
     }
-    return kind.compression() == Compression.NONE ? wanted : 1;
-  }
-
-  private void split(InputFile file, long pieces, List<Task> tasks) {
-    byte[] payload = FileList.encode(List.of(file));
-    long width = Math.ceilDiv(file.size(), pieces);
-    long weight = Math.ceilDiv(estimatedBytes(file), pieces);
-    for (long start = 0; start < file.size(); start += width) {
-      tasks.add(new Task(start, Math.min(file.size(), start + width), weight, payload));
-    }
+    return kind.compression() == Compression.NONE ? 1 : file.size();
   }
 
   private Task pack(List<InputFile> files) {

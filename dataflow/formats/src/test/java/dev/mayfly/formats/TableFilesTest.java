@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TableFilesTest {
@@ -34,6 +36,26 @@ class TableFilesTest {
     assertThat(of(100L << 30, "a.csv").tasks(1 << 30)).hasSize(100);
     assertThat(of(100L << 30, "a.csv.gz").tasks(1 << 30)).hasSize(1);
     assertThat(of(8 << 20, "a.parquet").tasks(1 << 20)).hasSize(1);
+  }
+
+  @Test
+  void tasksAreEvenAcrossFilesAndALongCompressedFileHasItsOwn() {
+    List<InputFile> plain =
+        IntStream.range(0, 7)
+            .mapToObj(file -> new InputFile(file + ".csv", 3 << 20, "tag"))
+            .toList();
+    assertThat(TableFiles.of(plain, TableOptions.parse(Map.of())).evenTasks(3))
+        .extracting(task -> task.end() - task.start())
+        .containsExactly(7L << 20, 7L << 20, 7L << 20);
+
+    List<InputFile> mixed =
+        List.of(
+            new InputFile("a.csv.gz", 1 << 20, "tag"),
+            new InputFile("b.csv.gz", 50 << 20, "tag"),
+            new InputFile("c.csv.gz", 2 << 20, "tag"));
+    assertThat(TableFiles.of(mixed, TableOptions.parse(Map.of())).evenTasks(3))
+        .extracting(Task::end)
+        .containsExactly(1L << 20, 50L << 20, 2L << 20);
   }
 
   @Test

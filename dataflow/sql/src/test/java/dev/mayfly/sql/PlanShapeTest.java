@@ -10,10 +10,12 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.examples.NightlyJob;
 import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.PipelineTask;
+import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.sql.reference.RandomTables;
 import dev.mayfly.sql.reference.TestTable;
 import dev.mayfly.sql.reference.Tpch;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,9 +55,9 @@ final class PlanShapeTest {
   void theMainJobIsTheSameInSqlAndInJava(long billingBytes) throws Exception {
     Catalog catalog = new Sized(Map.of("clicks/", 3_000_000_000L, "billing/", billingBytes));
     Path file = Path.of(System.getProperty("mayfly.home"), "examples/sql/nightly.sql");
-    assertThat(Planner.plan(new Output(Sql.compile(Files.readString(file)), "csv"), catalog))
+    assertThat(guess(new Output(Sql.compile(Files.readString(file)), "csv"), catalog))
         .usingRecursiveComparison()
-        .isEqualTo(Planner.plan(new NightlyJob().define(List.of("clicks/", "billing/")), catalog));
+        .isEqualTo(guess(new NightlyJob().define(List.of("clicks/", "billing/")), catalog));
   }
 
   @Test
@@ -71,7 +73,7 @@ final class PlanShapeTest {
     Set<Integer> withOneRow = Set.of(11, 15, 16, 22);
     for (int number = 1; number <= Tpch.QUERIES; number++) {
       TaskGraph graph =
-          Planner.plan(
+          guess(
               new Output(Sql.compile(TestTable.declare(tables) + Tpch.query(number)), "csv"),
               catalog);
       assertThat(joins(graph).filter(join -> join.nullSafe().length == 0).map(JoinSpec::kind))
@@ -86,9 +88,14 @@ final class PlanShapeTest {
         "SELECT k FROM t WHERE EXISTS (SELECT 1 FROM u, v WHERE u.k = t.k AND v.n = t.k)";
     Plan plan = Sql.compile(TestTable.declare(RandomTables.of(1)) + query);
     Catalog catalog = new Sized(Map.of("t/", 1L << 30, "u/", 1L << 30, "v/", 1L << 30));
-    assertThat(joins(Planner.plan(new Output(plan, "csv"), catalog)))
+    assertThat(joins(guess(new Output(plan, "csv"), catalog)))
         .hasSize(2)
         .allMatch(join -> join.nullSafe().length > 0);
+  }
+
+  /** The whole plan, with nothing left to be measured. */
+  private static TaskGraph guess(Output output, Catalog catalog) throws IOException {
+    return Planner.plan(output, catalog, new Costs(0, 0, 0, 0, 0, 0, Long.MAX_VALUE));
   }
 
   private static Object[] operators(TaskGraph.Stage stage) {

@@ -17,6 +17,7 @@ final class GroupTable {
   private final int[] stateColumns;
   private final Batch states;
   private final Batch results;
+  private final long fixedBytesPerGroup;
   private int capacity;
 
   GroupTable(Grouping grouping) {
@@ -33,6 +34,11 @@ final class GroupTable {
     }
     states = new Batch(grouping.stateTypes());
     results = new Batch(grouping.resultTypes());
+    long fixed = KeyTable.SLOT_BYTES + (long) Long.BYTES * keyColumns.length;
+    for (Accumulator accumulator : accumulators) {
+      fixed += accumulator.usedBytes(1);
+    }
+    fixedBytesPerGroup = fixed;
   }
 
   int size() {
@@ -45,6 +51,20 @@ final class GroupTable {
       bytes += accumulator.usedBytes(size());
     }
     return bytes;
+  }
+
+  /**
+   * The most heap that it may take while it adds another batch. Its many arrays of a fixed width
+   * double one at a time, but a single array of text can be most of it.
+   */
+  long peakBytes() {
+    long varying = Math.max(0, usedBytes() - size() * fixedBytesPerGroup);
+    long fixed = fixedBytesPerGroup - KeyTable.SLOT_BYTES / 2;
+    return fixed * roomFor(size() + Batch.ROWS) * 5 / 4 + varying * 5 / 2;
+  }
+
+  private static int roomFor(int groups) {
+    return 2 * Integer.highestOneBit(groups);
   }
 
   /** How many groups make a batch of a moderate size. */
@@ -91,7 +111,7 @@ final class GroupTable {
 
   private void grow() {
     if (size() > capacity) {
-      capacity = Math.max(size(), 2 * capacity);
+      capacity = roomFor(size());
       for (Accumulator accumulator : accumulators) {
         accumulator.grow(capacity);
       }

@@ -45,7 +45,7 @@ public record Grouping(List<Type> keyTypes, List<Aggregation> aggregations, bool
     return types;
   }
 
-  int[] keyColumns() {
+  public int[] keyColumns() {
     int[] columns = new int[keyTypes.size()];
     for (int column = 0; column < columns.length; column++) {
       columns[column] = column;

@@ -2,73 +2,93 @@ package dev.mayfly.operators.aggregate;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.operators.expression.Selection;
+import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 
-/** Aggregates before an exchange. It passes its groups on when it is full, and at a checkpoint. */
+/**
+ * Aggregates before an exchange. It keeps its groups across checkpoints, so what it passes on grows
+ * with the number of tasks, not with their input. It passes them on when it is full, at the end,
+ * and when the attempt stops, which spares the next attempt a reload.
+ */
 public final class PartialAggregation implements Sink {
-  /** Passing the groups on is a single step, and this keeps it short. */
-  private static final int MAX_GROUPS = 1_000_000;
+  /** The table's real size may be this many times a part's share, which allows for growth again. */
+  private static final double PEAK_SHARES = 2.5;
 
   /** Sends partial states to {@code next}. */
   public record Spec(Grouping grouping, Sink.Spec next) implements Sink.Spec {
     @Override
     public Sink open(Setup setup) throws IOException {
-      return new PartialAggregation(grouping, next.open(setup), setup.memory());
+      return new PartialAggregation(this, setup);
     }
   }
 
-  private final Grouping grouping;
+  private final SavedTable table;
   private final Sink next;
   private final long memory;
-  private GroupTable table;
+  private final Selection chosen = new Selection();
 
-  private PartialAggregation(Grouping grouping, Sink next, long memory) {
-    this.grouping = grouping;
-    this.next = next;
-    this.memory = memory;
-    this.table = new GroupTable(grouping);
+  /** Whether groups are being passed on, and how many have been. */
+  private boolean draining;
+
+  private int passed;
+
+  private PartialAggregation(Spec spec, Setup setup) throws IOException {
+    this.table = new SavedTable(spec.grouping(), setup);
+    this.next = spec.next().open(setup);
+    this.memory = (long) (PEAK_SHARES * (double) setup.memory());
   }
 
   @Override
   public boolean prepare() throws IOException {
-    return next.prepare();
+    return next.prepare() && table.reload() && (!draining || drain());
   }
 
   @Override
   public void add(Batch batch) throws IOException {
     table.add(batch);
-    if (table.size() > MAX_GROUPS || table.usedBytes() > memory) {
-      drain();
-    }
+    draining = table.groups().peakBytes() > memory;
   }
 
-  private void drain() throws IOException {
-    Selection groups = new Selection();
-    int step = table.groupsPerBatch();
-    for (int from = 0; from < table.size(); from += step) {
-      groups.selectRange(from, Math.min(table.size(), from + step));
-      next.add(table.states(groups));
+  /** Passes groups on for a slice of time, and returns whether they are all gone. */
+  private boolean drain() throws IOException {
+    GroupTable groups = table.groups();
+    int step = groups.groupsPerBatch();
+    for (long end = Operator.sliceEnd(); passed < groups.size(); passed += chosen.size()) {
+      if (System.nanoTime() - end > 0) {
+        draining = true;
+        return false;
+      }
+      chosen.selectRange(passed, Math.min(groups.size(), passed + step));
+      next.add(groups.states(chosen));
     }
-    table = new GroupTable(grouping);
+    table.clear();
+    draining = false;
+    passed = 0;
+    return true;
   }
 
   @Override
-  public void finish() throws IOException {
-    drain();
-    next.finish();
+  public boolean finish() throws IOException {
+    return drain() && next.finish();
   }
 
   @Override
   public void save(StateWriter out) throws IOException {
-    drain();
+    // An attempt that has not finished its reload has nothing new, and its state stays as it was.
+    boolean emptying = draining || (out.isLast() && table.groups().size() > 0 && table.isLoaded());
+    while (emptying) {
+      emptying = !drain();
+    }
+    table.save(out);
     next.save(out);
   }
 
   @Override
   public void close() throws IOException {
+    table.close();
     next.close();
   }
 }

@@ -46,6 +46,10 @@ final class SavedTable implements Closeable {
       table.overwrite(entry);
       entries += entry.size();
     }
+    return isLoaded();
+  }
+
+  boolean isLoaded() {
     return replaying.isEmpty();
   }
 

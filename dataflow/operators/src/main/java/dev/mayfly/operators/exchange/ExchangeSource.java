@@ -2,8 +2,6 @@ package dev.mayfly.operators.exchange;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
-import dev.mayfly.api.task.Segment;
-import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.pipeline.Source;
@@ -16,19 +14,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads earlier stages' segments. A position is a producer, counted through all the inlets. The
- * position passes a producer as soon as reading it starts, so that no split can cut through one.
+ * Reads a task's {@link Share} of earlier stages. Its reads are laid end to end over the positions
+ * {@code [0, SPAN)}, and a task takes those that start in its range. The position passes a read's
+ * start as soon as it begins, so no split can cut through one.
  */
 public final class ExchangeSource implements Source {
-  /** Reads inlets that have the same number of partitions. */
-  public record Spec(List<Type> types, List<Inlet> inlets) implements Source.Spec {
+  public static final long SPAN = 1L << 40;
+
+  /**
+   * Reads what the payload lists, and the payload's buckets of the stage's first {@code inputs}.
+   */
+  public record Spec(List<Type> types, int inputs) implements Source.Spec {
     @Override
     public Source open(Setup setup) throws IOException {
       return new ExchangeSource(this, setup);
     }
   }
 
-  private final List<Integer> producerOfSegment = new ArrayList<>();
+  /** The position of each of this task's reads. */
+  private final List<Long> starts = new ArrayList<>();
+
+  private final double positionsPerByte;
   private final Fetcher fetcher;
   private final Blocks codec = new Blocks();
   private final Batch batch;
@@ -37,25 +43,36 @@ public final class ExchangeSource implements Source {
 
   private ExchangeSource(Spec spec, Setup setup) throws IOException {
     TaskContext context = setup.context();
-    List<StoredObject> objects = new ArrayList<>();
-    int first = 0;
-    for (Inlet inlet : spec.inlets()) {
-      for (Segment segment : context.input(inlet.input())) {
-        int producer = first + segment.origin();
-        if (producer >= context.start() && producer < context.end()) {
-          objects.add(segment.object());
-          producerOfSegment.add(producer);
-        }
-      }
-      first += inlet.producers();
+    Share share = Share.decode(context.payload());
+    List<Read> all = new ArrayList<>(share.reads());
+    for (int input = 0; input < spec.inputs(); input++) {
+      all.addAll(Read.of(Contents.of(context, input), share.buckets()));
     }
-    Inlet any = spec.inlets().getFirst();
+    long total = 0;
+    for (Read read : all) {
+      total += read.length();
+    }
+    positionsPerByte = (double) (SPAN - all.size()) / (double) Math.max(1, total);
+    List<Read> own = new ArrayList<>();
+    long before = 0;
+    for (int index = 0; index < all.size(); index++) {
+      long start = index + positions(before);
+      if (start >= context.start() && start < context.end()) {
+        own.add(all.get(index));
+        starts.add(start);
+      }
+      before += all.get(index).length();
+    }
     StateReader saved = setup.saved();
-    Fetcher.Cursor from = saved == null ? Fetcher.Cursor.START : Fetcher.Cursor.read(saved);
-    fetcher = new Fetcher(setup, objects, any.partition(context), any.partitions(), from);
+    fetcher =
+        new Fetcher(setup, own, saved == null ? Fetcher.Cursor.START : Fetcher.Cursor.read(saved));
     batch = new Batch(spec.types());
     position = context.position();
     end = context.end();
+  }
+
+  private long positions(long bytes) {
+    return (long) ((double) bytes * positionsPerByte);
   }
 
   @Override
@@ -64,7 +81,10 @@ public final class ExchangeSource implements Source {
       position = end;
       return null;
     }
-    position = producerOfSegment.get(fetcher.cursor().segment()) + 1L;
+    Fetcher.Cursor cursor = fetcher.cursor();
+    long start = starts.get(cursor.index());
+    long reached = Math.min(start + positions(cursor.offset()), end - 1);
+    position = Math.max(position, Math.max(start + 1, reached));
     byte[] block = fetcher.poll();
     if (block == null) {
       return NOTHING;
@@ -89,7 +109,7 @@ public final class ExchangeSource implements Source {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     fetcher.close();
   }
 }

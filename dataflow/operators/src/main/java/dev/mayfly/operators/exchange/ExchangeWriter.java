@@ -3,12 +3,14 @@ package dev.mayfly.operators.exchange;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.operators.hash.Hasher;
 import dev.mayfly.operators.hash.Partitioner;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.state.Blocks;
 import dev.mayfly.operators.state.Spool;
+import dev.mayfly.operators.state.StateReader;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,28 +19,46 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Writes rows as partitioned segments. A checkpoint does not end a segment: blocks that are still
- * in memory are saved as state, so consumers read as many segments with checkpoints as without.
+ * Writes rows as segments, in order of their buckets. A checkpoint ends a segment only if that is
+ * large enough to be worth a reader's request. Fewer rows are saved as state.
  */
 public final class ExchangeWriter implements Sink {
-  private static final long MAX_SEGMENT_BYTES = 128 << 20;
-  private static final long MAX_STAGED_BYTES = 8 << 20;
-  private static final int STAGED_ROWS_PER_PARTITION = 1024;
+  /** A segment ends once it has this many bytes, or fewer if memory is short. */
+  public static final long SEGMENT_BYTES = 128 << 20;
 
-  /** Rows go to the partition that their {@code keys} hash to. */
-  public record Spec(List<Type> types, int[] keys, int partitions) implements Sink.Spec {
+  /**
+   * From here, a checkpoint writes the rows once as a segment, not once as state and again later.
+   */
+  private static final long CHECKPOINT_SEGMENT_BYTES = 32 << 20;
+
+  /** The same when the attempt stops, so that the state would have to be read back too. */
+  private static final long LAST_SEGMENT_BYTES = 1 << 20;
+
+  private static final long MAX_STAGED_BYTES = 8 << 20;
+  private static final int STAGED_ROWS_PER_BUCKET = 1024;
+
+  /**
+   * Rows go to the bucket that their {@code keys} hash to.
+   *
+   * @param groupKeys the columns whose distinct values the note counts, if any
+   */
+  public record Spec(List<Type> types, int[] keys, int buckets, int[] groupKeys)
+      implements Sink.Spec {
     @Override
     public Sink open(Setup setup) throws IOException {
       return new ExchangeWriter(this, setup);
     }
   }
 
+  private final Spec spec;
   private final Setup setup;
-  private final int partitions;
   private final Partitioner partitioner;
+  private final Hasher hasher = new Hasher();
   private final Blocks codec = new Blocks();
   private final Batch staged;
   private final List<byte[]> blocks = new ArrayList<>();
+  private GroupSketch groups = new GroupSketch();
+  private long heapBytes;
   private long bytes;
 
   /** The first {@link #journaled} of the blocks, as the last checkpoint has them. */
@@ -48,41 +68,46 @@ public final class ExchangeWriter implements Sink {
   private int journaled;
 
   private ExchangeWriter(Spec spec, Setup setup) throws IOException {
+    this.spec = spec;
     this.setup = setup;
-    this.partitions = spec.partitions();
-    this.partitioner = new Partitioner(spec.types(), spec.keys(), partitions);
+    this.partitioner = new Partitioner(spec.types(), spec.keys(), spec.buckets());
     this.staged = new Batch(spec.types());
     this.journal = setup.spool(setup.memory());
     this.reloading = journal.copy();
+    StateReader saved = setup.saved();
+    if (saved != null) {
+      heapBytes = saved.readLong();
+      saved.readFully(groups.registers());
+    }
   }
 
   @Override
   public boolean prepare() throws IOException {
     for (long end = Operator.sliceEnd(); !reloading.isEmpty() && System.nanoTime() - end < 0; ) {
-      reloadBlock();
+      hold(Objects.requireNonNull(reloading.poll()));
+      journaled++;
     }
     return reloading.isEmpty();
   }
 
-  private void reloadBlock() throws IOException {
-    hold(Objects.requireNonNull(reloading.poll()));
-    journaled++;
-  }
-
   @Override
   public void add(Batch batch) throws IOException {
+    if (spec.groupKeys().length > 0) {
+      groups.add(hasher.hash(batch.select(spec.groupKeys())), batch.size());
+    }
     staged.appendRange(batch, 0, batch.size());
-    if (staged.size() >= partitions * STAGED_ROWS_PER_PARTITION
+    if (staged.size() >= spec.buckets() * STAGED_ROWS_PER_BUCKET
         || staged.usedBytes() > Math.min(MAX_STAGED_BYTES, setup.memory() / 4)) {
       encodeStaged();
-      if (bytes > Math.min(MAX_SEGMENT_BYTES, setup.memory() / 2)) {
-        finish();
+      if (bytes > Math.min(SEGMENT_BYTES, setup.memory() / 2)) {
+        writeSegment();
       }
     }
   }
 
   private void encodeStaged() throws IOException {
-    partitioner.deal(staged, 0, (partition, rows) -> hold(codec.encode(rows, partition)));
+    heapBytes += staged.usedBytes();
+    partitioner.deal(staged, 0, (bucket, rows) -> hold(codec.encode(rows, bucket)));
     staged.clear();
   }
 
@@ -92,23 +117,28 @@ public final class ExchangeWriter implements Sink {
   }
 
   @Override
-  public void finish() throws IOException {
+  public boolean finish() throws IOException {
     encodeStaged();
-    if (blocks.isEmpty()) {
-      return;
+    if (!blocks.isEmpty()) {
+      writeSegment();
     }
-    blocks.sort(Comparator.comparingInt(Blocks::partition));
-    long[] partitionBytes = new long[partitions];
+    return true;
+  }
+
+  private void writeSegment() throws IOException {
+    blocks.sort(Comparator.comparingInt(Blocks::bucket));
+    int[] bucketBytes = new int[spec.buckets()];
     long rows = 0;
     for (byte[] block : blocks) {
-      partitionBytes[Blocks.partition(block)] += block.length;
+      bucketBytes[Blocks.bucket(block)] += block.length;
       rows += Blocks.rows(block);
     }
-    SegmentLayout layout = SegmentLayout.choose(partitionBytes);
-    ObjectWriter out = setup.context().createSegment(layout.extension);
-    layout.write(out, blocks, partitionBytes);
-    out.finish(rows);
+    ObjectWriter out = setup.context().createSegment("rows");
+    Blocks.write(out, 0, blocks);
+    setup.context().annotate(out.finish(rows), Contents.encode(heapBytes, groups, bucketBytes));
     blocks.clear();
+    groups = new GroupSketch();
+    heapBytes = 0;
     bytes = 0;
     journal.clear();
     journaled = 0;
@@ -117,10 +147,16 @@ public final class ExchangeWriter implements Sink {
   @Override
   public void save(StateWriter out) throws IOException {
     encodeStaged();
+    if (reloading.isEmpty()
+        && bytes >= (out.isLast() ? LAST_SEGMENT_BYTES : CHECKPOINT_SEGMENT_BYTES)) {
+      writeSegment();
+    }
     for (; journaled < blocks.size(); journaled++) {
       journal.add(blocks.get(journaled));
     }
     journal.save(out);
+    out.writeLong(heapBytes);
+    out.write(groups.registers());
   }
 
   @Override

@@ -3,21 +3,18 @@ package dev.mayfly.operators.exchange;
 import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskContext;
-import dev.mayfly.operators.exchange.SegmentIndex.Range;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.Blocks;
 import dev.mayfly.operators.state.Place;
 import dev.mayfly.operators.state.StateReader;
 import dev.mayfly.operators.state.StateWriter;
-import java.io.ByteArrayInputStream;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.SequenceInputStream;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -28,20 +25,23 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches one partition of many segments, several at a time, and delivers its blocks in order. */
+/** Fetches reads, several at a time and within a share of memory, and delivers blocks in order. */
 public final class Fetcher implements Closeable {
-  /** Up to this size, one request for all of a segment beats two for a part of it. */
-  private static final int WHOLE_SEGMENT_BYTES = 256 << 10;
+  /** With a request's latency, this many keep a link busy on reads of 100 KB. */
+  public static final int CONCURRENT_FETCHES = 24;
 
-  private static final int CONCURRENT_FETCHES = 16;
-  private static final int MAX_PREFETCH_BYTES = 4 << 20;
+  /** More in flight would share the link, and delay the first while the core is idle. */
+  private static final long WINDOW_BYTES = 16 << 20;
+
+  private static final int LEAST_CHUNK_BYTES = 16 << 10;
+  private static final int MOST_CHUNK_BYTES = 32 << 20;
 
   /**
    * The place of the next block.
    *
-   * @param offset from the start of the partition's range in that segment
+   * @param offset from the start of the read with this index
    */
-  public record Cursor(int segment, long offset) {
+  public record Cursor(int index, long offset) {
     public static final Cursor START = new Cursor(0, 0);
 
     public static Cursor read(StateReader in) throws IOException {
@@ -49,164 +49,128 @@ public final class Fetcher implements Closeable {
     }
 
     public void save(StateWriter out) throws IOException {
-      out.writeInt(segment);
+      out.writeInt(index);
       out.writeLong(offset);
+    }
+
+    private Cursor after(long bytes, Read read) {
+      return offset + bytes == read.length()
+          ? new Cursor(index + 1, 0)
+          : new Cursor(index, offset + bytes);
     }
   }
 
-  /** The unread bytes {@code [start, end)} of a range, of which {@code head} is the beginning. */
-  private record Fetched(long start, long end, byte[] head) {}
-
   private final TaskContext context;
-  private final List<StoredObject> segments;
-  private final int partition;
-  private final int partitions;
-  private final long prefetchBytes;
+  private final List<Read> reads;
+  private final int chunkBytes;
   private final ExecutorService threads =
-      Executors.newFixedThreadPool(CONCURRENT_FETCHES, Thread.ofPlatform().daemon().factory());
-  private final Deque<Future<Fetched>> fetches = new ArrayDeque<>();
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+  private final Deque<Future<byte[]>> fetches = new ArrayDeque<>();
+  private final Chunks chunks = new Chunks();
+  private long bytesInFlight;
+  private Cursor delivered;
+  private Cursor requested;
 
-  private int segment;
-  private long offset;
-  private int requested;
-  private long rangeEnd;
-  private long remaining;
-  private @Nullable InputStream stream;
-
-  public Fetcher(
-      Setup setup, List<StoredObject> segments, int partition, int partitions, Cursor from) {
+  public Fetcher(Setup setup, List<Read> reads, Cursor from) {
     this.context = setup.context();
-    this.segments = segments;
-    this.partition = partition;
-    this.partitions = partitions;
-    this.prefetchBytes = Math.min(MAX_PREFETCH_BYTES, setup.memory() / 2 / CONCURRENT_FETCHES);
-    this.segment = from.segment();
-    this.offset = from.offset();
-    this.requested = segment;
+    this.reads = reads;
+    this.chunkBytes = Math.clamp(setup.memory() / 4, LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES);
+    this.delivered = from;
+    this.requested = from;
   }
 
   public Cursor cursor() {
-    return new Cursor(segment, offset);
+    return delivered;
   }
 
   public boolean isDone() {
-    return segment >= segments.size();
+    return delivered.index() >= reads.size();
   }
 
   /** Returns the next block, or null if none came within a slice of time. Not for use once done. */
-  public byte @Nullable [] poll() throws Exception {
-    StoredObject object = segments.get(segment);
-    if (stream == null) {
-      Fetched fetched = await();
-      if (fetched == null) {
-        return null;
-      }
-      rangeEnd = fetched.end();
-      remaining = rangeEnd - fetched.start();
-      stream = new ByteArrayInputStream(fetched.head());
-      long rest = remaining - fetched.head().length;
-      if (rest > 0) {
-        stream = new SequenceInputStream(stream, context.read(object, fetched.end() - rest, rest));
-      }
+  public byte @Nullable [] poll() throws IOException {
+    if (!chunks.fill(Operator.SLICE.toNanos())) {
+      return null;
     }
-    Place place = new Place(object.key(), rangeEnd - remaining);
-    byte[] block = remaining == 0 ? null : Blocks.read(stream, remaining, place);
-    if (block != null) {
-      if (Blocks.partition(block) != partition) {
-        throw new LostObjectException(object.key(), "has a block in the wrong partition");
-      }
-      remaining -= block.length;
-      offset += block.length;
-    }
-    if (remaining == 0) {
-      stream.close();
-      stream = null;
-      segment++;
-      offset = 0;
-    }
+    Read read = reads.get(delivered.index());
+    Place place = new Place(read.object().key(), read.offset() + delivered.offset());
+    byte[] block = Blocks.read(chunks, read.length() - delivered.offset(), place);
+    delivered = delivered.after(block.length, read);
     return block;
   }
 
-  private @Nullable Fetched await() throws Exception {
-    for (; requested < segments.size() && fetches.size() < CONCURRENT_FETCHES; requested++) {
-      StoredObject object = segments.get(requested);
-      long skip = requested == segment ? offset : 0;
-      fetches.add(threads.submit(() -> fetch(object, skip)));
-    }
-    try {
-      Fetched fetched = fetches.element().get(Operator.SLICE.toNanos(), TimeUnit.NANOSECONDS);
-      fetches.removeFirst().cancel(false);
-      return fetched;
-    } catch (TimeoutException stillFetching) {
-      return null;
-    } catch (ExecutionException e) {
-      if (e.getCause() instanceof Error error) {
-        throw error;
-      }
-      throw e.getCause() instanceof Exception cause ? cause : e;
+  private void request() {
+    while (requested.index() < reads.size()
+        && fetches.size() < CONCURRENT_FETCHES
+        && bytesInFlight < Math.min(WINDOW_BYTES, chunkBytes)) {
+      Read read = reads.get(requested.index());
+      long start = read.offset() + requested.offset();
+      int length = (int) Math.min(chunkBytes, read.length() - requested.offset());
+      fetches.add(threads.submit(() -> fetch(read.object(), start, length)));
+      bytesInFlight += length;
+      requested = requested.after(length, read);
     }
   }
 
   /** Runs on a fetching thread. */
-  private Fetched fetch(StoredObject object, long skip) throws IOException {
-    boolean whole = object.size() <= Math.min(WHOLE_SEGMENT_BYTES, 4 * prefetchBytes);
-    if (!whole && partitions == 1) {
-      return fetchRange(object, SegmentIndex.ENTRY_BYTES + skip, object.size());
-    }
-    Range head = SegmentLayout.of(object).head(object, partition, partitions);
-    Range held = whole ? new Range(0, object.size()) : head;
-    byte[] bytes = read(object, held.start(), held.end() - held.start());
-    int entry = (int) (head.start() - held.start());
-    Place place = new Place(object.key(), head.start());
-    Range range = SegmentIndex.decode(bytes, entry, place);
-    if (!whole && range.start() == range.end() && SegmentIndex.isUnplaced(bytes, entry)) {
-      confirm(object, place, range);
-    }
-    long start = range.start() + skip;
-    if (start < held.start() || range.end() > held.end()) {
-      return fetchRange(object, start, range.end());
-    }
-    int from = (int) (start - held.start());
-    return new Fetched(
-        start, range.end(), Arrays.copyOfRange(bytes, from, (int) (range.end() - held.start())));
-  }
-
-  /**
-   * An empty entry of format 1 names no place, and leads to no block that names its partition. Only
-   * the checksum of the whole object can vouch for it.
-   */
-  private void confirm(StoredObject object, Place place, Range range) throws IOException {
-    try (InputStream in = context.read(object, 0, object.size())) {
-      in.skipNBytes(place.offset());
-      byte[] entry = in.readNBytes(SegmentIndex.ENTRY_BYTES);
-      in.transferTo(OutputStream.nullOutputStream());
-      if (!SegmentIndex.decode(entry, 0, place).equals(range)) {
-        throw new LostObjectException(object.key(), "has an index entry in the wrong place");
-      }
-    }
-  }
-
-  private Fetched fetchRange(StoredObject object, long start, long end) throws IOException {
-    return new Fetched(start, end, read(object, start, Math.min(end - start, prefetchBytes)));
-  }
-
-  private byte[] read(StoredObject object, long start, long length) throws IOException {
-    byte[] bytes = new byte[(int) length];
-    if (length > 0) {
-      try (InputStream in = context.read(object, start, length)) {
-        if (in.readNBytes(bytes, 0, bytes.length) != length) {
-          throw new LostObjectException(object.key(), "is too short");
-        }
+  private byte[] fetch(StoredObject object, long start, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    try (InputStream in = context.read(object, start, length)) {
+      if (in.readNBytes(bytes, 0, length) != length) {
+        throw new LostObjectException(object.key(), "is too short");
       }
     }
     return bytes;
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     threads.shutdownNow();
-    if (stream != null) {
-      stream.close();
+  }
+
+  /** The fetched bytes as one stream, since a block may lie across two chunks of a long read. */
+  private final class Chunks extends InputStream {
+    private ByteBuffer chunk = ByteBuffer.allocate(0);
+
+    /** Returns whether there are bytes to read, after waiting this long at most. */
+    boolean fill(long nanos) throws IOException {
+      if (chunk.hasRemaining()) {
+        return true;
+      }
+      request();
+      try {
+        chunk = ByteBuffer.wrap(fetches.element().get(nanos, TimeUnit.NANOSECONDS));
+      } catch (TimeoutException stillFetching) {
+        return false;
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while fetching a segment");
+      } catch (ExecutionException e) {
+        switch (e.getCause()) {
+          case IOException cause -> throw cause;
+          case RuntimeException cause -> throw cause;
+          case Error cause -> throw cause;
+          case null, default -> throw new IOException(e);
+        }
+      }
+      fetches.removeFirst().cancel(false);
+      bytesInFlight -= chunk.remaining();
+      request();
+      return true;
+    }
+
+    @Override
+    public int read() throws IOException {
+      fill(Long.MAX_VALUE);
+      return chunk.get() & 0xFF;
+    }
+
+    @Override
+    public int read(byte[] buffer, int offset, int length) throws IOException {
+      fill(Long.MAX_VALUE);
+      int count = Math.min(length, chunk.remaining());
+      chunk.get(buffer, offset, count);
+      return count;
     }
   }
 }

@@ -1,32 +1,21 @@
 package dev.mayfly.operators.exchange;
 
-import dev.mayfly.api.task.Segment;
-import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.operators.pipeline.Setup;
+import java.io.IOException;
 import java.io.Serializable;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
- * The segments of one earlier stage, as a consumer sees them.
+ * An exchange that a task reads beside its source.
  *
  * @param input which of the stage's inputs it is
- * @param producers the number of tasks planned for that stage
- * @param partitions if more than one, a task reads the partition of its own index
+ * @param broadcast whether the task reads all of it, or only what covers its {@link Share}
  */
-public record Inlet(int input, int producers, int partitions) implements Serializable {
-  /** The partition that a task reads. */
-  public int partition(TaskContext context) {
-    return partitions == 1 ? 0 : context.origin();
-  }
-
-  /** Fetches the task's partition of every segment. */
-  public Fetcher fetchAll(Setup setup, Fetcher.Cursor from) {
-    List<StoredObject> objects = new ArrayList<>();
-    for (Segment segment : setup.context().input(input)) {
-      objects.add(segment.object());
-    }
-    return new Fetcher(setup, objects, partition(setup.context()), partitions, from);
+public record Inlet(int input, boolean broadcast) implements Serializable {
+  /** Fetches the task's rows. It may get others too, if this exchange has coarser buckets. */
+  public Fetcher fetch(Setup setup, Fetcher.Cursor from) throws IOException {
+    TaskContext context = setup.context();
+    Buckets buckets = broadcast ? Buckets.ALL : Share.decode(context.payload()).buckets();
+    return new Fetcher(setup, Read.of(Contents.of(context, input), buckets), from);
   }
 }

@@ -18,6 +18,9 @@ public final class KeyTable {
   /** The number of a key that is not in the table. */
   public static final int ABSENT = -1;
 
+  /** What a key's slots take just after the table has doubled. It is half of that just before. */
+  public static final long SLOT_BYTES = 4L * Long.BYTES;
+
   private static final long HASH_BITS = 0xFFFFFFFF00000000L;
   private static final int FIRST_SLOTS = 256;
 
@@ -60,7 +63,7 @@ public final class KeyTable {
 
   /** The bytes that the keys and their slots take. */
   public long usedBytes() {
-    return keys.usedBytes() + 4L * Long.BYTES * size();
+    return keys.usedBytes() + SLOT_BYTES * size();
   }
 
   /** Returns each row's number or {@link #ABSENT}, in an array that the lookup reuses. */

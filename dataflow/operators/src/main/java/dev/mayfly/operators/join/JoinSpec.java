@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nullSafe for each key, whether null matches null
  * @param condition over the left and then the right columns, or null if there is none
+ * @param reservedBytes what the right side was measured to need, or zero to take a share of memory
  */
 public record JoinSpec(
     Plan.JoinKind kind,
@@ -23,10 +24,20 @@ public record JoinSpec(
     Side right,
     boolean[] nullSafe,
     @Nullable Expr condition,
-    Inlet inlet)
+    Inlet inlet,
+    long reservedBytes)
     implements Operator.Spec {
   /** One side's columns, and which of them are the keys. */
   public record Side(List<Type> types, int[] keys) implements Serializable {}
+
+  /** The most that a right side takes in a table, given what its rows take alone. */
+  public static long tableBytes(Side right, long rows, long heapBytes) {
+    long keyBytes = 0;
+    for (int key : right.keys()) {
+      keyBytes += right.types().get(key).equals(Type.VARCHAR) ? heapBytes : Long.BYTES * rows;
+    }
+    return heapBytes + Math.min(keyBytes, heapBytes) + JoinTable.BYTES_PER_ROW * rows;
+  }
 
   @Override
   public Operator open(Operator input, Setup setup) throws IOException {
@@ -35,6 +46,6 @@ public record JoinSpec(
 
   @Override
   public boolean needsMemory() {
-    return true;
+    return reservedBytes == 0;
   }
 }

@@ -12,6 +12,11 @@ final class JoinTable {
   /** Ends a chain. */
   static final int END = -1;
 
+  /**
+   * What a row adds at most, besides its values and its key's: a key's slots, a head and a link.
+   */
+  static final long BYTES_PER_ROW = KeyTable.SLOT_BYTES + 2L * Integer.BYTES;
+
   private final int[] keyColumns;
   private final Batch rows;
   private final KeyTable keys;

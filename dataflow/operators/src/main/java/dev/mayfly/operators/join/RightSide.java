@@ -3,6 +3,7 @@ package dev.mayfly.operators.join;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.operators.exchange.Fetcher;
 import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.Blocks;
 import dev.mayfly.operators.state.StateReader;
@@ -37,10 +38,19 @@ final class RightSide implements Closeable {
     this.loading = emptyTable();
     StateReader saved = setup.saved();
     // The next worker may have another budget, and must still cut the chunks in the same places.
-    this.chunkBytes = saved == null ? setup.memory() : saved.readLong();
+    this.chunkBytes = saved == null ? memory(spec, setup) : saved.readLong();
     if (saved != null) {
       start = Fetcher.Cursor.read(saved);
     }
+  }
+
+  private static long memory(JoinSpec spec, Setup setup) {
+    // Flags for nulls spread to a whole column, so the table can be a little over what was
+    // measured.
+    long reserved = spec.reservedBytes() + spec.reservedBytes() / 8;
+    return Math.max(
+        setup.memory(),
+        Math.min(reserved, PipelineTask.mostReserved(setup.context().memoryBudget())));
   }
 
   void save(StateWriter out) throws IOException {
@@ -53,7 +63,7 @@ final class RightSide implements Closeable {
   }
 
   boolean isFirstChunk() {
-    return start.segment() == 0 && start.offset() == 0;
+    return start.index() == 0 && start.offset() == 0;
   }
 
   /** Lets go of the chunk, and turns to the one that starts at {@code rest}. */
@@ -84,7 +94,7 @@ final class RightSide implements Closeable {
 
   /** A broadcast side that fits in one chunk stays with the worker for the stage's next task. */
   private AtomicReference<Chunk> sharedChunk() throws Exception {
-    return spec.inlet().partitions() == 1 && isFirstChunk()
+    return spec.inlet().broadcast() && isFirstChunk()
         ? setup
             .context()
             .shared("join " + spec.inlet().input() + " " + chunkBytes, AtomicReference::new)
@@ -93,7 +103,7 @@ final class RightSide implements Closeable {
 
   private @Nullable Chunk loadForASlice() throws Exception {
     if (fetcher == null) {
-      fetcher = spec.inlet().fetchAll(setup, start);
+      fetcher = spec.inlet().fetch(setup, start);
     }
     for (long end = Operator.sliceEnd(); !fetcher.isDone(); ) {
       if (loading.usedBytes() > chunkBytes) {
@@ -112,7 +122,7 @@ final class RightSide implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public void close() {
     if (fetcher != null) {
       fetcher.close();
       fetcher = null;

@@ -47,5 +47,10 @@ public interface Operator extends Closeable {
     default boolean needsMemory() {
       return false;
     }
+
+    /** The memory that it is known to need, which is set aside before the rest is shared out. */
+    default long reservedBytes() {
+      return 0;
+    }
   }
 }

@@ -35,16 +35,24 @@ public final class PipelineTask implements ResumableTask {
     this.sinkSpec = sink;
   }
 
+  /** The part of a task's memory that the planner may set aside for tables of a known size. */
+  public static long mostReserved(long memoryBudget) {
+    return memoryBudget * 2 / 3;
+  }
+
   @Override
   public void restore(TaskContext context) throws Exception {
     Optional<DataInputStream> state = context.savedState();
     StateReader saved =
         state.isPresent() ? new StateReader(state.get(), context.keptState()) : null;
     long shares = 1;
+    long reserved = 0;
     for (Operator.Spec spec : operatorSpecs) {
       shares += spec.needsMemory() ? 1 : 0;
+      reserved += spec.reservedBytes();
     }
-    Setup setup = new Setup(context, saved, context.memoryBudget() / shares / GROWTH_ALLOWANCE);
+    long shared = context.memoryBudget() - Math.min(reserved, mostReserved(context.memoryBudget()));
+    Setup setup = new Setup(context, saved, shared / shares / GROWTH_ALLOWANCE);
     Source source = sourceSpec.open(setup);
     List<Operator> chain = new ArrayList<>(List.of(source));
     try {
@@ -67,11 +75,12 @@ public final class PipelineTask implements ResumableTask {
     }
     Batch batch = parts.chain().getLast().next(Batch.ROWS);
     if (batch == null) {
-      parts.sink().finish();
-    } else if (batch.size() > 0) {
+      return !parts.sink().finish();
+    }
+    if (batch.size() > 0) {
       parts.sink().add(batch);
     }
-    return batch != null;
+    return true;
   }
 
   @Override

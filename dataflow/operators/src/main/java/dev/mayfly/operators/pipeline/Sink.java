@@ -8,7 +8,7 @@ import java.io.Serializable;
 
 /** The last link of a pipeline, which writes the task's segments. */
 public interface Sink extends Closeable {
-  /** Whether it takes rows yet. After a restore, each call reloads a little until it does. */
+  /** Whether it takes rows now. If not, each call does a little of what it must do first. */
   default boolean prepare() throws IOException {
     return true;
   }
@@ -16,7 +16,8 @@ public interface Sink extends Closeable {
   /** Takes at least one row. */
   void add(Batch batch) throws IOException;
 
-  void finish() throws IOException;
+  /** Writes out what it holds. It is called again until it returns true. */
+  boolean finish() throws IOException;
 
   void save(StateWriter out) throws IOException;
 

@@ -3,25 +3,18 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
-import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.task.TaskGraph;
-import dev.mayfly.formats.TableFiles;
-import dev.mayfly.formats.TableFormat;
-import dev.mayfly.formats.TableOptions;
 import dev.mayfly.operators.aggregate.FinalAggregation;
 import dev.mayfly.operators.aggregate.Grouping;
-import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.expression.Evaluator;
-import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.row.Closures;
 import dev.mayfly.operators.row.Filter;
 import dev.mayfly.operators.row.FlatMap;
 import dev.mayfly.operators.row.Fold;
 import dev.mayfly.operators.sort.Sort;
 import dev.mayfly.operators.state.Blocks;
-import dev.mayfly.operators.table.TableSource;
 import dev.mayfly.operators.table.ValuesSource;
 import dev.mayfly.operators.window.Window;
 import java.io.IOException;
@@ -29,18 +22,22 @@ import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Chooses operators for a plan, and cuts it into stages wherever rows must change tasks. */
 final class Compiler {
+  private final Function<Plan.Scan, Flow> scans;
   private final Sizes sizes;
-  private final Stages stages;
+  private final Exchanges exchanges;
+  private final Joins joins;
 
-  Compiler(Sizes sizes, Stages stages) {
+  Compiler(Function<Plan.Scan, Flow> scans, Sizes sizes, Exchanges exchanges, Joins joins) {
+    this.scans = scans;
     this.sizes = sizes;
-    this.stages = stages;
+    this.exchanges = exchanges;
+    this.joins = joins;
   }
 
   Flow compile(Plan plan) {
@@ -50,7 +47,7 @@ final class Compiler {
   /** Compiles a plan whose consumer would be spared an exchange by these partitioning columns. */
   private Flow compile(Plan plan, List<Integer> preferred) {
     return switch (plan) {
-      case Plan.Scan scan -> scan(scan);
+      case Plan.Scan scan -> scans.apply(scan);
       case Plan.Values values -> values(values);
       case Plan.Filter filter -> {
         Evaluator.check(filter.condition());
@@ -60,7 +57,7 @@ final class Compiler {
       case Plan.Project project ->
           compile(
                   project.input(),
-                  plainColumns(preferred.stream().map(project.exprs()::get).toList()))
+                  Plans.plainColumns(preferred.stream().map(project.exprs()::get).toList()))
               .project(project.exprs());
       case Plan.FlatMap map -> {
         requireSerializable(map.function());
@@ -70,7 +67,7 @@ final class Compiler {
                 map.schema().types())
             .partitionBy(List.of());
       }
-      case Plan.Join join -> join(join);
+      case Plan.Join join -> joins.compile(join, this::compile);
       case Plan.Aggregate aggregate -> aggregate(aggregate, preferred);
       case Plan.UnionAll union -> union(union);
       case Plan.Sort sort -> sort(sort);
@@ -79,38 +76,20 @@ final class Compiler {
     };
   }
 
-  private Flow scan(Plan.Scan scan) {
-    TableFormat format =
-        new TableFormat(
-            scan.location(),
-            scan.table(),
-            Stages.toArray(scan.columns()),
-            TableOptions.parse(scan.options()));
-    return new Flow(
-            new TableSource.Spec(format),
-            scan.schema().types(),
-            sizes.tasks(scan),
-            TableFiles.MIN_SPLIT)
-        .named("scan " + scan.location());
-  }
-
   private static Flow values(Plan.Values values) {
     List<Type> types = values.schema().types();
     Batch rows = new Batch(types);
     values.rows().forEach(rows::append);
     TaskGraph.Task task = new TaskGraph.Task(0, 1, 0, new Blocks().encode(rows, 0));
-    return new Flow(new ValuesSource.Spec(types), types, List.of(task), 0).named("values");
+    return new Flow(new ValuesSource.Spec(types), types, 1, () -> List.of(task), 0).named("values");
   }
 
   private Flow union(Plan.UnionAll union) {
-    List<Stages.Written> inputs =
+    List<Exchanges.Sent> inputs =
         branches(union)
-            .map(
-                input ->
-                    stages.writeDirectly(
-                        compile(input), Stages.Shuffle.unpartitioned(sizes.bytes(input))))
+            .map(input -> exchanges.sendAnywhere(compile(input), sizes.bytes(input)))
             .toList();
-    return stages.share(inputs, sizes.partitions(sizes.bytes(union))).named("union");
+    return exchanges.share(inputs, sizes.sharers(sizes.bytes(union))).named("union");
   }
 
   /** A union of unions is one union, or each link of a chain would copy all rows before it. */
@@ -121,7 +100,7 @@ final class Compiler {
   }
 
   private Flow aggregate(Plan.Aggregate aggregate, List<Integer> preferred) {
-    List<Expr> keys = aggregate.keys().stream().map(Compiler::asKey).toList();
+    List<Expr> keys = aggregate.keys().stream().map(Plans::asKey).toList();
     List<Expr> inputs = new ArrayList<>(keys);
     aggregate.aggregations().forEach(each -> inputs.add(each.argument()));
     Flow flow = compile(aggregate.input()).project(inputs);
@@ -132,10 +111,11 @@ final class Compiler {
       long bytes = sizes.bytes(aggregate);
       List<Integer> by =
           !preferred.isEmpty() && keyColumns.containsAll(preferred) ? preferred : keyColumns;
-      int partitions = keys.isEmpty() ? 1 : sizes.partitions(bytes);
       flow =
-          stages.shuffle(
-              flow.named("partial aggregate"), new Stages.Shuffle(by, partitions, bytes, grouping));
+          exchanges.shuffle(
+              flow.named("partial aggregate"),
+              new Exchanges.Shuffle(by, bytes, grouping),
+              Measured::tableBytes);
       grouping = grouping.ofStates();
     }
     return flow.partitionBy(flow.isGroupedBy(keyColumns) ? flow.partitionedBy() : List.of())
@@ -144,74 +124,17 @@ final class Compiler {
         .unsplittable();
   }
 
-  private Flow join(Plan.Join join) {
-    boolean broadcast = sizes.broadcasts(join);
-    List<Expr> leftExprs = join.keys().stream().map(key -> asKey(key.left())).toList();
-    List<Expr> rightExprs = join.keys().stream().map(key -> asKey(key.right())).toList();
-    Flow right = compile(join.right());
-    List<Integer> rightKeys = right.addColumns(rightExprs);
-    Flow left = compile(join.left(), broadcast ? List.of() : plainColumns(leftExprs));
-    List<Integer> leftKeys = left.addColumns(leftExprs);
-    Stages.Shuffle shuffle = Stages.Shuffle.unpartitioned(sizes.bytes(join.right()));
-    if (!broadcast) {
-      if (!left.isGroupedBy(leftKeys)) {
-        int partitions = sizes.partitions(sizes.bytes(join.left()) + shuffle.bytes());
-        left =
-            stages.shuffle(
-                left, new Stages.Shuffle(leftKeys, partitions, sizes.bytes(join.left()), null));
-      }
-      List<Integer> by =
-          left.partitionedBy().stream().map(leftKeys::indexOf).map(rightKeys::get).toList();
-      shuffle = new Stages.Shuffle(by, left.tasks().size(), shuffle.bytes(), null);
-    }
-    Inlet inlet = stages.write(right, shuffle, left.tasks().size()).inletOf(left);
-    JoinSpec.Side leftSide = new JoinSpec.Side(left.types(), Stages.toArray(leftKeys));
-    JoinSpec.Side rightSide = new JoinSpec.Side(right.types(), Stages.toArray(rightKeys));
-    return probe(
-        join,
-        left.named(broadcast ? "broadcast join" : "partitioned join"),
-        leftSide,
-        rightSide,
-        inlet);
-  }
-
-  /** Adds the join itself, and then drops the key columns that were computed for it. */
-  private static Flow probe(
-      Plan.Join join, Flow flow, JoinSpec.Side left, JoinSpec.Side right, Inlet inlet) {
-    int width = join.left().schema().size();
-    IntUnaryOperator moved = index -> index < width ? index : index - width + left.types().size();
-    Expr condition = Plans.renumber(join.condition(), moved);
-    Evaluator.check(condition);
-    boolean[] nullSafe = new boolean[join.keys().size()];
-    for (int key = 0; key < nullSafe.length; key++) {
-      nullSafe[key] = join.keys().get(key).nullSafe();
-    }
-    List<Type> types = new ArrayList<>(left.types());
-    types.addAll(join.kind().yieldsRight() ? right.types() : List.of());
-    return flow.then(
-            new JoinSpec(
-                join.kind(),
-                left,
-                right,
-                nullSafe,
-                condition.equals(Exprs.TRUE) ? null : condition,
-                inlet),
-            types)
-        .project(
-            Plans.identity(join.schema().types()).stream()
-                .map(each -> Plans.renumber(each, moved))
-                .toList());
-  }
-
   private Flow sort(Plan.Sort sort) {
     Flow flow = compile(sort.input());
     List<Type> types = flow.types();
     long end = sort.offset() + Math.min(sort.limit(), Plan.Sort.NO_LIMIT - sort.offset());
-    if (flow.tasks().size() > 1) {
+    if (flow.width() > 1) {
       if (end != Plan.Sort.NO_LIMIT) {
         flow.then(new Sort.Spec(types, sort.keys(), 0, end), types).named("first " + end);
       }
-      flow = stages.shuffle(flow, Stages.Shuffle.unpartitioned(sizes.bytes(sort)));
+      flow =
+          exchanges.shuffle(
+              flow, new Exchanges.Shuffle(List.of(), sizes.bytes(sort), null), Measured::heapBytes);
     }
     return flow.then(new Sort.Spec(types, sort.keys(), sort.offset(), end), types)
         .named("sort")
@@ -240,32 +163,18 @@ final class Compiler {
   /** Brings the rows of each key to one task, where they follow one another in an order. */
   private Flow sortedByKeys(Plan input, List<Integer> keys, List<SortKey> within) {
     List<Expr> columns = new ArrayList<>(Plans.identity(input.schema().types()));
-    keys.stream().distinct().forEach(key -> columns.set(key, asKey(columns.get(key))));
+    keys.stream().distinct().forEach(key -> columns.set(key, Plans.asKey(columns.get(key))));
     Flow flow = compile(input, keys).project(columns);
     if (!sizes.staysInOneTask(flow) && !flow.isGroupedBy(keys)) {
-      long bytes = sizes.bytes(input);
-      int partitions = keys.isEmpty() ? 1 : sizes.partitions(bytes);
-      flow = stages.shuffle(flow, new Stages.Shuffle(keys, partitions, bytes, null));
+      flow =
+          exchanges.shuffle(
+              flow, new Exchanges.Shuffle(keys, sizes.bytes(input), null), Measured::heapBytes);
     }
     List<SortKey> order =
         Stream.concat(keys.stream().map(key -> new SortKey(key, false, false)), within.stream())
             .toList();
     return flow.then(new Sort.Spec(flow.types(), order, 0, Plan.Sort.NO_LIMIT), flow.types())
         .unsplittable();
-  }
-
-  /** Keys are hashed by their bits, and adding zero gives equal doubles equal bits. */
-  private static Expr asKey(Expr key) {
-    return key.type().equals(Type.DOUBLE)
-        ? Exprs.arithmetic(Expr.Operator.ADD, key, Exprs.literal(0.0))
-        : key;
-  }
-
-  /** The columns that the expressions are, or none unless all are plain columns. */
-  private static List<Integer> plainColumns(List<Expr> exprs) {
-    return exprs.stream().allMatch(Expr.Column.class::isInstance)
-        ? exprs.stream().map(expr -> ((Expr.Column) expr).index()).toList()
-        : List.of();
   }
 
   private static void requireSerializable(Serializable function) {

@@ -3,6 +3,7 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.PipelineTask;
@@ -11,14 +12,20 @@ import dev.mayfly.operators.pipeline.Source;
 import dev.mayfly.operators.row.Project;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** A stage that is still being built: a source and operators, with no sink yet. */
 final class Flow {
+  /** A task with this many even shares of an exchange has a hot key, and is cut if it may be. */
+  private static final double HOT_SHARES = 1.25;
+
   private final Source.Spec source;
-  private final List<TaskGraph.Task> tasks;
+  private final int width;
+  private final Supplier<List<TaskGraph.Task>> tasks;
   private final List<Operator.Spec> operators = new ArrayList<>();
   private final List<Integer> inputs = new ArrayList<>();
+  private final List<Integer> consumed = new ArrayList<>();
   private final List<String> steps = new ArrayList<>();
   private List<Type> types;
   private long minSplit;
@@ -26,7 +33,14 @@ final class Flow {
   /** The columns whose hash, in this order, chose each row's task; empty if that is not known. */
   private List<Integer> partitionedBy = List.of();
 
-  Flow(Source.Spec source, List<Type> types, List<TaskGraph.Task> tasks, long minSplit) {
+  /** Starts a flow of about {@code width} tasks, which are made only if it becomes a new stage. */
+  Flow(
+      Source.Spec source,
+      List<Type> types,
+      int width,
+      Supplier<List<TaskGraph.Task>> tasks,
+      long minSplit) {
+    this.width = width;
     this.source = source;
     this.types = types;
     this.tasks = tasks;
@@ -37,8 +51,24 @@ final class Flow {
     return types;
   }
 
-  List<TaskGraph.Task> tasks() {
-    return tasks;
+  /** Its number of tasks. If that is one, no stage made from it starts with more. */
+  int width() {
+    return width;
+  }
+
+  /** The most tasks that its stage can start with, once hot ones are cut. */
+  long mostTasks() {
+    return readsAnExchange() ? width + (long) (width / HOT_SHARES) : width;
+  }
+
+  /** The stages whose rows it takes. */
+  List<Integer> consumed() {
+    return consumed;
+  }
+
+  /** The memory that its operators have set aside. */
+  long reservedBytes() {
+    return operators.stream().mapToLong(Operator.Spec::reservedBytes).sum();
   }
 
   List<Integer> partitionedBy() {
@@ -64,7 +94,15 @@ final class Flow {
   /** Makes an earlier stage an input, and returns its number among the inputs. */
   int read(int stage) {
     inputs.add(stage);
-    return inputs.size() - 1;
+    return consuming(stage).inputs.size() - 1;
+  }
+
+  /**
+   * Notes a stage whose segments its payloads name. The planning stage between them orders them.
+   */
+  Flow consuming(int stage) {
+    consumed.add(stage);
+    return this;
   }
 
   /** Forbids splits, because an operator must see all of its task's rows. */
@@ -105,7 +143,31 @@ final class Flow {
         String.join(", ", steps),
         new PipelineTask(source, operators, sink),
         inputs,
-        tasks,
+        readsAnExchange() && minSplit > 0 ? cutHot(tasks.get()) : tasks.get(),
         minSplit);
+  }
+
+  private boolean readsAnExchange() {
+    return source instanceof ExchangeSource.Spec;
+  }
+
+  private List<TaskGraph.Task> cutHot(List<TaskGraph.Task> whole) {
+    double even = whole.stream().mapToLong(TaskGraph.Task::weight).average().orElseThrow();
+    List<TaskGraph.Task> cut = new ArrayList<>();
+    for (TaskGraph.Task task : whole) {
+      long span = task.end() - task.start();
+      long pieces =
+          Math.max(
+              1, Math.min((long) ((double) task.weight() / (HOT_SHARES * even)), span / minSplit));
+      for (long piece = 0; piece < pieces; piece++) {
+        cut.add(
+            new TaskGraph.Task(
+                task.start() + span * piece / pieces,
+                task.start() + span * (piece + 1) / pieces,
+                task.weight() / pieces,
+                task.payload()));
+      }
+    }
+    return cut;
   }
 }

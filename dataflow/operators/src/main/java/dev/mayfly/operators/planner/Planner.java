@@ -6,6 +6,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.formats.OutputFormat;
+import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.table.TableSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,22 +17,31 @@ public final class Planner {
   private Planner() {}
 
   /**
-   * Pins the inputs, rewrites the plan and sizes its tasks.
+   * Pins the inputs, rewrites the plan and sizes its tasks. Where a size is worth measuring, the
+   * last stage is one that plans the rest.
    *
    * @throws BadInputException if an input is missing or a function will not serialize
    * @throws IllegalArgumentException if the engine lacks a function or a cast that the plan needs
    */
   public static TaskGraph plan(Output output, Catalog catalog) throws IOException {
+    return plan(output, catalog, Costs.CLOUD);
+  }
+
+  /** Plans for workers and a store with other costs. */
+  public static TaskGraph plan(Output output, Catalog catalog, Costs costs) throws IOException {
     Schema schema = output.plan().schema();
     OutputFormat format = OutputFormat.parse(output.format());
     format.check(schema, output.options());
-    Sizes sizes = new Sizes(catalog, output.tuning());
-    Stages stages = new Stages(sizes);
+    Scans scans = new Scans(catalog, output.tuning());
+    Sizes sizes = new Sizes(scans, output.tuning());
+    Sink.Spec sink = new TableSink.Spec(schema, format, output.options());
+    List<TaskGraph.Stage> stages;
     try {
       Plan plan = new JoinOrder(sizes).apply(FilterPushdown.apply(output.plan()));
       plan = new JoinRewrites(sizes).apply(ColumnPruning.apply(plan));
-      Flow flow = new Compiler(sizes, stages).compile(ColumnPruning.apply(plan));
-      stages.close(flow.named("write"), new TableSink.Spec(schema, format, output.options()));
+      stages =
+          Round.first(
+              new Round.Job(ColumnPruning.apply(plan), sink, output.tuning(), costs, scans));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -39,6 +49,6 @@ public final class Planner {
         schema.columns().stream()
             .map(column -> new TaskGraph.OutputColumn(column.name(), column.type().toString()))
             .toList();
-    return new TaskGraph(stages.all(), format.extension(), columns);
+    return new TaskGraph(stages, format.extension(), columns);
   }
 }

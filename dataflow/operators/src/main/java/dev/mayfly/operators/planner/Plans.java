@@ -64,6 +64,24 @@ public final class Plans {
         .toList();
   }
 
+  /** Keys are hashed by their bits, and adding zero gives equal doubles equal bits. */
+  static Expr asKey(Expr key) {
+    return key.type().equals(Type.DOUBLE)
+        ? Exprs.arithmetic(Expr.Operator.ADD, key, Exprs.literal(0.0))
+        : key;
+  }
+
+  /** The columns that the expressions are, or none unless all are plain columns. */
+  static List<Integer> plainColumns(List<Expr> exprs) {
+    return exprs.stream().allMatch(Expr.Column.class::isInstance)
+        ? exprs.stream().map(expr -> ((Expr.Column) expr).index()).toList()
+        : List.of();
+  }
+
+  static int[] toArray(List<Integer> columns) {
+    return columns.stream().mapToInt(Integer::intValue).toArray();
+  }
+
   public static List<String> names(Schema schema) {
     return schema.columns().stream().map(Schema.Column::name).toList();
   }

@@ -1,126 +1,111 @@
 package dev.mayfly.operators.planner;
 
-import dev.mayfly.api.data.Type;
+import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.TaskGraph;
-import dev.mayfly.operators.aggregate.Grouping;
-import dev.mayfly.operators.aggregate.PartialAggregation;
-import dev.mayfly.operators.exchange.ExchangeSource;
-import dev.mayfly.operators.exchange.ExchangeWriter;
-import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.pipeline.Sink;
+import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Collects finished stages, and connects them with exchanges. */
+/**
+ * Collects the stages of one round of planning.
+ *
+ * <p>A round compiles the whole plan from its start, and ends early, with {@link Pause}, where a
+ * decision needs the size of something that has not run. The next round takes the earlier rounds'
+ * decisions from their {@link History}, so it comes to the same stages in the same order. It skips
+ * those, and goes on.
+ */
 final class Stages {
-  /** A finished stage, as its consumers need to know it. */
-  record Written(int stage, int producers, int partitions, List<Type> types) {
-    /** Makes it an input of the flow. */
-    Inlet inletOf(Flow flow) {
-      return new Inlet(flow.read(stage), producers, partitions);
+  /** What earlier rounds have fixed. */
+  static final class History implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    /** The job's number for each stage, in the order of closing. Planning stages lie between. */
+    private final ArrayList<Integer> numbers = new ArrayList<>();
+
+    private final ArrayList<Serializable> decisions = new ArrayList<>();
+    private int jobStages;
+  }
+
+  /** Ends a round. */
+  static final class Pause extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private Pause() {
+      super(null, null, false, false);
     }
   }
 
-  /**
-   * How to send rows on.
-   *
-   * @param keys the columns to partition by
-   * @param bytes the estimated size of the rows
-   * @param grouping how to aggregate them first, if at all
-   */
-  record Shuffle(List<Integer> keys, int partitions, long bytes, @Nullable Grouping grouping) {
-    static Shuffle unpartitioned(long bytes) {
-      return new Shuffle(List.of(), 1, bytes, null);
-    }
+  private final History history;
+  private final Map<Integer, Measured> measured;
+  private final int mostTasks;
+  private final List<TaskGraph.Stage> planned = new ArrayList<>();
+  private final Set<Integer> unread = new LinkedHashSet<>();
+  private int tasks;
+  private int closed;
+  private int decided;
+
+  /** Starts a round that knows the sizes of these stages, and may plan this many tasks. */
+  Stages(History history, Map<Integer, Measured> measured, int mostTasks) {
+    this.history = history;
+    this.measured = measured;
+    this.mostTasks = mostTasks;
   }
 
-  private final Sizes sizes;
-  private final List<TaskGraph.Stage> stages = new ArrayList<>();
-
-  Stages(Sizes sizes) {
-    this.sizes = sizes;
+  /** The stages that are new in this round. */
+  List<TaskGraph.Stage> planned() {
+    return planned;
   }
 
-  List<TaskGraph.Stage> all() {
-    return stages;
-  }
-
-  /** Ends a flow with a sink, and returns the stage's index. */
+  /** Ends a flow with a sink, and returns the stage's number. */
   int close(Flow flow, Sink.Spec sink) {
-    stages.add(flow.toStage(sink));
-    return stages.size() - 1;
-  }
-
-  /**
-   * Ends a flow with an exchange. If {@code readers} tasks each reading every producer's segment
-   * would be a storm of small requests, a merging stage goes between: each of its tasks reads a few
-   * whole segments.
-   */
-  Written write(Flow flow, Shuffle shuffle, int readers) {
-    int mergers = sizes.mergers(flow.tasks().size(), readers, shuffle.bytes());
-    if (mergers == 0) {
-      return writeDirectly(flow, shuffle);
+    if (closed == history.numbers.size()) {
+      if (tasks > 0 && tasks + flow.mostTasks() >= mostTasks) {
+        throw new Pause();
+      }
+      planned.add(flow.toStage(sink));
+      tasks += planned.getLast().tasks().size();
+      history.numbers.add(history.jobStages++);
     }
-    Grouping grouping = shuffle.grouping();
-    Written pieces = writeDirectly(flow, new Shuffle(List.of(), 1, shuffle.bytes(), grouping));
-    // Every piece of a split merge would be one more segment for each reader to fetch from.
-    return writeDirectly(
-        share(List.of(pieces), mergers).named("merge").unsplittable(),
-        new Shuffle(
-            shuffle.keys(),
-            shuffle.partitions(),
-            shuffle.bytes(),
-            grouping == null ? null : grouping.ofStates()));
+    int number = history.numbers.get(closed++);
+    flow.consumed().forEach(unread::remove);
+    unread.add(number);
+    return number;
   }
 
-  Written writeDirectly(Flow flow, Shuffle shuffle) {
-    Grouping grouping = shuffle.grouping();
-    List<Type> types = grouping == null ? flow.types() : grouping.stateTypes();
-    List<Integer> keys = shuffle.partitions() == 1 ? List.of() : shuffle.keys();
-    Sink.Spec sink = new ExchangeWriter.Spec(types, toArray(keys), shuffle.partitions());
-    int stage = close(flow, grouping == null ? sink : new PartialAggregation.Spec(grouping, sink));
-    return new Written(stage, flow.tasks().size(), shuffle.partitions(), types);
+  /** Makes a decision once, and returns the same in every later round. It must close no stage. */
+  @SuppressWarnings("unchecked") // Each round asks for the same decisions in the same order.
+  <T extends Serializable> T decide(Supplier<T> decision) {
+    if (decided == history.decisions.size()) {
+      history.decisions.add(decision.get());
+    }
+    return (T) history.decisions.get(decided++);
   }
 
-  /** Ends a flow with an exchange, and starts one with a task for each partition. */
-  Flow shuffle(Flow flow, Shuffle shuffle) {
-    Written written = write(flow, shuffle, shuffle.partitions());
-    TaskGraph.Task wholePartition = new TaskGraph.Task(0, written.producers());
-    return read(List.of(written), Collections.nCopies(shuffle.partitions(), wholePartition))
-        .partitionBy(shuffle.keys());
+  /** What a stage wrote, which no closed stage reads yet. It pauses if that has still to run. */
+  Measured measure(int stage) {
+    Measured known = measured.get(stage);
+    if (known == null) {
+      throw new Pause();
+    }
+    return known;
   }
 
-  /** Starts a flow whose tasks share out the segments of unpartitioned stages. */
-  Flow share(List<Written> inputs, int wantedTasks) {
-    long producers = inputs.stream().mapToLong(Written::producers).sum();
-    long count = Math.min(wantedTasks, producers);
-    return read(
-        inputs,
-        LongStream.range(0, count)
-            .mapToObj(
-                task ->
-                    new TaskGraph.Task(producers * task / count, producers * (task + 1) / count))
-            .toList());
-  }
-
-  private static Flow read(List<Written> inputs, List<TaskGraph.Task> tasks) {
-    List<Type> types = inputs.getFirst().types();
-    List<Inlet> inlets =
-        IntStream.range(0, inputs.size())
-            .mapToObj(
-                index ->
-                    new Inlet(index, inputs.get(index).producers(), inputs.get(index).partitions()))
-            .toList();
-    Flow flow = new Flow(new ExchangeSource.Spec(types, inlets), types, tasks, 1);
-    inputs.forEach(input -> flow.read(input.stage()));
-    return flow;
-  }
-
-  static int[] toArray(List<Integer> columns) {
-    return columns.stream().mapToInt(Integer::intValue).toArray();
+  /** After a pause, adds the stage that will plan the next round from all that is still unread. */
+  void handOver(Function<List<Integer>, PlanningTask> nextRound) {
+    List<Integer> inputs = List.copyOf(unread);
+    history.jobStages++;
+    planned.add(
+        new TaskGraph.Stage(
+            "plan the rest from measured sizes",
+            nextRound.apply(inputs),
+            inputs,
+            List.of(new TaskGraph.Task(0, 1)),
+            0));
   }
 }

@@ -16,21 +16,20 @@ import java.util.zip.CRC32C;
 
 /**
  * The one stored form of rows. A block is its length, a checksum of the rest, the columns, a tag
- * and the row count. The tag holds the format's version and the block's partition. In an object,
- * the checksum also covers the block's {@link Place}.
+ * and the row count. The tag holds the format's version and the block's bucket. In an object, the
+ * checksum also covers the block's {@link Place}.
  */
 public final class Blocks {
-  private static final int VERSION = 2;
-
-  /** The same, but for a checksum that does not cover the place. */
-  private static final int UNPLACED_VERSION = 1;
-
+  private static final int VERSION = 3;
   private static final int HEADER = 8;
   private static final int TRAILER = 8;
-  private static final int PARTITION_BITS = 24;
+  private static final int BUCKET_BITS = 24;
   private static final int HAS_NULLS = 1;
   private static final int HAS_HIGHS = 2;
   private static final int PACKING_HEADER = 9;
+
+  /** A wider value could lie across nine bytes, so it takes all 64 bits. */
+  private static final int MOST_PACKED_BITS = 56;
 
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -40,7 +39,7 @@ public final class Blocks {
   private int at;
 
   /** Encodes a batch. An instance holds scratch space, so one thread uses it. */
-  public byte[] encode(Batch batch, int partition) {
+  public byte[] encode(Batch batch, int bucket) {
     int rows = batch.size();
     long most = batch.usedBytes() + batch.width() * (5L * rows + 3 * PACKING_HEADER);
     if (scratch.length < most + HEADER + TRAILER) {
@@ -52,7 +51,7 @@ public final class Blocks {
     }
     byte[] block = Arrays.copyOf(scratch, at + TRAILER);
     ByteBuffer fields = ByteBuffer.wrap(block);
-    fields.putInt(at, VERSION << PARTITION_BITS | partition).putInt(at + 4, rows);
+    fields.putInt(at, VERSION << BUCKET_BITS | bucket).putInt(at + 4, rows);
     fields.putInt(0, block.length).putInt(4, checksum(block));
     return block;
   }
@@ -81,9 +80,7 @@ public final class Blocks {
     }
   }
 
-  /**
-   * Writes the least value, and each one's distance from it in as few bytes as the widest needs.
-   */
+  /** Writes the least value, and each one's distance from it in as few bits as the widest needs. */
   private void pack(long[] values, int rows) {
     long least = Long.MAX_VALUE;
     long greatest = Long.MIN_VALUE;
@@ -91,15 +88,27 @@ public final class Blocks {
       least = Math.min(least, values[row]);
       greatest = Math.max(greatest, values[row]);
     }
-    int width = (71 - Long.numberOfLeadingZeros(greatest - least)) / 8;
+    int needed = Long.SIZE - Long.numberOfLeadingZeros(greatest - least);
+    int width = needed > MOST_PACKED_BITS ? Long.SIZE : needed;
     byte[] out = scratch;
     LONG.set(out, at, least);
     out[at + 8] = (byte) width;
-    int start = at + PACKING_HEADER;
+    int next = at + PACKING_HEADER;
+    long word = 0;
+    int filled = 0;
     for (int row = 0; width > 0 && row < rows; row++) {
-      LONG.set(out, start + row * width, values[row] - least);
+      long value = values[row] - least;
+      word |= value << filled;
+      filled += width;
+      if (filled >= Long.SIZE) {
+        LONG.set(out, next, word);
+        next += Long.BYTES;
+        filled -= Long.SIZE;
+        word = filled == 0 ? 0 : value >>> (width - filled);
+      }
     }
-    at = start + rows * width;
+    LONG.set(out, next, word);
+    at = next + Math.ceilDiv(filled, Byte.SIZE);
   }
 
   /** Replaces the batch's rows with the block's. */
@@ -147,12 +156,14 @@ public final class Blocks {
   private void unpack(byte[] block, long[] values, int rows) {
     long least = (long) LONG.get(block, at);
     int width = block[at + 8];
-    long mask = width == 8 ? -1 : (1L << (8 * width)) - 1;
+    long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
     int start = at + PACKING_HEADER;
-    for (int row = 0; row < rows; row++) {
-      values[row] = least + ((long) LONG.get(block, start + row * width) & mask);
+    long bit = 0;
+    for (int row = 0; row < rows; row++, bit += width) {
+      long word = (long) LONG.get(block, start + (int) (bit >>> 3));
+      values[row] = least + ((word >>> (bit & 7)) & mask);
     }
-    at = start + rows * width;
+    at = start + (int) Math.ceilDiv(bit, Byte.SIZE);
   }
 
   private long[] lengths(int rows) {
@@ -166,9 +177,9 @@ public final class Blocks {
     return ByteBuffer.wrap(block).getInt(block.length - Integer.BYTES);
   }
 
-  /** The partition that a block was encoded for. */
-  public static int partition(byte[] block) {
-    return tag(block) & ((1 << PARTITION_BITS) - 1);
+  /** The bucket that a block was encoded for. */
+  public static int bucket(byte[] block) {
+    return tag(block) & ((1 << BUCKET_BITS) - 1);
   }
 
   /** Writes blocks one after another, the first at this offset of the object. */
@@ -176,7 +187,7 @@ public final class Blocks {
       throws IOException {
     long at = offset;
     for (byte[] block : blocks) {
-      int placed = ByteBuffer.wrap(block).getInt(4) ^ salt(block, new Place(out.key(), at));
+      int placed = ByteBuffer.wrap(block).getInt(4) ^ new Place(out.key(), at).salt();
       out.write(ByteBuffer.allocate(HEADER).putInt(block.length).putInt(placed).array());
       out.write(block, HEADER, block.length - HEADER);
       at += block.length;
@@ -197,24 +208,20 @@ public final class Blocks {
     }
     byte[] block = Arrays.copyOf(header, length);
     boolean whole = in.readNBytes(block, HEADER, length - HEADER) == length - HEADER;
-    int checksum = ByteBuffer.wrap(block).getInt(4) ^ salt(block, place);
+    int checksum = ByteBuffer.wrap(block).getInt(4) ^ place.salt();
     if (!whole || checksum != checksum(block)) {
       throw new LostObjectException(key, "has a block that fails its checksum");
     }
-    if (version(block) > VERSION) {
+    if (version(block) != VERSION) {
       throw new BadInputException(
-          key + " has format " + version(block) + "; this worker reads up to " + VERSION);
+          key + " has format " + version(block) + "; this worker reads " + VERSION);
     }
     ByteBuffer.wrap(block).putInt(4, checksum);
     return block;
   }
 
-  private static int salt(byte[] block, Place place) {
-    return version(block) == UNPLACED_VERSION ? 0 : place.salt();
-  }
-
   private static int version(byte[] block) {
-    return tag(block) >>> PARTITION_BITS;
+    return tag(block) >>> BUCKET_BITS;
   }
 
   private static int tag(byte[] block) {

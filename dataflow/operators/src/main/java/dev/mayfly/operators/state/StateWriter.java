@@ -18,6 +18,11 @@ public final class StateWriter extends DataOutputStream {
     writeByte(VERSION);
   }
 
+  /** As {@link Snapshot#isLast}. */
+  public boolean isLast() {
+    return snapshot.isLast();
+  }
+
   public void keep(StoredObject object) {
     snapshot.keep(object);
   }

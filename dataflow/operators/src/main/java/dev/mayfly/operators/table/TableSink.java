@@ -80,11 +80,12 @@ public final class TableSink implements Sink {
   }
 
   @Override
-  public void finish() throws IOException {
+  public boolean finish() throws IOException {
     if (owesFile || held.size() > 0) {
       startFile();
     }
     endFile();
+    return true;
   }
 
   @Override

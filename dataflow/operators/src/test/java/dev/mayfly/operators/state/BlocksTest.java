@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.StoredObject;
@@ -14,10 +15,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
 class BlocksTest {
@@ -72,7 +72,7 @@ class BlocksTest {
     new Blocks().decode(block, decoded);
     assertThat(IntStream.range(0, decoded.size()).mapToObj(row -> decoded.row(SCHEMA, row)))
         .isEqualTo(ROWS);
-    assertThat(Blocks.partition(block)).isEqualTo(7);
+    assertThat(Blocks.bucket(block)).isEqualTo(7);
   }
 
   @Test
@@ -103,13 +103,19 @@ class BlocksTest {
   }
 
   @Test
-  void aBlockOfFormatOneIsReadAndCanBeStoredAgain() throws IOException {
-    byte[] old = block();
-    old[old.length - 8] = 1;
-    CRC32C checksum = new CRC32C();
-    checksum.update(old, 8, old.length - 8);
-    ByteBuffer.wrap(old).putInt(4, (int) checksum.getValue());
-    Place next = new Place("next", 0);
-    checkRows(read(stored(read(old, HERE), next), next));
+  void valuesOfEveryWidthSurvive() {
+    Random random = new Random(1);
+    for (int width = 1; width <= Long.SIZE; width++) {
+      long[] values = random.longs(1 + random.nextInt(200)).toArray();
+      Batch batch = new Batch(List.of(Type.BIGINT, Type.BIGINT));
+      for (int row = 0; row < values.length; row++) {
+        values[row] = (values[row] >>> (Long.SIZE - width)) - 5;
+        batch.append(Row.of(values[row], (long) row));
+      }
+      Batch decoded = batch.emptyCopy();
+      new Blocks().decode(new Blocks().encode(batch, 0), decoded);
+      assertThat(decoded.column(0).longs()).as("width %d", width).startsWith(values);
+      assertThat(decoded.column(1).getLong(values.length - 1)).isEqualTo(values.length - 1);
+    }
   }
 }

@@ -1,0 +1,35 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.operators.exchange.Fetcher;
+import java.io.Serializable;
+
+/**
+ * What the planner takes things to cost, in seconds. It only compares plans by them, so they need
+ * not be exact.
+ *
+ * @param perByte to move a byte over a worker's link
+ * @param perRow to decode a row and put it in a hash table
+ * @param perResult to work out a row of a stage's result and write it
+ * @param perRequest what one more request delays all the others, under the store's rate limit
+ * @param latency of a request
+ * @param perStage to end a stage, plan the next and start it
+ * @param guessedBytes up to this estimate an exchange is planned unmeasured, which spares a round
+ */
+public record Costs(
+    double perByte,
+    double perRow,
+    double perResult,
+    double perRequest,
+    double latency,
+    double perStage,
+    long guessedBytes)
+    implements Serializable {
+  /** A function with 2 GB and S3, of whose 5,500 reads a second a job should not need all. */
+  public static final Costs CLOUD =
+      new Costs(1 / 78e6, 40e-9, 250e-9, 1 / 3000.0, 0.03, 0.4, 1L << 30);
+
+  /** The bytes that take a task as long as one more of its many requests does. */
+  long bytesPerRead() {
+    return (long) (latency / Fetcher.CONCURRENT_FETCHES / perByte);
+  }
+}

@@ -1,0 +1,142 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.exchange.Inlet;
+import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.join.JoinSpec;
+import dev.mayfly.operators.pipeline.PipelineTask;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+
+/** Chooses between broadcasting a join's right side and partitioning both, and adds the join. */
+final class Joins {
+  /** A byte of the left's estimate costs about this many of a link's bytes to shuffle. */
+  private static final double SHUFFLED_BYTES = 1.2;
+
+  /** A compressed file's rows can take about this many times its estimate in a table. */
+  private static final int WORST_UNDERESTIMATE = 1024;
+
+  /** Compiles a plan whose consumer would be spared an exchange by these partitioning columns. */
+  interface Inputs {
+    Flow compile(Plan plan, List<Integer> preferred);
+  }
+
+  /** Whether to broadcast, and what the right side's table takes, or zero if that is not known. */
+  private record Choice(boolean broadcast, long tableBytes) implements Serializable {}
+
+  private final Stages stages;
+  private final Exchanges exchanges;
+  private final Sizes sizes;
+  private final Costs costs;
+  private final long taskMemory;
+
+  Joins(Stages stages, Exchanges exchanges, Sizes sizes, Costs costs, long taskMemory) {
+    this.stages = stages;
+    this.exchanges = exchanges;
+    this.sizes = sizes;
+    this.costs = costs;
+    this.taskMemory = taskMemory;
+  }
+
+  Flow compile(Plan.Join join, Inputs inputs) {
+    List<Expr> leftExprs = join.keys().stream().map(key -> Plans.asKey(key.left())).toList();
+    List<Expr> rightExprs = join.keys().stream().map(key -> Plans.asKey(key.right())).toList();
+    // The right goes first, so that the right sides of a chain of joins are measured together.
+    Flow right = inputs.compile(join.right(), List.of());
+    List<Integer> rightKeys = right.addColumns(rightExprs);
+    JoinSpec.Side rightSide = new JoinSpec.Side(right.types(), Plans.toArray(rightKeys));
+    Exchanges.Sent sent = exchanges.sendSide(right, rightKeys, sizes.bytes(join.right()));
+    Flow left =
+        inputs.compile(
+            join.left(), sizes.broadcasts(join) ? List.of() : Plans.plainColumns(leftExprs));
+    List<Integer> leftKeys = left.addColumns(leftExprs);
+    Choice choice = choose(join, left, left.isGroupedBy(leftKeys), sent, rightSide);
+    if (!choice.broadcast() && !left.isGroupedBy(leftKeys)) {
+      Exchanges.Shuffle shuffle = new Exchanges.Shuffle(leftKeys, sizes.bytes(join.left()), null);
+      left = exchanges.shuffle(left, shuffle, _ -> (double) choice.tableBytes());
+    } else if (!choice.broadcast() && !left.partitionedBy().equals(leftKeys)) {
+      sent =
+          exchanges.resendSide(
+              sent,
+              left.partitionedBy().stream().map(leftKeys::indexOf).map(rightKeys::get).toList());
+    }
+    Inlet inlet = exchanges.inlet(sent, left, choice.broadcast());
+    return probe(
+        join,
+        left.named(choice.broadcast() ? "broadcast join" : "partitioned join"),
+        new JoinSpec.Side(left.types(), Plans.toArray(leftKeys)),
+        rightSide,
+        inlet,
+        choice.broadcast() ? choice.tableBytes() : 0);
+  }
+
+  private Choice choose(
+      Plan.Join join, Flow left, boolean grouped, Exchanges.Sent right, JoinSpec.Side side) {
+    boolean forced = join.keys().isEmpty() || join.strategy() == Plan.JoinStrategy.BROADCAST;
+    if (grouped && !forced) {
+      return new Choice(sizes.isTrivial(join.right()) && sizes.broadcasts(join), 0);
+    }
+    boolean matters =
+        sizes.bytes(join.right()) > costs.guessedBytes() / WORST_UNDERESTIMATE
+            || sizes.bytes(join) > costs.guessedBytes();
+    if (!exchanges.measures(matters)) {
+      return new Choice(sizes.broadcasts(join), 0);
+    }
+    return stages.decide(
+        () -> {
+          Measured size = stages.measure(right.stage());
+          long tableBytes = JoinSpec.tableBytes(side, size.rows(), size.heapBytes());
+          boolean fits = left.reservedBytes() + tableBytes <= PipelineTask.mostReserved(taskMemory);
+          boolean better = join.strategy() == Plan.JoinStrategy.AUTO && isQuicker(join, left, size);
+          return new Choice(forced || (fits && better), tableBytes);
+        });
+  }
+
+  /** Whether each worker would load the whole right side sooner than it would shuffle its left. */
+  private boolean isQuicker(Plan.Join join, Flow left, Measured right) {
+    double loading =
+        (double) right.bytes() * costs.perByte() + (double) right.rows() * costs.perRow();
+    double shuffling = SHUFFLED_BYTES * (double) sizes.bytes(join.left()) * costs.perByte();
+    return loading
+        <= (shuffling + loading) / Math.min(left.width(), sizes.slots()) + costs.perStage();
+  }
+
+  /** Adds the join itself, and then drops the key columns that were computed for it. */
+  private static Flow probe(
+      Plan.Join join,
+      Flow flow,
+      JoinSpec.Side left,
+      JoinSpec.Side right,
+      Inlet inlet,
+      long reservedBytes) {
+    int width = join.left().schema().size();
+    IntUnaryOperator moved = index -> index < width ? index : index - width + left.types().size();
+    Expr condition = Plans.renumber(join.condition(), moved);
+    Evaluator.check(condition);
+    boolean[] nullSafe = new boolean[join.keys().size()];
+    for (int key = 0; key < nullSafe.length; key++) {
+      nullSafe[key] = join.keys().get(key).nullSafe();
+    }
+    List<Type> types = new ArrayList<>(left.types());
+    types.addAll(join.kind().yieldsRight() ? right.types() : List.of());
+    return flow.then(
+            new JoinSpec(
+                join.kind(),
+                left,
+                right,
+                nullSafe,
+                condition.equals(Exprs.TRUE) ? null : condition,
+                inlet,
+                reservedBytes),
+            types)
+        .project(
+            Plans.identity(join.schema().types()).stream()
+                .map(each -> Plans.renumber(each, moved))
+                .toList());
+  }
+}

@@ -1,0 +1,146 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.operators.exchange.Buckets;
+import dev.mayfly.operators.exchange.ExchangeWriter;
+import dev.mayfly.operators.exchange.Fetcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Chooses how to read a measured exchange: at once, or through a level of mergers. Each merger
+ * takes a range of buckets from a group of segments, and aggregates again if it can. Every choice
+ * is timed by one model, in which requests, each task's link and its core all count.
+ */
+final class Levels {
+  /** A level must promise to save this part of the time, since the model is rough. */
+  private static final double WORTH_A_LEVEL = 0.15;
+
+  /** How many times a row is handled once its task has to spill. */
+  private static final int SPILLING = 3;
+
+  /** What a task asks of the store besides its reads: its payload, and a write or two. */
+  private static final int REQUESTS_PER_TASK = 3;
+
+  /** So that a merger's note and blocks are like those of a first level. */
+  private static final int BUCKETS_PER_RANGE = 256;
+
+  /**
+   * An exchange's size.
+   *
+   * @param coverage the sum, over the segments, of the part of all buckets that each one spans
+   * @param groups the rows that would be left if all were merged
+   */
+  record Load(
+      double segments, double coverage, int buckets, double bytes, double rows, double groups) {
+    /** The requests with which this many tasks would each read one range of buckets. */
+    double reads(int ranges) {
+      return segments + coverage * (ranges - 1);
+    }
+
+    /** The largest part that one of this many ranges has, since buckets can't be cut. */
+    double share(int ranges) {
+      return (double) Math.ceilDiv(buckets, ranges) / buckets;
+    }
+  }
+
+  /**
+   * What the exchange's readers need.
+   *
+   * @param tasks their number if it is settled, or zero
+   * @param broadcast whether each reads everything
+   * @param heldBytes the memory that they will fill between them
+   */
+  record Readers(int tasks, boolean broadcast, double heldBytes) {}
+
+  /**
+   * The next stage: a task for each of {@code ranges} times {@code groups}.
+   *
+   * @param buckets those that mergers write, or zero if the stage is the readers themselves
+   */
+  record Step(int ranges, int groups, int buckets, double seconds) {
+    boolean merges() {
+      return buckets > 0;
+    }
+  }
+
+  private final Costs costs;
+  private final int slots;
+  private final long memory;
+
+  /** Plans for this many workers, whose operators each get this much memory. */
+  Levels(Costs costs, int slots, long memory) {
+    this.costs = costs;
+    this.slots = slots;
+    this.memory = memory;
+  }
+
+  /** The quickest next stage. Mergers may refine the buckets up to {@code mostBuckets}. */
+  Step next(Load load, Readers readers, int mostBuckets) {
+    Step direct = direct(load, readers);
+    Step best = direct;
+    for (int ranges : counts(Math.min(load.buckets(), slots))) {
+      int most = Math.min((int) load.segments(), Math.min(slots, Buckets.MOST) / ranges);
+      for (int groups : counts(most)) {
+        int buckets = Math.clamp((long) BUCKETS_PER_RANGE * ranges, load.buckets(), mostBuckets);
+        Step merge = merge(load, readers, ranges, groups, buckets);
+        if (merge.seconds() < Math.min(best.seconds(), (1 - WORTH_A_LEVEL) * direct.seconds())) {
+          best = merge;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** The quickest way for the readers to take the exchange as it is. */
+  Step direct(Load load, Readers readers) {
+    Step best = null;
+    for (int tasks : readers.tasks() > 0 ? List.of(readers.tasks()) : counts(load.buckets())) {
+      double share = readers.broadcast() ? 1 : load.share(tasks);
+      double reads = readers.broadcast() ? load.segments() * tasks : load.reads(tasks);
+      int handlings = share * readers.heldBytes() > (double) memory ? SPILLING : 1;
+      double work = handlings * intake(load) + load.groups() * costs.perResult();
+      double seconds = stage(tasks, share * work, reads);
+      if (best == null || seconds < best.seconds()) {
+        best = new Step(tasks, 1, 0, seconds);
+      }
+    }
+    return Objects.requireNonNull(best);
+  }
+
+  private Step merge(Load load, Readers readers, int ranges, int groups, int buckets) {
+    double rows = Math.min(load.rows(), groups * load.groups());
+    double bytes = load.bytes() * rows / Math.max(1, load.rows());
+    double segments = Math.max(ranges * groups, bytes / ExchangeWriter.SEGMENT_BYTES);
+    Load merged = new Load(segments, segments / ranges, buckets, bytes, rows, load.groups());
+    double each = load.share(ranges) / groups * (intake(load) + intake(merged));
+    double seconds = stage(ranges * groups, each, load.reads(ranges)) + costs.perStage();
+    return new Step(ranges, groups, buckets, seconds + direct(merged, readers).seconds());
+  }
+
+  /** What it takes one worker to read all of it, or to write it. */
+  private double intake(Load load) {
+    return load.bytes() * costs.perByte() + load.rows() * costs.perRow();
+  }
+
+  private double stage(int tasks, double secondsEach, double reads) {
+    double waiting = (1 + reads / tasks / Fetcher.CONCURRENT_FETCHES) * costs.latency();
+    return Math.ceilDiv(tasks, slots) * (secondsEach + waiting)
+        + (reads + REQUESTS_PER_TASK * tasks) * costs.perRequest();
+  }
+
+  /** The numbers that are worth trying, up to {@code most}. */
+  private List<Integer> counts(int most) {
+    List<Integer> counts = new ArrayList<>();
+    for (int count = 1; count < most; count *= 2) {
+      counts.add(count);
+    }
+    for (int count = slots; count < most; count *= 2) {
+      counts.add(count);
+    }
+    if (most > 0) {
+      counts.add(most);
+    }
+    return counts;
+  }
+}

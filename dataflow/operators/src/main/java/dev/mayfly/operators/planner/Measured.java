@@ -1,0 +1,128 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.exchange.Buckets;
+import dev.mayfly.operators.exchange.Contents;
+import dev.mayfly.operators.exchange.ExchangeSource;
+import dev.mayfly.operators.exchange.GroupSketch;
+import dev.mayfly.operators.exchange.Read;
+import dev.mayfly.operators.exchange.Share;
+import dev.mayfly.operators.hash.KeyTable;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What a finished stage wrote to its exchange, and ways to share that out. */
+final class Measured {
+  private final List<Contents> segments;
+  private final GroupSketch groups = new GroupSketch();
+  private long bytes;
+  private long rows;
+  private long heapBytes;
+  private double coverage;
+
+  Measured(List<Contents> segments) {
+    this.segments = segments;
+    for (Contents segment : segments) {
+      bytes += segment.object().size();
+      rows += segment.object().rows();
+      heapBytes += segment.heapBytes();
+      segment.addGroupsTo(groups);
+      Buckets span = segment.span();
+      coverage += (double) (span.to() - span.from()) / span.count();
+    }
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  long rows() {
+    return rows;
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  /** What a table of all its groups would take, if its rows are partial states. */
+  double tableBytes() {
+    return groups.estimate()
+        * ((double) heapBytes / (double) Math.max(1, rows) + KeyTable.SLOT_BYTES);
+  }
+
+  /** Its size. If {@code aggregated}, merging leaves one row for each group. */
+  Levels.Load load(int buckets, boolean aggregated) {
+    double left = aggregated ? Math.clamp(groups.estimate(), 1, (double) rows + 1) : (double) rows;
+    return new Levels.Load(segments.size(), coverage, buckets, (double) bytes, (double) rows, left);
+  }
+
+  /** For a stage's name. */
+  String describe() {
+    return segments.size()
+        + " segments, "
+        + rows
+        + " rows, "
+        + Math.ceilDiv(bytes, 1_000_000)
+        + " MB";
+  }
+
+  /** Divides all buckets into ranges of about equal bytes. A hot bucket makes them fewer. */
+  List<Buckets> ranges(int buckets, int wanted) {
+    long[] before = new long[buckets + 1];
+    for (Contents segment : segments) {
+      Buckets span = segment.span();
+      for (int bucket = span.from(); bucket < span.to(); bucket++) {
+        before[bucket + 1] += segment.offsetOf(bucket + 1) - segment.offsetOf(bucket);
+      }
+    }
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      before[bucket + 1] += before[bucket];
+    }
+    List<Integer> cuts = cuts(before, wanted);
+    List<Buckets> ranges = new ArrayList<>();
+    for (int index = 1; index < cuts.size(); index++) {
+      ranges.add(new Buckets(cuts.get(index - 1), cuts.get(index), buckets));
+    }
+    return ranges;
+  }
+
+  /** Tasks that each read one range from one of up to {@code groupCount} groups of segments. */
+  List<TaskGraph.Task> tasks(List<Buckets> ranges, int groupCount, long bytesPerRead) {
+    List<TaskGraph.Task> tasks = new ArrayList<>();
+    for (Buckets range : ranges) {
+      List<Read> reads = Read.of(segments, range);
+      long[] before = new long[reads.size() + 1];
+      for (int index = 0; index < reads.size(); index++) {
+        before[index + 1] = before[index] + reads.get(index).length() + bytesPerRead;
+      }
+      List<Integer> cuts = cuts(before, groupCount);
+      for (int index = 1; index < cuts.size(); index++) {
+        int from = cuts.get(index - 1);
+        int to = cuts.get(index);
+        byte[] payload = new Share(range, reads.subList(from, to)).encode();
+        tasks.add(
+            new TaskGraph.Task(0, ExchangeSource.SPAN, 1 + before[to] - before[from], payload));
+      }
+    }
+    return tasks;
+  }
+
+  /**
+   * Cuts a list into at most {@code parts} of about equal weight, given the weight before each item
+   * and after the last. Returns the bounds of the parts, of which there is always one.
+   */
+  private static List<Integer> cuts(long[] before, int parts) {
+    int items = before.length - 1;
+    List<Integer> cuts = new ArrayList<>(List.of(0));
+    for (int item = 1; item < items && cuts.size() < parts; item++) {
+      long start = before[cuts.getLast()];
+      long even = (before[items] - start) / (parts - cuts.size() + 1);
+      boolean past = (before[item] + before[item + 1]) / 2 - start > even;
+      if (past && before[item] > start) {
+        cuts.add(item);
+      }
+    }
+    cuts.add(items);
+    return cuts;
+  }
+}

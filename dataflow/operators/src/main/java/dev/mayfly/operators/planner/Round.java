@@ -1,0 +1,99 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.PlanningTask;
+import dev.mayfly.api.task.Snapshot;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.exchange.Contents;
+import dev.mayfly.operators.pipeline.Sink;
+import java.io.Serializable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One round of planning, with all that it needs from the rounds before. The client runs the first,
+ * and each later one is the task of a stage whose inputs are the exchanges to measure.
+ */
+final class Round implements PlanningTask {
+  private static final long serialVersionUID = 1;
+
+  /** What an operator gets of a task's memory, with two others and room to grow. */
+  private static final int OPERATOR_PARTS = 9;
+
+  /** A job whose plan has been rewritten and whose inputs are pinned. */
+  record Job(Plan plan, Sink.Spec sink, Tuning tuning, Costs costs, Scans scans)
+      implements Serializable {}
+
+  private final Job job;
+  private final Stages.History history;
+  private final int[] inputs;
+  private transient @Nullable TaskContext context;
+
+  private Round(Job job, Stages.History history, List<Integer> inputs) {
+    this.job = job;
+    this.history = history;
+    this.inputs = Plans.toArray(inputs);
+  }
+
+  /** Plans a job as far as it can be planned before it runs. */
+  static List<TaskGraph.Stage> first(Job job) {
+    // Compiling it all from estimates pins every scan, and finds every mistake before the submit.
+    new Round(job, new Stages.History(), List.of())
+        .run(Map.of(), Integer.MAX_VALUE, 0, () -> false);
+    job.scans().pin();
+    return new Round(job, new Stages.History(), List.of())
+        .run(Map.of(), Integer.MAX_VALUE, 0, job.scans()::canWait);
+  }
+
+  @Override
+  public List<TaskGraph.Stage> stages() {
+    TaskContext task = Objects.requireNonNull(context);
+    Map<Integer, Measured> measured = new HashMap<>();
+    for (int input = 0; input < inputs.length; input++) {
+      measured.put(inputs[input], new Measured(Contents.of(task, input)));
+    }
+    return run(measured, MOST_TASKS, task.memoryBudget(), () -> true);
+  }
+
+  private List<TaskGraph.Stage> run(
+      Map<Integer, Measured> measured, int mostTasks, long taskMemory, BooleanSupplier mayPause) {
+    Stages stages = new Stages(history, measured, mostTasks);
+    Sizes sizes = new Sizes(job.scans(), job.tuning());
+    Levels levels = new Levels(job.costs(), sizes.slots(), taskMemory / OPERATOR_PARTS);
+    Exchanges exchanges = new Exchanges(stages, sizes, job.costs(), levels, mayPause);
+    Joins joins = new Joins(stages, exchanges, sizes, job.costs(), taskMemory);
+    try {
+      Flow flow = new Compiler(job.scans().inOrder(), sizes, exchanges, joins).compile(job.plan());
+      stages.close(flow.named("write"), job.sink());
+    } catch (Stages.Pause pause) {
+      stages.handOver(unread -> new Round(job, history, unread));
+    }
+    return stages.planned();
+  }
+
+  @Override
+  public void restore(TaskContext restored) {
+    context = restored;
+  }
+
+  @Override
+  public boolean step() {
+    return false;
+  }
+
+  @Override
+  public long position() {
+    return 0;
+  }
+
+  @Override
+  public void snapshot(Snapshot snapshot) {
+    // It finishes in its first step, and has nothing to save before that.
+  }
+}

@@ -1,0 +1,184 @@
+package dev.mayfly.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.PlanningTask;
+import dev.mayfly.api.task.Segment;
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.aggregate.PartialAggregation;
+import dev.mayfly.operators.exchange.Buckets;
+import dev.mayfly.operators.exchange.Contents;
+import dev.mayfly.operators.exchange.ExchangeWriter;
+import dev.mayfly.operators.exchange.GroupSketch;
+import dev.mayfly.operators.exchange.Read;
+import dev.mayfly.operators.exchange.Share;
+import dev.mayfly.operators.pipeline.PipelineTask;
+import dev.mayfly.operators.planner.Planner;
+import java.io.InputStream;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Plans the main job through all its rounds from sizes alone, and counts the requests besides
+ * input. The sizes are those that the full-size benchmark measures, and a split has added a small
+ * segment for every other worker.
+ */
+final class RequestBudgetTest {
+  private static final long FILE_BYTES = 2_700_000_000L;
+  private static final double GROUPS = 7e6;
+  private static final double BYTES_PER_GROUP = 6.5;
+  private static final double SPLIT_PIECE_BYTES = 120e6;
+  private static final int CHECKPOINT_WRITES = 9;
+  private static final int PART_BYTES = 16 << 20;
+  private static final GroupSketch ALL_GROUPS = new GroupSketch();
+
+  static {
+    ALL_GROUPS.add(new SplittableRandom(1).longs((long) GROUPS).toArray(), (int) GROUPS);
+  }
+
+  private final List<List<Segment>> written = new ArrayList<>();
+  private final Map<Segment, byte[]> notes = new HashMap<>();
+  private long requests;
+
+  private record Sized(long bytes, int slots) implements Catalog {
+    @Override
+    public List<InputFile> resolve(String location) {
+      return location.equals("billing/")
+          ? List.of(new InputFile("billing/a.csv", 30_000_000, "tag"))
+          : LongStream.range(0, bytes / FILE_BYTES)
+              .mapToObj(file -> new InputFile("clicks/" + file + ".csv", FILE_BYTES, "tag"))
+              .toList();
+    }
+
+    @Override
+    public InputStream read(InputFile file, long offset, long length) {
+      throw new AssertionError("Planning reads no data");
+    }
+  }
+
+  @ParameterizedTest(name = "{0} GB on {1} workers")
+  @CsvSource({
+    "100, 256",
+    "448, 256",
+    "3600, 256",
+    "40000, 256",
+    "100, 1000",
+    "4000, 1000",
+    "100, 3000",
+    "4000, 3000",
+    "40000, 3000"
+  })
+  void aWorkerMakesAtMostFiftyRequests(long gigabytes, int workers) throws Exception {
+    Path file = Path.of(System.getProperty("mayfly.home"), "examples/sql/nightly.sql");
+    Output job = new Output(Sql.compile(Files.readString(file)), "csv");
+    List<TaskGraph.Stage> stages =
+        new ArrayList<>(Planner.plan(job, new Sized(gigabytes * 1_000_000_000, workers)).stages());
+
+    for (int index = 0; index < stages.size(); index++) {
+      TaskGraph.Stage stage = stages.get(index);
+      written.add(new ArrayList<>());
+      requests += (long) stage.tasks().size() * (1 + stage.inputs().size());
+      if (stage.code() instanceof PlanningTask planning) {
+        planning.restore(contextOf(stage));
+        stages.addAll(planning.stages());
+      } else {
+        run(stage);
+      }
+    }
+
+    assertThat(stages.get(1).tasks()).hasSize(workers);
+    assertThat(stages.getLast().name()).endsWith("partitioned join, aggregate, write");
+    assertThat(requests).isLessThanOrEqualTo(50L * workers);
+  }
+
+  private void run(TaskGraph.Stage stage) throws Exception {
+    for (int index = 0; index < stage.tasks().size(); index++) {
+      TaskGraph.Task task = stage.tasks().get(index);
+      if (stage.name().startsWith("scan billing/")) {
+        write(stage, Buckets.ALL, 1e6 / stage.tasks().size());
+      } else if (stage.name().startsWith("scan clicks/")) {
+        requests += CHECKPOINT_WRITES;
+        write(stage, Buckets.ALL, groupsIn((double) task.weight()));
+        if (index % 2 == 0) {
+          write(stage, Buckets.ALL, groupsIn(Math.min(SPLIT_PIECE_BYTES, (double) task.weight())));
+        }
+      } else {
+        read(stage, Share.decode(task.payload()));
+      }
+    }
+  }
+
+  private void read(TaskGraph.Stage stage, Share share) throws ReflectiveOperationException {
+    requests += share.reads().size();
+    stage.inputs().forEach(input -> requests += written.get(input).size());
+    if (stage.name().endsWith("write")) {
+      requests++;
+      return;
+    }
+    Buckets range = share.buckets();
+    double rows = (double) share.reads().stream().mapToLong(Read::length).sum() / BYTES_PER_GROUP;
+    write(stage, range, Math.min(rows, GROUPS * (range.to() - range.from()) / range.count()));
+  }
+
+  /** Fitted to skewed clicks: 5.6 million groups in 13.3 GB. */
+  private static double groupsIn(double bytes) {
+    return GROUPS * (1 - Math.exp(-1.6 * Math.pow(bytes / 13.3e9, 0.7)));
+  }
+
+  private void write(TaskGraph.Stage stage, Buckets range, double rows)
+      throws ReflectiveOperationException {
+    Buckets own = range.covering(writerOf(stage).buckets());
+    int[] bucketBytes = new int[own.count()];
+    Arrays.fill(
+        bucketBytes,
+        own.from(),
+        own.to(),
+        (int) (rows * BYTES_PER_GROUP) / (own.to() - own.from()));
+    long bytes = Arrays.stream(bucketBytes).sum();
+    Segment segment =
+        new Segment(new StoredObject(notes.size() + ".rows", bytes, 0, (long) rows), 0);
+    notes.put(segment, Contents.encode((long) (40 * rows), ALL_GROUPS, bucketBytes));
+    written.getLast().add(segment);
+    requests += bytes <= PART_BYTES ? 1 : 2 + Math.ceilDiv(bytes, PART_BYTES);
+  }
+
+  private static ExchangeWriter.Spec writerOf(TaskGraph.Stage stage)
+      throws ReflectiveOperationException {
+    Field field = PipelineTask.class.getDeclaredField("sinkSpec");
+    field.setAccessible(true);
+    Object sink = field.get(stage.code());
+    return (ExchangeWriter.Spec)
+        (sink instanceof PartialAggregation.Spec partial ? partial.next() : sink);
+  }
+
+  private TaskContext contextOf(TaskGraph.Stage stage) {
+    InvocationHandler measures =
+        (_, method, arguments) ->
+            switch (method.getName()) {
+              case "input" -> written.get(stage.inputs().get((int) arguments[0]));
+              case "note" -> ByteBuffer.wrap(notes.get((Segment) arguments[0]));
+              case "memoryBudget" -> 900L << 20;
+              default -> throw new AssertionError("Planning needs no " + method.getName());
+            };
+    Class<?>[] types = {TaskContext.class};
+    return (TaskContext) Proxy.newProxyInstance(getClass().getClassLoader(), types, measures);
+  }
+}
