@@ -11,21 +11,27 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** How two dataflows are joined: which columns must be equal, and how the rows meet. */
+/**
+ * How two dataflows are joined: which columns must be equal, what else must hold, and how the rows
+ * meet.
+ */
 public final class On {
   private final List<String> left;
   private final List<String> right;
+  private final List<Term> conditions;
   private final Plan.JoinStrategy strategy;
 
-  private On(List<String> left, List<String> right, Plan.JoinStrategy strategy) {
+  private On(
+      List<String> left, List<String> right, List<Term> conditions, Plan.JoinStrategy strategy) {
     this.left = left;
     this.right = right;
+    this.conditions = conditions;
     this.strategy = strategy;
   }
 
   /** Columns that both sides have. The result has only the left side's copy of each. */
   public static On columns(String... names) {
-    return new On(List.of(names), List.of(names), Plan.JoinStrategy.AUTO);
+    return new On(List.of(names), List.of(names), List.of(), Plan.JoinStrategy.AUTO);
   }
 
   /** A column of the left side and one of the right. */
@@ -34,21 +40,51 @@ public final class On {
   }
 
   public On and(String leftColumn, String rightColumn) {
-    return new On(append(left, leftColumn), append(right, rightColumn), strategy);
+    return new On(append(left, leftColumn), append(right, rightColumn), conditions, strategy);
+  }
+
+  /** Any condition, as for {@link #and(Term)}. With no equality, every pair of rows is compared. */
+  public static On condition(Term condition) {
+    return columns().and(condition);
+  }
+
+  /**
+   * Matches only the pairs of rows for which a term is also true. It reads the columns of both
+   * sides. Write a name that both have as {@code left.name} or {@code right.name}.
+   */
+  public On and(Term condition) {
+    return new On(left, right, append(conditions, condition), strategy);
   }
 
   /** Sends the whole right side to every task of the left, whatever its size. */
   public On broadcast() {
-    return new On(left, right, Plan.JoinStrategy.BROADCAST);
+    return new On(left, right, conditions, Plan.JoinStrategy.BROADCAST);
   }
 
   /** Divides both sides by key, whatever their sizes. */
   public On partitioned() {
-    return new On(left, right, Plan.JoinStrategy.PARTITIONED);
+    return new On(left, right, conditions, Plan.JoinStrategy.PARTITIONED);
   }
 
-  private static List<String> append(List<String> names, String name) {
-    return Stream.concat(names.stream(), Stream.of(name)).toList();
+  private static <T> List<T> append(List<T> items, T item) {
+    return Stream.concat(items.stream(), Stream.of(item)).toList();
+  }
+
+  /** Offers each column twice, with and without its side. A repeated key has only the first. */
+  private Expr bindConditions(Schema first, Schema second, BitSet repeated) {
+    Schema both = first.concat(second);
+    List<Schema.Column> offered = new ArrayList<>();
+    List<Integer> places = new ArrayList<>();
+    for (int index = 0; index < both.size(); index++) {
+      String side = index < first.size() ? "left." : "right.";
+      for (String prefix : repeated.get(index) ? List.of(side) : List.of(side, "")) {
+        offered.add(new Schema.Column(prefix + both.name(index), both.type(index)));
+        places.add(index);
+      }
+    }
+    return Exprs.mapColumns(
+        Exprs.and(conditions.stream().map(each -> each.bind(new Schema(offered))).toList()),
+        column -> Exprs.column(both, places.get(column.index())));
   }
 
   Plan join(Plan first, Plan second, Plan.JoinKind kind) {
@@ -65,7 +101,9 @@ public final class On {
         repeated.set(leftSchema.size() + rightSchema.indexOf(right.get(key)));
       }
     }
-    Plan join = new Plan.Join(first, second, kind, keys, Exprs.TRUE, strategy);
+    Plan join =
+        new Plan.Join(
+            first, second, kind, keys, bindConditions(leftSchema, rightSchema, repeated), strategy);
     Schema joined = join.schema();
     List<Integer> kept =
         IntStream.range(0, joined.size()).filter(index -> !repeated.get(index)).boxed().toList();

@@ -5,7 +5,10 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.FunctionLibrary;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * An expression over columns that are named, such as {@code column("bytes").times(8)}. Wherever an
@@ -47,6 +50,16 @@ public final class Term {
               return new Expr.Case(
                   condition.bind(schema), Exprs.cast(first, type), Exprs.cast(second, type));
             });
+  }
+
+  /** One of SQL's scalar functions, as in {@code call("date_trunc", "hour", column("seen"))}. */
+  public static Term call(String function, Object... arguments) {
+    List<Term> terms = Arrays.stream(arguments).map(Term::of).toList();
+    return new Term(
+        terms.stream().map(Term::name).collect(Collectors.joining(", ", function + "(", ")")),
+        schema ->
+            FunctionLibrary.ofEngine()
+                .call(function, terms.stream().map(term -> term.bind(schema)).toList()));
   }
 
   /** Names the column that this term yields. */
@@ -121,6 +134,12 @@ public final class Term {
 
   public Term cast(Type type) {
     return new Term(name, schema -> Exprs.cast(bind(schema), type));
+  }
+
+  /** Like {@link #cast}, but null where a value does not convert. */
+  public Term tryCast(Type type) {
+    return call("try_cast", this, new Term(type.toString(), _ -> new Expr.Literal(null, type)))
+        .as(name);
   }
 
   String name() {

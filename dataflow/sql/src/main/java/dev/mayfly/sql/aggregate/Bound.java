@@ -5,8 +5,8 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.WindowCall;
 import dev.mayfly.operators.function.TimeUnits;
-import dev.mayfly.sql.scalar.Coercion;
-import dev.mayfly.sql.scalar.Scalars;
+import dev.mayfly.operators.scalar.Coercion;
+import dev.mayfly.operators.scalar.Scalars;
 import java.util.List;
 import java.util.Optional;
 

@@ -5,7 +5,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.sql.scalar.Scalars;
+import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.sql.subquery.Relations;
 import java.util.List;
 import java.util.function.IntPredicate;

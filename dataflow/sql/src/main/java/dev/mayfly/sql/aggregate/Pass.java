@@ -10,7 +10,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.WindowCall;
-import dev.mayfly.sql.scalar.Scalars;
+import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.sql.subquery.Relations;
 import java.util.ArrayList;
 import java.util.List;

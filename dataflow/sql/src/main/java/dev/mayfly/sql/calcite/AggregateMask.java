@@ -3,11 +3,11 @@ package dev.mayfly.sql.calcite;
 import static dev.mayfly.sql.calcite.Refusals.refuseIf;
 
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.scalar.Coercion;
 import dev.mayfly.sql.aggregate.Aggregates;
 import dev.mayfly.sql.aggregate.Bound;
 import dev.mayfly.sql.aggregate.Direction;
 import dev.mayfly.sql.aggregate.WindowFunctions;
-import dev.mayfly.sql.scalar.Coercion;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

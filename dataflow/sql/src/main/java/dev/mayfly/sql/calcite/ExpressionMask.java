@@ -5,8 +5,8 @@ import static dev.mayfly.sql.calcite.Refusals.unsupported;
 
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.sql.aggregate.WindowFunctions;
-import dev.mayfly.sql.scalar.Scalars;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

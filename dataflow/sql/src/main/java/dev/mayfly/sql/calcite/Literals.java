@@ -3,7 +3,7 @@ package dev.mayfly.sql.calcite;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
-import dev.mayfly.sql.scalar.Coercion;
+import dev.mayfly.operators.scalar.Coercion;
 import dev.mayfly.sql.script.TypeNames;
 import java.math.BigDecimal;
 import java.util.List;

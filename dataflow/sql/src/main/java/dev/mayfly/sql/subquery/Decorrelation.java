@@ -9,7 +9,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.planner.Plans;
-import dev.mayfly.sql.scalar.Scalars;
+import dev.mayfly.operators.scalar.Scalars;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -4,7 +4,7 @@ import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.sql.scalar.Coercion;
+import dev.mayfly.operators.scalar.Coercion;
 import dev.mayfly.sql.subquery.Relations;
 import java.util.ArrayList;
 import java.util.List;

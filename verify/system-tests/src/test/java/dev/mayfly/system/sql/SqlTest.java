@@ -27,15 +27,29 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** TPC-H under faults, and the {@code sql} command as an analyst uses it. */
+/** TPC-H and analytic queries under faults, and the {@code sql} command as an analyst uses it. */
 class SqlTest {
   /** Small tasks, so that there are enough attempts for 5% of them to be several. */
   private static final Tuning TUNING = new Tuning(1 << 20, 3);
 
   @TempDir Path folder;
 
+  private static final List<String> ANALYTICS =
+      """
+      SELECT l_orderkey, l_linenumber, row_number() OVER w, lag(l_comment) OVER w, max(l_extendedprice) OVER (w ROWS 5000 PRECEDING) FROM lineitem WINDOW w AS (PARTITION BY l_returnflag ORDER BY l_orderkey, l_linenumber) ORDER BY 1, 2
+      SELECT o_orderkey, sum(o_totalprice) OVER (PARTITION BY o_custkey ORDER BY o_orderdate RANGE INTERVAL '90' DAY PRECEDING) FROM orders ORDER BY 1
+      SELECT l_returnflag, l_linestatus, count(DISTINCT l_partkey), median(l_partkey), stddev(l_quantity), max_by(l_comment, 8 * l_orderkey + l_linenumber) FROM lineitem GROUP BY ROLLUP (l_returnflag, l_linestatus) ORDER BY 1, 2
+      """
+          .lines()
+          .toList();
+
   @Test
-  void allOfTpchAgreesWithDuckDbUnderFaults() throws Exception {
+  void tpchAndAnalyticsAgreeWithDuckDbUnderFaults() throws Exception {
+    List<String> queries = new ArrayList<>();
+    for (int number = 1; number <= Tpch.QUERIES; number++) {
+      queries.add(Tpch.query(number));
+    }
+    queries.addAll(ANALYTICS);
     List<TestTable> tables = Tpch.tables(0.01);
     try (DuckDb duck = new DuckDb(tables);
         TestCluster cluster =
@@ -52,8 +66,8 @@ class SqlTest {
       }
       List<Plan> plans = new ArrayList<>();
       List<RunningJob> jobs = new ArrayList<>();
-      for (int number = 1; number <= Tpch.QUERIES; number++) {
-        plans.add(Sql.compile(TestTable.declare(tables) + Tpch.query(number)));
+      for (int number = 1; number <= queries.size(); number++) {
+        plans.add(Sql.compile(TestTable.declare(tables) + queries.get(number - 1)));
         Output output = new Output(plans.getLast(), "csv", Map.of("header", "false"), TUNING);
         jobs.add(
             cluster.submit(
@@ -63,7 +77,7 @@ class SqlTest {
                     catalog -> Planner.plan(output, catalog),
                     "q" + number)));
       }
-      for (int number = 1; number <= Tpch.QUERIES; number++) {
+      for (int number = 1; number <= queries.size(); number++) {
         jobs.get(number - 1).await("the query succeeds", job -> job.state() == JobState.SUCCEEDED);
         String csv =
             cluster.lines("q" + number).stream()
@@ -73,7 +87,7 @@ class SqlTest {
             "Query " + number,
             plans.get(number - 1).schema(),
             csv,
-            duck.query(Tpch.query(number)),
+            duck.query(queries.get(number - 1)),
             true);
       }
       FaultReport faults = cluster.platform().faults();
@@ -90,9 +104,9 @@ class SqlTest {
             folder.resolve("second.sql"),
             """
             CREATE EXTERNAL TABLE usage LOCATION 'usage/';
-            SELECT day, sum(cost) AS cost FROM usage GROUP BY day ORDER BY day DESC
+            SELECT day, sum(cost) AS cost FROM usage WHERE day < $before GROUP BY day ORDER BY day DESC
             """);
-    Path wrong = Files.writeString(folder.resolve("wrong.sql"), "SELECT 1,\n  rank() OVER ()");
+    Path wrong = Files.writeString(folder.resolve("wrong.sql"), "SELECT 1,\n  rank()");
     try (TestCluster cluster = TestCluster.start(folder)) {
       cluster
           .store()
@@ -114,13 +128,14 @@ class SqlTest {
       assertThat(Command.run(cluster.folder(), "sql", nightly, "--explain").assertSucceeded())
           .contains("scan clicks/", "join", "cost DECIMAL(38,4)");
       Command.run(cluster.folder(), "sql", wrong, "--output", "wrong")
-          .assertFailedWith("wrong.sql, line 2, column 3", "window function");
+          .assertFailedWith("wrong.sql, line 2, column 3", "RANK without OVER");
       Command.run(cluster.folder(), "sql", nightly).assertFailedWith("--output");
       assertThat(cluster.client().api().jobs()).isEmpty();
 
       Command.run(cluster.folder(), "sql", nightly, "--output", "usage", "--format", "parquet")
           .assertSucceeded();
-      Command.run(cluster.folder(), "sql", second, "--output", "days").assertSucceeded();
+      Command.run(cluster.folder(), "sql", second, "--output", "days", "--param", "before=2")
+          .assertSucceeded();
       assertThat(cluster.lines("days")).containsExactly("day,cost", "1,7.5000", "0,8.7500");
     }
   }

@@ -1,11 +1,11 @@
-package dev.mayfly.sql.scalar;
+package dev.mayfly.operators.scalar;
 
 import static dev.mayfly.api.plan.Expr.Operator.ADD;
 import static dev.mayfly.api.plan.Expr.Operator.DIVIDE;
 import static dev.mayfly.api.plan.Expr.Operator.MODULO;
 import static dev.mayfly.api.plan.Expr.Operator.MULTIPLY;
 import static dev.mayfly.api.plan.Expr.Operator.SUBTRACT;
-import static dev.mayfly.sql.scalar.Coercion.numeric;
+import static dev.mayfly.operators.scalar.Coercion.numeric;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;

@@ -1,4 +1,4 @@
-package dev.mayfly.sql.scalar;
+package dev.mayfly.operators.scalar;
 
 import static dev.mayfly.api.plan.Expr.Comparison.EQUAL;
 import static dev.mayfly.api.plan.Expr.Comparison.GREATER;

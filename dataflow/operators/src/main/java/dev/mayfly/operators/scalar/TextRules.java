@@ -1,4 +1,4 @@
-package dev.mayfly.sql.scalar;
+package dev.mayfly.operators.scalar;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
