@@ -158,7 +158,7 @@ final class CsvTokenizer {
                 bytes[closing - 1] == '\\'
                     ? "For \\\" inside a value, set the table option escape = '\\'."
                     : "Write a quote inside a value twice, or set the table option separator (or"
-                          + " skip_rows, for a title)."));
+                        + " skip_rows, for a title)."));
   }
 
   private int malformed(String what) {
