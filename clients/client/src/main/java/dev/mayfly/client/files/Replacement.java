@@ -15,6 +15,9 @@ import java.util.concurrent.ConcurrentHashMap;
  * and no try that the network delivers late can undo a later replacement. Thread-safe.
  */
 final class Replacement implements Closeable {
+  /** A small file takes three round trips and little else, so many go at once. */
+  static final int SMALL_TRANSFERS = 4 * Parallel.TRANSFERS;
+
   private final ObjectStore store;
   private final Map<String, ObjectStore.Upload> open = new ConcurrentHashMap<>();
 
@@ -38,7 +41,7 @@ final class Replacement implements Closeable {
   void commit() throws IOException {
     Parallel.map(
         List.copyOf(open.entrySet()),
-        Parallel.TRANSFERS,
+        SMALL_TRANSFERS,
         entry -> {
           entry.getValue().commit();
           return open.remove(entry.getKey(), entry.getValue());
@@ -52,7 +55,7 @@ final class Replacement implements Closeable {
         () ->
             Parallel.map(
                 List.copyOf(open.values()),
-                Parallel.TRANSFERS,
+                SMALL_TRANSFERS,
                 upload -> {
                   upload.close();
                   return upload;

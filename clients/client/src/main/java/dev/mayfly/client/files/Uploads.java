@@ -9,6 +9,7 @@ import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,8 @@ import java.util.stream.Stream;
 
 /** Copies local files into storage. */
 public final class Uploads {
+  private static final long SMALL_FILE_BYTES = 4 << 20;
+
   private Uploads() {}
 
   /** One stored file. */
@@ -75,7 +78,7 @@ public final class Uploads {
       List<Uploaded> stored =
           Parallel.map(
               List.copyOf(files.entrySet()),
-              Parallel.TRANSFERS,
+              width(files.values()),
               file ->
                   new Uploaded(
                       file.getKey(),
@@ -89,6 +92,12 @@ public final class Uploads {
             return new Result(stored, List.of(), List.of());
           });
     }
+  }
+
+  /** A large file holds a part in memory, so few of those go at once. */
+  private static int width(Collection<Path> files) {
+    boolean small = files.stream().allMatch(file -> file.toFile().length() <= SMALL_FILE_BYTES);
+    return small ? Replacement.SMALL_TRANSFERS : Parallel.TRANSFERS;
   }
 
   private static String key(String folder, Path root, Path file) {

@@ -47,6 +47,13 @@ final class Part extends InputStream {
     return slice;
   }
 
+  /** Wants no more slices, and returns how many bytes that leaves out. */
+  long forgoRest() {
+    long rest = end - granted;
+    granted = end;
+    return rest;
+  }
+
   @Override
   public int read() throws IOException {
     byte[] one = new byte[1];
@@ -73,10 +80,7 @@ final class Part extends InputStream {
   public void close() {
     if (position < end) {
       position = end;
-      synchronized (queue) {
-        granted = end;
-        queue.discard(this);
-      }
+      queue.discard(this);
     }
   }
 }

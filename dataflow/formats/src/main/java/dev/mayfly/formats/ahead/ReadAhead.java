@@ -49,6 +49,7 @@ public final class ReadAhead implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().name("read-ahead").daemon().factory());
   private final Deque<Part> waiting = new ArrayDeque<>();
   private final Deque<byte[]> spareBuffers = new ArrayDeque<>();
+  private long ungranted;
   private long held;
   private long inFlight;
   private long delivered;
@@ -70,9 +71,9 @@ public final class ReadAhead implements AutoCloseable {
     return window;
   }
 
-  /** Whether everything in the queue has been granted, so that more should join it. */
+  /** Whether the queue is too short to fill the window, should the reader be held up. */
   public synchronized boolean wantsMore() {
-    return waiting.isEmpty();
+    return held + ungranted < window && waiting.size() < window / LEAST_CHARGE;
   }
 
   /**
@@ -82,6 +83,7 @@ public final class ReadAhead implements AutoCloseable {
    */
   public synchronized InputStream stream(InputFile file, Range range, boolean now) {
     Part part = new Request(this, file, range.start()).add(range, true);
+    ungranted += range.end() - range.start();
     if (now) {
       waiting.addFirst(part);
     } else {
@@ -103,6 +105,7 @@ public final class ReadAhead implements AutoCloseable {
       request = request == null ? new Request(this, file, range.start()) : request;
       Part part = request.add(range, false);
       streams.add(part);
+      ungranted += range.end() - range.start();
       if (range.end() > range.start()) {
         waiting.addLast(part);
         recent.addFirst(request);
@@ -145,6 +148,7 @@ public final class ReadAhead implements AutoCloseable {
 
   private void grant(Request request) {
     Slice slice = request.grantSlice();
+    ungranted -= slice.length;
     held += charge(slice);
     inFlight += slice.length;
     if (!request.started) {
@@ -193,6 +197,7 @@ public final class ReadAhead implements AutoCloseable {
 
   /** For the reader: gives up the rest of a part. */
   synchronized void discard(Part part) {
+    ungranted -= part.forgoRest();
     for (Slice slice : part.slices) {
       held -= charge(slice);
       abandon(slice);
