@@ -1,30 +1,49 @@
 // Chooses a view from the URL's fragment, and keeps it fresh while the tab is visible.
 
-import { forgetToken, get, hasToken, setToken } from './api.js';
+import { forgetToken, get, hasToken, post, setToken, whoAmI } from './api.js';
 import { el } from './dom.js';
+import { fill } from './redraw.js';
 import { Timeline } from './timeline.js';
-import { jobList, jobSummary, workerList } from './views.js';
+import { jobSummary } from './job.js';
+import { fleet, jobList, workerList } from './views.js';
 
 const REFRESH_MS = 1000;
 const JOBS_PER_PAGE = 100;
 const byId = (id) => document.getElementById(id);
 
-/** The current view's function that fetches and redraws. A slow reply to an older one is dropped. */
+/** The current view's function that fetches and redraws, given the user. */
 let refresh = null;
 let timer = null;
 
-/** Leaves the page alone if nothing changed, so that selected text and scroll positions stay. */
-function fill(box, content) {
-  const fresh = el('div', {}, content);
-  if (!fresh.isEqualNode(box)) box.replaceChildren(...fresh.childNodes);
-}
+/** Counts refreshes, so that a slow reply to an older one is dropped. */
+let round = 0;
 
-function jobsView(box) {
+/** The search lives in the fragment, so that going back to the list finds it as it was. */
+function jobsView(box, fragment) {
   let limit = JOBS_PER_PAGE;
-  const showMore = () => { limit *= 4; };
-  return async () => {
-    const [cluster, jobs] = await Promise.all([get('cluster'), get(`jobs?limit=${limit}`)]);
-    fill(box, jobList(cluster, jobs, jobs.length === limit && showMore));
+  const search = el('input', {
+    id: 'search', type: 'search', value: fragment.get('search') ?? '',
+    placeholder: 'Search by name, id, output, analyst or state', ariaLabel: 'Search jobs',
+  });
+  const mine = el('input', { id: 'mine', type: 'checkbox', checked: fragment.has('mine') });
+  search.oninput = mine.onchange = () => {
+    const words = search.value && `search=${encodeURIComponent(search.value)}`;
+    history.replaceState(null, '', `#${[words, mine.checked && 'mine'].filter(Boolean).join('&')}`);
+    poll();
+  };
+  const showMore = () => {
+    limit *= 4;
+    poll();
+  };
+  const [summary, lists] = [el('div', {}), el('div', {})];
+  box.append(summary, el('div', { className: 'filters' }, search, el('label', {}, mine, 'Only my jobs')), lists);
+  return async (me, isCurrent) => {
+    const query = `limit=${limit}&search=${encodeURIComponent(search.value)}`
+      + (mine.checked ? `&analyst=${encodeURIComponent(me.name)}` : '');
+    const [cluster, jobs] = await Promise.all([get('cluster'), get(`jobs?${query}`)]);
+    if (!isCurrent()) return;
+    fill(summary, fleet(cluster));
+    fill(lists, jobList(jobs, search.value !== '' || mine.checked, jobs.length === limit && showMore));
   };
 }
 
@@ -36,12 +55,28 @@ function jobView(box, id) {
   const path = `jobs/${encodeURIComponent(id)}`;
   const summary = el('div', {});
   const timeline = new Timeline();
+  const cancel = {
+    confirming: false,
+    problem: '',
+    ask(confirming) {
+      Object.assign(cancel, { confirming, problem: '' });
+      poll();
+    },
+    async send() {
+      cancel.problem = await post(`${path}/cancel`).then(() => '', (error) => error.message);
+      cancel.confirming = false;
+      poll();
+    },
+  };
+  let source = '';
   let drawn = null;
   let nextDraw = 0;
   box.append(summary, timeline.element);
-  return async () => {
+  return async (me, isCurrent) => {
     const job = await get(path);
-    fill(summary, jobSummary(job));
+    source ||= (await get(`${path}/source`)).text;
+    if (!isCurrent()) return;
+    fill(summary, jobSummary(job, source, (me.admin || me.name === job.analyst) && cancel));
     const version = JSON.stringify(job);
     if ((version !== drawn || !job.endedAt) && performance.now() >= nextDraw) {
       const attempts = await get(`${path}/attempts`);
@@ -58,20 +93,29 @@ function showSignIn() {
   byId('sign-out').hidden = byId('view').hidden = !hasToken();
 }
 
-async function poll(own) {
+async function poll() {
+  clearTimeout(timer);
+  const own = ++round;
+  const isCurrent = () => own === round;
+  showSignIn();
+  if (!hasToken()) {
+    fill(byId('member'), []);
+    return;
+  }
   let problem = '';
   try {
-    const [member] = await Promise.all([get('member'), own()]);
-    byId('member').textContent = `${member.name}, ${member.leader ? 'leader' : 'follower'}`;
+    const me = await whoAmI();
+    const [member] = await Promise.all([get('member'), refresh(me, isCurrent)]);
+    fill(byId('member'), [`${me.name} on ${member.name}, ${member.leader ? 'leader' : 'follower'}`]);
   } catch (error) {
     problem = error.message;
   }
-  if (own !== refresh) return;
-  byId('problem').textContent = problem;
+  if (!isCurrent()) return;
+  fill(byId('problem'), [problem]);
   byId('problem').hidden = !problem;
   showSignIn();
   // Animation frames stop in a hidden tab, and polling with them.
-  if (hasToken()) timer = setTimeout(() => requestAnimationFrame(() => poll(own)), REFRESH_MS);
+  timer = setTimeout(() => requestAnimationFrame(() => isCurrent() && poll()), REFRESH_MS);
 }
 
 function route() {
@@ -85,11 +129,9 @@ function route() {
   byId('view').replaceChildren(box);
   byId('to-workers').classList.toggle('current', fragment.has('workers'));
   byId('to-jobs').classList.toggle('current', !fragment.has('workers'));
-  clearTimeout(timer);
   if (fragment.has('job')) refresh = jobView(box, fragment.get('job'));
-  else refresh = fragment.has('workers') ? workersView(box) : jobsView(box);
-  showSignIn();
-  if (hasToken()) poll(refresh);
+  else refresh = fragment.has('workers') ? workersView(box) : jobsView(box, fragment);
+  poll();
 }
 
 byId('sign-in').onsubmit = (event) => {

@@ -25,3 +25,8 @@ export function span(ms) {
   const parts = hours > 0 ? [[hours, 'h'], [minutes, 'min']] : [[minutes, 'min'], [whole % 60, 's']];
   return parts.filter(([amount]) => amount > 0).flat().join(' ');
 }
+
+export function bytes(number) {
+  const unit = Math.min(4, Math.floor(Math.log10(number || 1) / 3));
+  return unit === 0 ? `${number} B` : `${(number / 1000 ** unit).toFixed(1)} ${' kMGT'[unit]}B`;
+}

@@ -7,6 +7,7 @@ import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.cluster.Secrets;
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
@@ -31,6 +32,8 @@ final class Training {
 
   private static final String QUERY_FILE = "query.sql";
 
+  private static final JobStatus.Cost COST = JobStatus.Cost.of(0, 0, 0, 0, 0);
+
   private static final JobStatus JOB =
       new JobStatus(
           "job",
@@ -41,14 +44,16 @@ final class Training {
           1,
           2,
           3,
-          List.of(new JobStatus.Stage("stage", 1, 1, 1, 1, 1.0)),
+          new JobLimits(1L, 1.0, 1),
+          new JobStatus.Progress(1, 1.0),
+          List.of(new JobStatus.Stage("stage", 1, 1, 1, 1, 1.0, 1, 2, 1, 1, COST, "plan")),
           null,
           new JobStatus.Failure("message", "stage", 0, 0L, "trace"),
           "manifest",
           false,
           false,
           new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
-          new JobStatus.Cost(0, 0, 0, 0, 0));
+          COST);
 
   private static final byte[] EMPTY_LISTING =
       "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"

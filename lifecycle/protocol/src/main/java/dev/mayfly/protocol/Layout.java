@@ -10,6 +10,7 @@ import java.util.OptionalLong;
  * _mayfly/jobs/JOB/lists/STAGE-SHA256     segment lists, written by the leader
  * _mayfly/jobs/JOB/TOKEN-WORKER/N.EXT     state and segments of one attempt, output included
  * _mayfly/logs/JOB/TOKEN-WORKER-N.log     what job code printed
+ * _mayfly/logs/JOB/attempts.json.gz       an ended job's timeline, written by the leader
  * _mayfly/markers/SEQUENCE-CLUSTER-NONCE  how far the log had got: see {@link MarkerKey}
  * </pre>
  */
@@ -27,6 +28,11 @@ public final class Layout {
   /** The folder of a job's printed output, ending in a slash. */
   public static String logFolder(String job) {
     return ROOT + "logs/" + job + "/";
+  }
+
+  /** The key of an ended job's timeline, which is deleted with what the job printed. */
+  public static String timelineKey(String job) {
+    return logFolder(job) + "attempts.json.gz";
   }
 
   /** The name, in a job's folder, of a client's upload with this hash. */

@@ -23,6 +23,9 @@ public final class Limits {
   /** The most characters of a failure's message, and of its stack trace. */
   public static final int FAILURE_TEXT = 8 << 10;
 
+  /** The most characters of a job's query or arguments that the history keeps, to show. */
+  public static final int JOB_SOURCE = 8 << 10;
+
   /** The largest encoded job specification. */
   public static final int JOB_SPEC_BYTES = 24 << 20;
 

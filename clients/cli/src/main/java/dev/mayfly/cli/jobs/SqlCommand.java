@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -71,10 +72,16 @@ public final class SqlCommand extends SubmittingCommand {
     new TreeMap<>(parameters).forEach((name, value) -> request.add(name + "=" + value));
     return submit(
         Submission.compiled(
-            String.valueOf(file.getFileName()),
-            request,
-            catalog -> Planner.plan(job, catalog),
-            output()));
+                String.valueOf(file.getFileName()),
+                request,
+                catalog -> Planner.plan(job, catalog),
+                output())
+            .describedAs(
+                request.stream()
+                        .skip(3)
+                        .map(each -> "-- --param " + each + "\n")
+                        .collect(Collectors.joining())
+                    + text));
   }
 
   private String read() throws IOException {

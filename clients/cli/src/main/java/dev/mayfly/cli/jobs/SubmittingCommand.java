@@ -4,6 +4,8 @@ import dev.mayfly.cli.text.Errors;
 import dev.mayfly.cli.text.JobText;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.http.Durations;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
@@ -31,6 +33,25 @@ public abstract class SubmittingCommand extends FollowingCommand {
   @Option(names = "--name", paramLabel = "NAME", description = "What lists of jobs call it.")
   private @Nullable String name;
 
+  @Option(
+      names = "--deadline",
+      paramLabel = "TIME",
+      description =
+          "Fail the job this long after its submit, such as 30m (default: the cluster's).")
+  private @Nullable String deadline;
+
+  @Option(
+      names = "--max-cost",
+      paramLabel = "DOLLARS",
+      description = "Fail the job when it has cost this much (default: the cluster's).")
+  private @Nullable Double maxCost;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "N",
+      description = "Among your own jobs, the highest gets workers first (default: 0).")
+  private @Nullable Integer priority;
+
   /** The output path, which is required by whatever asks for it. */
   protected final String output() {
     if (output == null) {
@@ -41,8 +62,13 @@ public abstract class SubmittingCommand extends FollowingCommand {
 
   /** Submits with the options applied, follows unless detached, and returns whether all is well. */
   protected final boolean submit(Submission plain) throws IOException {
+    Long deadlineMs = deadline == null ? null : Long.valueOf(Durations.parse(deadline).toMillis());
     Submission submission =
-        plain.replacing(replace).withKey(key).named(name == null ? plain.name() : name);
+        plain
+            .replacing(replace)
+            .limitedTo(new JobLimits(deadlineMs, maxCost, priority))
+            .withKey(key)
+            .named(name == null ? plain.name() : name);
     try (MayflyClient client = connect()) {
       JobStatus job = submitOrAbandon(client, submission);
       if (job.repeat()) {

@@ -3,6 +3,7 @@ package dev.mayfly.cli.operate;
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.client.Profile;
 import java.io.IOException;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -13,8 +14,21 @@ public final class WebCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     // A browser never sends the fragment, so the token stays out of requests and their logs.
-    String url = api().leader() + "#token=" + Profile.read(folder()).token();
-    report(Map.of("url", url), List.of(url));
+    URI leader = api().leader();
+    Profile profile = Profile.read(folder());
+    String fragment = "#token=" + profile.token();
+    List<String> others =
+        profile.schedulers().stream()
+            .filter(member -> !member.equals(leader))
+            .map(member -> member + fragment)
+            .toList();
+    report(Map.of("url", leader + fragment, "others", others), List.of(leader + fragment));
+    if (!others.isEmpty() && !json()) {
+      terminal()
+          .note(
+              "an open page moves to another scheduler if this one stops; to open it then, run this"
+                  + " again");
+    }
     return true;
   }
 }

@@ -3,6 +3,7 @@ package dev.mayfly.cli.text;
 import static dev.mayfly.cli.text.Amounts.count;
 import static dev.mayfly.cli.text.Amounts.format;
 
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.JobStatus.Stage;
@@ -11,6 +12,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** A job's status in words. */
@@ -22,12 +24,53 @@ public final class JobText {
   /** All that {@code status} shows. */
   public static List<String> full(JobStatus job) {
     List<String> lines = new ArrayList<>(progress(job, job.stages()));
+    lines.addAll(stageTotals(job));
     lines.add("analyst: " + job.analyst());
+    lines.add(limits(job.limits()));
     lines.add(output(job));
     lines.add(lifecycle(job.counts()));
     lines.add(cost(job.cost()));
     lines.addAll(failure(job));
     return lines;
+  }
+
+  /** Where the time and the money went, and what was decided while the job ran. */
+  private static List<String> stageTotals(JobStatus job) {
+    Table table = new Table().row("  STAGE", "TIME", "ROWS", "BYTES", "COST", "");
+    double rest = job.cost().dollars();
+    for (int i = 0; i < job.stages().size(); i++) {
+      Stage stage = job.stages().get(i);
+      long end = stage.endedAt() == 0 ? System.currentTimeMillis() : stage.endedAt();
+      table.row(
+          "  " + i,
+          stage.startedAt() == 0 ? "-" : Amounts.seconds((end - stage.startedAt()) / 1000.0),
+          format("%,d", stage.rows()),
+          Amounts.bytes(stage.bytes()),
+          Amounts.dollars(stage.cost().dollars()),
+          stage.name() + (stage.plan() == null ? "" : " (" + stage.plan() + ")"));
+      rest -= stage.cost().dollars();
+    }
+    table.row("  -", "", "", "", Amounts.dollars(Math.max(0, rest)), "workers starting and idle");
+    return job.stages().isEmpty() ? List.of() : table.lines();
+  }
+
+  private static String limits(JobLimits limits) {
+    Long deadlineMs = limits.deadlineMs();
+    Double maxDollars = limits.maxDollars();
+    return format(
+        "limits: deadline %s, cost %s, priority %d",
+        deadlineMs == null ? "none" : Amounts.seconds(deadlineMs / 1000.0),
+        maxDollars == null ? "any" : Amounts.dollars(maxDollars),
+        Objects.requireNonNullElse(limits.priority(), 0));
+  }
+
+  private static String outlook(JobStatus job) {
+    Double left = job.progress().secondsLeft();
+    return left == null
+        ? ""
+        : format(
+            ", %d%% done, about %s left",
+            (int) (job.progress().done() * 100), Amounts.seconds(left));
   }
 
   /** A heading, a bar for each of some stages, and why the job waits. */
@@ -43,7 +86,7 @@ public final class JobText {
           // Last, so that a narrow terminal cuts the name and not the figures.
           stage.name());
     }
-    List<String> lines = new ArrayList<>(List.of(heading(job)));
+    List<String> lines = new ArrayList<>(List.of(heading(job) + outlook(job)));
     lines.addAll(table.lines());
     if (job.waitingFor() != null) {
       lines.add("  waiting: " + job.waitingFor());
@@ -67,7 +110,7 @@ public final class JobText {
                         activity(stage)))
             .collect(Collectors.joining());
     String waiting = job.waitingFor() == null ? "" : "; waiting: " + job.waitingFor();
-    return state(job) + " for " + time(job) + stages + waiting;
+    return state(job) + " for " + time(job) + outlook(job) + stages + waiting;
   }
 
   /** Such as {@code job 3f2a (Nightly) succeeded in 12.0 s}. */
@@ -162,12 +205,6 @@ public final class JobText {
   }
 
   private static String activity(Stage stage) {
-    if (stage.running() == 0) {
-      return "";
-    }
-    Double left = stage.secondsLeft();
-    return stage.running()
-        + " running"
-        + (left == null ? "" : ", " + Amounts.seconds(left) + " left");
+    return stage.running() == 0 ? "" : stage.running() + " running";
   }
 }

@@ -34,6 +34,7 @@ public final class JobLogs {
     List<List<String>> batches =
         store.list(Layout.logFolder(job)).stream()
             .map(ObjectInfo::key)
+            .filter(key -> !key.equals(Layout.timelineKey(job)))
             .sorted(BY_ATTEMPT)
             .gather(Gatherers.windowFixed(4 * Parallel.TRANSFERS))
             .toList();

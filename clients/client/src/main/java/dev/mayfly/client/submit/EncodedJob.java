@@ -99,7 +99,7 @@ final class EncodedJob {
     parts.upload(store, job);
   }
 
-  SubmitRequest request(String name) {
+  SubmitRequest request(Submission submission) {
     List<SubmitRequest.Stage> stages = new ArrayList<>();
     for (int i = 0; i < code.size(); i++) {
       TaskGraph.Stage stage = graph.stages().get(i);
@@ -113,7 +113,21 @@ final class EncodedJob {
     }
     List<SubmitRequest.Column> columns =
         graph.columns().stream().map(c -> new SubmitRequest.Column(c.name(), c.type())).toList();
-    return new SubmitRequest(name, part(shipped), stages, graph.format(), columns);
+    return new SubmitRequest(
+        submission.name(),
+        part(shipped),
+        stages,
+        graph.format(),
+        columns,
+        shorten(submission.description()),
+        submission.limits());
+  }
+
+  /** Stepping back by a code point never parts a surrogate pair. */
+  private static String shorten(String text) {
+    return text.length() <= Limits.JOB_SOURCE
+        ? text
+        : text.substring(0, text.offsetByCodePoints(Limits.JOB_SOURCE, -1)) + "…";
   }
 
   private SubmitRequest.@Nullable Part part(byte[] bytes) {

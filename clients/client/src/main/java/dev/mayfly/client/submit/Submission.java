@@ -2,6 +2,7 @@ package dev.mayfly.client.submit;
 
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.OutputPaths;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,11 +26,37 @@ public record Submission(
     List<String> source,
     String output,
     boolean replace,
-    @Nullable String key) {
+    @Nullable String key,
+    JobLimits limits,
+    String description) {
 
   public Submission {
     source = List.copyOf(source);
     output = OutputPaths.normalise(output);
+    if (limits.problem().isPresent()) {
+      throw new IllegalArgumentException(limits.problem().get());
+    }
+  }
+
+  /** With the cluster's limits. */
+  public Submission(
+      String name,
+      @Nullable Path jar,
+      Work work,
+      List<String> source,
+      String output,
+      boolean replace,
+      @Nullable String key) {
+    this(
+        name,
+        jar,
+        work,
+        source,
+        output,
+        replace,
+        key,
+        JobLimits.DEFAULTS,
+        String.join("\n", source));
   }
 
   /** Where the plan comes from. */
@@ -71,16 +98,26 @@ public record Submission(
 
   /** Whether to publish a new version if the output path already has one. */
   public Submission replacing(boolean newVersion) {
-    return new Submission(name, jar, work, source, output, newVersion, key);
+    return new Submission(name, jar, work, source, output, newVersion, key, limits, description);
   }
 
   /** Sets the submit key. */
   public Submission withKey(@Nullable String submitKey) {
-    return new Submission(name, jar, work, source, output, replace, submitKey);
+    return new Submission(name, jar, work, source, output, replace, submitKey, limits, description);
   }
 
   /** Sets the name that lists of jobs show. */
   public Submission named(String shown) {
-    return new Submission(shown, jar, work, source, output, replace, key);
+    return new Submission(shown, jar, work, source, output, replace, key, limits, description);
+  }
+
+  /** Sets its deadline, cost limit and priority. They are no part of what its key stands for. */
+  public Submission limitedTo(JobLimits newLimits) {
+    return new Submission(name, jar, work, source, output, replace, key, newLimits, description);
+  }
+
+  /** Sets what its page shows of what it runs. At first that is its source, one part a line. */
+  public Submission describedAs(String text) {
+    return new Submission(name, jar, work, source, output, replace, key, limits, text);
   }
 }

@@ -143,7 +143,7 @@ public final class Submitter {
     reserved.put(tryId, job);
     try {
       encoded.upload(store, job);
-      return api.submit(job, encoded.request(submission.name()));
+      return api.submit(job, encoded.request(submission));
     } catch (UnavailableException e) {
       // Nobody is there to take a release, and a repeat of the key can still finish this submit.
       throw e;

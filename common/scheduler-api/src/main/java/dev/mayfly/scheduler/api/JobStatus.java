@@ -22,6 +22,8 @@ public record JobStatus(
     long reservedAt,
     long submittedAt,
     long endedAt,
+    JobLimits limits,
+    Progress progress,
     List<Stage> stages,
     @Nullable String waitingFor,
     @Nullable Failure failure,
@@ -41,6 +43,8 @@ public record JobStatus(
         reservedAt,
         submittedAt,
         endedAt,
+        limits,
+        progress,
         stages,
         waitingFor,
         failure,
@@ -52,11 +56,27 @@ public record JobStatus(
   }
 
   /**
+   * An estimate for the whole job.
+   *
+   * @param done the share of its work that is behind it. It reaches 1 only with the seal
+   * @param secondsLeft for its running stages and those still to come, once there is progress to go
+   *     by
+   */
+  public record Progress(double done, @Nullable Double secondsLeft) {}
+
+  /**
    * Progress of one stage.
    *
    * @param tasks planned tasks and those made by splits
-   * @param done the share of its input that is covered, from 0 to 1
+   * @param done the share of its input that is covered, from 0 to 1. It reaches 1 only with its
+   *     last task
    * @param secondsLeft an estimate, once there is progress to go by
+   * @param startedAt its first grant, or zero
+   * @param endedAt the end of its last attempt, or zero while it has more to do
+   * @param rows in the segments that it has committed
+   * @param bytes the size of those segments
+   * @param cost of its attempts alone, without the time that their workers took to start
+   * @param plan what was decided about it while the job ran, if anything
    */
   public record Stage(
       String name,
@@ -64,7 +84,13 @@ public record JobStatus(
       int running,
       int finished,
       double done,
-      @Nullable Double secondsLeft) {}
+      @Nullable Double secondsLeft,
+      long startedAt,
+      long endedAt,
+      long rows,
+      long bytes,
+      Cost cost,
+      @Nullable String plan) {}
 
   /** Why a job failed. The task's fields are null if no task is to blame. */
   public record Failure(
@@ -96,31 +122,27 @@ public record JobStatus(
       long rollbacks,
       long badRecords) {}
 
-  /** What the job's attempts used while they held leases, at AWS's list prices. */
+  /**
+   * What was billed, at {@link Prices}. A job's cost includes the time in which its workers
+   * started, idled or ran on as zombies, so it can still grow after the job's end.
+   */
   public record Cost(
       double workerSeconds,
       double gbSeconds,
+      long invocations,
       long storageReads,
       long storageWrites,
       double dollars) {
-    // In us-east-1.
-    private static final double DOLLARS_PER_GB_SECOND = 0.0000166667;
-    private static final double DOLLARS_PER_READ = 0.0004 / 1000;
-    private static final double DOLLARS_PER_WRITE = 0.005 / 1000;
-
     /** Prices what was used. */
-    public static Cost of(double workerSeconds, double gbSeconds, long reads, long writes) {
-      double dollars = gbSeconds * DOLLARS_PER_GB_SECOND + price(reads, writes);
-      return new Cost(workerSeconds, gbSeconds, reads, writes, dollars);
+    public static Cost of(
+        double workerSeconds, double gbSeconds, long invocations, long reads, long writes) {
+      double dollars = Prices.ofWorkers(gbSeconds, invocations) + Prices.ofRequests(reads, writes);
+      return new Cost(workerSeconds, gbSeconds, invocations, reads, writes, dollars);
     }
 
     /** The part of {@link #dollars} that is for storage requests. */
     public double storageDollars() {
-      return price(storageReads, storageWrites);
-    }
-
-    private static double price(long reads, long writes) {
-      return (double) reads * DOLLARS_PER_READ + (double) writes * DOLLARS_PER_WRITE;
+      return Prices.ofRequests(storageReads, storageWrites);
     }
   }
 }

@@ -8,7 +8,18 @@ import org.jspecify.annotations.Nullable;
  * fields mean what they do in job.proto.
  */
 public record SubmitRequest(
-    String name, @Nullable Part jar, List<Stage> stages, String format, List<Column> columns) {
+    String name,
+    @Nullable Part jar,
+    List<Stage> stages,
+    String format,
+    List<Column> columns,
+    @Nullable String source,
+    @Nullable JobLimits limits) {
+  /** With no source to show, and the cluster's limits. */
+  public SubmitRequest(
+      String name, @Nullable Part jar, List<Stage> stages, String format, List<Column> columns) {
+    this(name, jar, stages, format, columns, null, null);
+  }
 
   /** Tasks that run the same code. */
   public record Stage(

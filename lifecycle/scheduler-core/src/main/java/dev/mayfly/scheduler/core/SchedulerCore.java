@@ -184,6 +184,8 @@ public final class SchedulerCore {
   }
 
   private JobStatus report(Job job) {
-    return leader == null ? Reports.job(job, LiveView.NONE, lastRecordAtMs) : leader.report(job);
+    return leader == null
+        ? Reports.job(job, LiveView.NONE, settings.slots(), lastRecordAtMs)
+        : leader.report(job);
   }
 }

@@ -113,7 +113,11 @@ final class Rig {
   }
 
   Effect plan(Event.Caller caller, String job, StageSpec.Builder... stages) {
-    JobSpec.Builder spec = JobSpec.newBuilder().setName("job");
+    return plan(caller, job, JobSpec.newBuilder(), stages);
+  }
+
+  Effect plan(Event.Caller caller, String job, JobSpec.Builder spec, StageSpec.Builder... stages) {
+    spec.setName("job");
     Arrays.stream(stages).forEach(spec::addStages);
     return request(number -> new Event.Submit(number, caller, job, spec.build()));
   }

@@ -9,6 +9,7 @@ import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.server.chores.Chores;
 import dev.mayfly.scheduler.server.chores.OutputCheck;
+import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.http.Api;
 import dev.mayfly.scheduler.server.http.Users;
 import dev.mayfly.scheduler.server.invoker.LambdaInvoker;
@@ -117,7 +118,14 @@ final class Scheduler implements AutoCloseable {
         WorkerPort.open(
             workerPort(), new WorkerPort.Services(driver, tickets, directory, clock, metrics)));
     Api.Services services =
-        new Api.Services(driver, log, directory, new OutputCheck(store), metrics);
+        new Api.Services(
+            driver,
+            log,
+            directory,
+            new OutputCheck(store),
+            own(new TimelineArchive(driver, store)),
+            options.defaultLimits(),
+            metrics);
     own(
         HttpServer.start(
             HttpServer.Options.of("api", options.bind, options.self().httpPort())

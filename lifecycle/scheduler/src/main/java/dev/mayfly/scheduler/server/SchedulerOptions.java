@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.server;
 
 import dev.mayfly.http.Durations;
 import dev.mayfly.replication.LogTuning;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.server.members.MemberAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -80,6 +81,15 @@ final class SchedulerOptions {
 
   @Mixin SettingsOptions settings;
 
+  @Option(names = "--default-deadline", description = "For a job that sets no --deadline.")
+  Duration defaultDeadline = Duration.ofHours(6);
+
+  @Option(names = "--default-max-cost", description = "Dollars, for a job that sets no --max-cost.")
+  double defaultMaxCost = 100;
+
+  @Option(names = "--default-priority", description = "For a job that sets no --priority.")
+  int defaultPriority;
+
   @Option(names = "--hello-timeout", description = "How long a connection has to show a ticket.")
   Duration helloTimeout = Duration.ofSeconds(30);
 
@@ -145,6 +155,14 @@ final class SchedulerOptions {
       throw new IllegalArgumentException("--dial needs one HOST:PORT for each --member");
     }
     return dial;
+  }
+
+  JobLimits defaultLimits() {
+    JobLimits limits = new JobLimits(defaultDeadline.toMillis(), defaultMaxCost, defaultPriority);
+    if (limits.problem().isPresent()) {
+      throw new IllegalArgumentException(limits.problem().get());
+    }
+    return limits;
   }
 
   LogTuning logTuning() {

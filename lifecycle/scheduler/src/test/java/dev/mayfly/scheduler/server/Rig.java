@@ -193,6 +193,13 @@ final class Rig implements AutoCloseable {
     return new Tickets(secret).sign(new Tickets.Ticket(invocation, expires));
   }
 
+  /** So that none of them takes a later test's task. */
+  void closeWorkers() throws IOException {
+    for (ScriptedWorker worker : workers) {
+      worker.close();
+    }
+  }
+
   Path auditFile(int member) {
     return dir.resolve("audit-" + member);
   }
@@ -216,9 +223,7 @@ final class Rig implements AutoCloseable {
   @Override
   public void close() throws IOException {
     List<Throwable> failures = List.copyOf(fatal);
-    for (ScriptedWorker worker : workers) {
-      worker.close();
-    }
+    closeWorkers();
     IntStream.range(0, running.length)
         .parallel()
         .filter(i -> running[i] != null)

@@ -8,8 +8,14 @@ import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.ToWorker.MessageCase;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.PruneRequest;
+import dev.mayfly.scheduler.api.SubmitRequest;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -49,6 +55,7 @@ class WebPageTest {
 
   @AfterEach
   void nothingWasThrownOrBlocked() throws Exception {
+    rig.closeWorkers();
     assertThat(browser.errors).isEmpty();
     browser.open("about:blank");
   }
@@ -103,11 +110,184 @@ class WebPageTest {
     browser.awaitText("1 failed");
     assertThat(browser.text())
         .contains(job, "1 finished", "1 handed off", "1 lost", "input position 77", "<b>at");
+    browser.evaluate("document.querySelector('canvas').scrollIntoView()");
     browser.mouse("mouseMoved", "canvas", 0.97, 0.65);
     browser.awaitText("worker " + last.id());
     assertThat(browser.evaluate("document.querySelectorAll('main img, main b').length").asInt())
         .isZero();
     browser.screenshot("job-page.png");
+  }
+
+  /** Runs a job of one task to its end. */
+  private static String publish(String name, String output) throws Exception {
+    SubmitRequest plain = ApiClient.plan(name, 1);
+    SubmitRequest plan =
+        new SubmitRequest(
+            name, null, plain.stages(), "csv", plain.columns(), "SELECT '" + MARKUP + "'", null);
+    String job = rig.api(leader).submit(ApiClient.reservation(output, true), plan);
+    try (ScriptedWorker worker = rig.welcomedWorker(leader)) {
+      worker.awaitGrant();
+      worker.finish(rig.store, "n\n".getBytes(UTF_8));
+      rig.api(leader).awaitEnd(job);
+    }
+    return job;
+  }
+
+  private static void cancel(String job) {
+    rig.api(leader).as(Rig.ADMIN).send("POST", "/v1/jobs/" + job + "/cancel", "");
+  }
+
+  private static void awaitRefreshes(int count) throws Exception {
+    browser.evaluate(
+        """
+        new Promise((done) => {
+          let left = %d;
+          new PerformanceObserver((list) => {
+            left -= list.getEntries().filter((entry) => entry.name.endsWith('/v1/me')).length;
+            if (left < 0) done();
+          }).observe({ type: 'resource' });
+        })
+        """
+            .formatted(count));
+  }
+
+  @Test
+  void aJobsPageSaysWhatItRanAndHowToGetItsResultUntilThatIsPruned() throws Exception {
+    String job = publish("first", "it's daily");
+    browser.open(page + "#token=" + Rig.ANA + "&job=" + job);
+    browser.awaitText(
+        "mayfly get 'it'\\''s daily/manifest-0000000001-" + job + ".json' result-" + job);
+    assertThat(browser.text())
+        .contains("SELECT '" + MARKUP + "'", "deadline 6 h", "2 B")
+        .doesNotContain("Cancel");
+
+    publish("second", "it's daily");
+    rig.api(leader).send("POST", "/v1/outputs/prune", new PruneRequest("it's daily", 2));
+    browser.awaitText("This result was pruned");
+    assertThat(browser.text()).doesNotContain("mayfly get", "published");
+    browser.click("#to-jobs");
+    browser.awaitText("it's daily (pruned)");
+  }
+
+  @Test
+  void onlyItsOwnerCanCancelAJob() throws Exception {
+    String job = rig.api(leader).submit("to-cancel", 1);
+    browser.open(page + "#token=" + Rig.BEN + "&job=" + job);
+    browser.awaitText("left, about");
+    assertThat(browser.text()).doesNotContain("Cancel job");
+
+    browser.open(page + "#token=" + Rig.ANA + "&job=" + job);
+    browser.awaitText("Cancel job");
+    browser.click("#cancel");
+    browser.awaitText("Yes, cancel it");
+    browser.click("#confirm-cancel");
+    browser.awaitText("cancelled");
+    assertThat(rig.api(leader).awaitEnd(job).state()).isEqualTo(JobState.CANCELLED);
+  }
+
+  @Test
+  void theListIsSearchedAndNarrowedToOnesOwnJobs() throws Exception {
+    String own = rig.api(leader).submit("search/mine", 1);
+    String other = rig.api(leader).as(Rig.BEN).submit("search/theirs", 1);
+    String elsewhere = rig.api(leader).submit("elsewhere", 1);
+    List.of(own, other, elsewhere).forEach(WebPageTest::cancel);
+    browser.open(page + "#token=" + Rig.ANA);
+    browser.awaitText(elsewhere);
+
+    browser.click("#search");
+    browser.call("Input.insertText", Map.of("text", "SEARCH/"));
+    Rig.eventually("the search", () -> !browser.text().contains(elsewhere));
+    assertThat(browser.text()).contains(own, other, "search/theirs");
+    browser.click("#mine");
+    Rig.eventually("one's own jobs", () -> !browser.text().contains(other));
+    assertThat(browser.text()).contains(own);
+  }
+
+  @Test
+  void refreshingKeepsFocusSelectionScrollAndAClickThatHasBegun() throws Exception {
+    String job = rig.api(leader).submit("kept", 1);
+    browser.call("Emulation.setDeviceMetricsOverride", screen(1280, 260));
+    browser.open(page + "#token=" + Rig.ANA);
+    browser.awaitText(job);
+    String link = "#link-" + job;
+    browser.evaluate(
+        """
+        document.querySelector('%s').focus();
+        getSelection().selectAllChildren(document.querySelector('#row-%s code'));
+        scrollTo(0, 150);
+        """
+            .formatted(link, job));
+    String newer = rig.api(leader).submit("kept-too", 1);
+    browser.awaitText(newer);
+    awaitRefreshes(1);
+    assertThat(browser.evaluate("document.activeElement.id").asString()).isEqualTo("link-" + job);
+    assertThat(browser.evaluate("String(getSelection())").asString()).isEqualTo(job);
+    assertThat(browser.evaluate("scrollY").asInt()).isGreaterThanOrEqualTo(150);
+
+    // The row above goes away while the button is down.
+    browser.call("Emulation.clearDeviceMetricsOverride", Map.of());
+    browser.mouse("mousePressed", link, 0.5, 0.5);
+    String top = "document.querySelector('" + link + "').getBoundingClientRect().top";
+    double pressedAt = browser.evaluate(top).asDouble();
+    cancel(newer);
+    awaitRefreshes(1);
+    assertThat(browser.evaluate(top).asDouble()).isEqualTo(pressedAt);
+    browser.mouse("mouseReleased", link, 0.5, 0.5);
+    browser.awaitText("Cancel job");
+    cancel(job);
+  }
+
+  @Test
+  void everyViewFitsAPhone() throws Exception {
+    String job =
+        publish("a-name-with-no-break-".replace('-', '_').repeat(5), "narrow/" + "long".repeat(30));
+    browser.call("Emulation.setDeviceMetricsOverride", screen(390, 1500));
+    for (var view :
+        Map.of("jobs", job, "workers", "Live workers", "job=" + job, "1 finished").entrySet()) {
+      browser.open(page + "#token=" + Rig.ANA + "&" + view.getKey());
+      browser.awaitText(view.getValue());
+      String overflowing =
+          "[...document.querySelectorAll('html, .card, td')].filter((e) => e.scrollWidth >"
+              + " e.clientWidth).length";
+      assertThat(browser.evaluate(overflowing).asInt()).as(view.getKey()).isZero();
+      browser.screenshot("phone-" + view.getKey().replaceFirst("=.*", "") + ".png");
+    }
+    browser.call("Emulation.clearDeviceMetricsOverride", Map.of());
+  }
+
+  private static Map<String, ?> screen(int width, int height) {
+    return Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false);
+  }
+
+  @Test
+  void thePageOutlivesTheLeaderThatServedItAndATimelineOutlivesEveryMember(@TempDir Path dir)
+      throws Exception {
+    try (Rig own = Rig.started(dir, 3, "--election-timeout=2s", "--snapshot-entries=2")) {
+      int first = own.leader();
+      String job = own.api(first).submit("out", 1);
+      browser.open(own.api(first).url() + "/#token=" + Rig.ANA + "&job=" + job);
+      browser.awaitText("ana on s" + first);
+      own.stop(first);
+
+      int second = own.leader();
+      ScriptedWorker worker = own.welcomedWorker(second);
+      worker.awaitGrant();
+      worker.finish(own.store, "n\n".getBytes(UTF_8));
+      browser.awaitText("succeeded");
+
+      Rig.eventually(
+          "the timeline to be stored", () -> own.store.head(Layout.timelineKey(job)).isPresent());
+      for (int i = 0; i < 5; i++) {
+        own.api(second).reserve(ApiClient.reservation("later" + i, false));
+      }
+      browser.open("about:blank");
+      IntStream.range(0, 3).filter(member -> member != first).forEach(own::stop);
+      own.startAll();
+      // Whoever leads now has either loaded a snapshot or was sent one.
+      assertThat(own.audit(own.leader(), "restored")).isNotEmpty();
+      browser.open(own.api(first).url() + "/#token=" + Rig.ANA + "&job=" + job);
+      browser.awaitText("1 finished");
+    }
   }
 
   @Test

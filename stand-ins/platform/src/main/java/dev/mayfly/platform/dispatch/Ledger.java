@@ -2,6 +2,7 @@ package dev.mayfly.platform.dispatch;
 
 import dev.mayfly.platform.admin.InvocationView;
 import dev.mayfly.platform.admin.Meter;
+import dev.mayfly.scheduler.api.Prices;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -10,8 +11,6 @@ import java.util.stream.Stream;
 
 /** The bill, at Lambda's prices, and the most recent runs. */
 final class Ledger {
-  private static final double DOLLARS_PER_GB_SECOND = 0.0000166667;
-  private static final double DOLLARS_PER_REQUEST = 0.20 / 1_000_000;
   private static final int RUNS_KEPT = 20_000;
 
   long invocations;
@@ -54,6 +53,6 @@ final class Ledger {
         fleet.hostCount(),
         millis / 1000.0,
         gbSeconds,
-        gbSeconds * DOLLARS_PER_GB_SECOND + invocations * DOLLARS_PER_REQUEST);
+        Prices.ofWorkers(gbSeconds, invocations));
   }
 }

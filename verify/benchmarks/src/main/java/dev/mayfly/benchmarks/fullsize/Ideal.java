@@ -2,7 +2,7 @@ package dev.mayfly.benchmarks.fullsize;
 
 import dev.mayfly.benchmarks.pool.ClickFiles;
 import dev.mayfly.platform.profile.Profile;
-import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.Prices;
 import dev.mayfly.storage.server.faults.S3Limits;
 
 /** The time and price of a job whose workers' links are full from its first moment to its last. */
@@ -15,6 +15,6 @@ record Ideal(double seconds, double dollars) {
     double work = shape.leastBytes(clicks, workers) / LINK_BYTES_PER_SECOND;
     return new Ideal(
         Math.max(work / workers, (double) clicks.files() / S3Limits.READS_PER_SECOND),
-        JobStatus.Cost.of(work, work * WORKER_GB, clicks.files(), 0).dollars());
+        Prices.ofWorkers(work * WORKER_GB, 0) + Prices.ofRequests(clicks.files(), 0));
   }
 }

@@ -162,7 +162,7 @@ public final class Oracle {
         ended(record.getForget().getJob()).forgotten = true;
         world.reach(Branch.JOB_FORGOTTEN);
       }
-      case VOUCH -> {}
+      case VOUCH, BILL -> {}
       case FAIL, ADOPT, CHANGE_NOT_SET ->
           throw new Violation(
               Invariant.DURABLE_JOBS, "accepted to no effect: " + record.getChangeCase());

@@ -28,6 +28,7 @@ final class Trace {
           case PUBLISH -> record.getPublish().getJob();
           case FAIL -> record.getFail().getJob() + " " + record.getFail().getReason();
           case RELEASE -> record.getRelease().getJob() + " " + record.getRelease().getTryId();
+          case BILL -> record.getBill().getJob() + " " + record.getBill().getMillis() + " ms";
           case PRUNED -> record.getPruned().getJob();
           case EXPIRE -> record.getExpire().getJob();
           case SWEPT -> record.getSwept().getJob();

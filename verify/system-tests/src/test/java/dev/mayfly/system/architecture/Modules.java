@@ -19,7 +19,7 @@ final class Modules {
           module("scheduler-api"),
           module("http", "storage"),
           module("storage-server", "storage", "http"),
-          module("platform", "storage", "http"),
+          module("platform", "storage", "http", "scheduler-api"),
           module("manifest", "storage", "protocol"),
           module("formats", "api"),
           module("operators", "api", "formats"),

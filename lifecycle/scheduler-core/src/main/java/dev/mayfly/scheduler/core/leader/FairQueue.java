@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the next task. Jobs with a head start go first, oldest first. Otherwise it comes from the
- * waiting analyst who holds the fewest workers, and among that analyst's jobs from the one that
- * holds the fewest. Ties go to whoever has waited longest.
+ * waiting analyst who holds the fewest workers, and among that analyst's jobs of the highest
+ * priority from the one that holds the fewest. Ties go to whoever has waited longest.
  */
 final class FairQueue {
   /** One analyst's running jobs. */
@@ -122,7 +122,9 @@ final class FairQueue {
         .jobs
         .stream()
         .filter(each -> each.waiting() > 0)
-        .min(Comparator.comparingInt(each -> each.held))
+        .min(
+            Comparator.comparing(JobQueue::priority, Comparator.reverseOrder())
+                .thenComparingInt(each -> each.held))
         .orElseThrow();
   }
 

@@ -40,11 +40,13 @@ final class HeadStarts {
 
   /** The oldest job that has a head start and a task waiting. */
   Optional<JobQueue> firstWaiting() {
-    return usedMs.keySet().stream().filter(queue -> queue.waiting() > 0).findFirst();
+    return usedMs.keySet().stream()
+        .filter(queue -> queue.waiting() > 0 && !queue.outranked())
+        .findFirst();
   }
 
   boolean has(JobQueue queue) {
-    return usedMs.containsKey(queue);
+    return usedMs.containsKey(queue) && !queue.outranked();
   }
 
   void offer(JobQueue queue) {

@@ -37,6 +37,16 @@ final class JobQueue {
     this.analyst = analyst;
   }
 
+  int priority() {
+    return job.spec().getPriority();
+  }
+
+  /** Whether its analyst has a job of higher priority that waits for a worker. */
+  boolean outranked() {
+    return analyst.jobs.stream()
+        .anyMatch(other -> other.priority() > priority() && other.waiting() > 0);
+  }
+
   int waiting() {
     return queue.size();
   }

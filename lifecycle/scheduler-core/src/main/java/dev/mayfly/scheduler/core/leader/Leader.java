@@ -38,6 +38,8 @@ public final class Leader {
   private final Publisher publisher;
   private final Janitor janitor;
   private final Requests requests;
+  private final Billing billing;
+  private final LimitWatch limits;
 
   /** Takes over from the applied state, which must hold everything that earlier leaders logged. */
   public Leader(
@@ -48,7 +50,9 @@ public final class Leader {
       RandomGenerator random,
       Consumer<Effect> effects,
       Instant now) {
-    term = new Term(state, settings, random, effects, now);
+    term = new Term(state, settings, random, effects.andThen(this::emitted), now);
+    billing = new Billing(term);
+    limits = new LimitWatch(term);
     chores = new Chores(term);
     workforce = new Workforce(term, chores);
     attempts = new Attempts(term, workforce);
@@ -70,9 +74,16 @@ public final class Leader {
     dispatch();
   }
 
+  private void emitted(Effect effect) {
+    if (effect instanceof Effect.Invoke(long invocation)) {
+      billing.invoked(invocation);
+    }
+  }
+
   /** Acts on one event. */
   public void handle(Event event, Instant now) {
     term.setWallClock(now);
+    billing.observe(event);
     switch (event) {
       case Event.Tick _ -> tick();
       case Event.Dialled dial -> reception.dialled(dial);
@@ -104,6 +115,8 @@ public final class Leader {
     vouching.tick();
     workforce.tick();
     janitor.tick();
+    billing.tick();
+    limits.tick(new Outlook(term, workforce, chores)::waitingFor);
   }
 
   /** Acts on a record that has just been applied, whoever proposed it. */
@@ -112,6 +125,7 @@ public final class Leader {
     if (record.hasCommit()) {
       attempts.commitDecided(record.getCommit(), verdict);
     }
+    changes.forEach(change -> billing.observe(change, record.getAtMs()));
     changes.forEach(this::follow);
     switch (record.getChangeCase()) {
       case RESERVE, SUBMIT, CANCEL, RELEASE, PRUNED -> requests.decided(record, verdict);
@@ -121,7 +135,7 @@ public final class Leader {
       case SWEPT -> janitor.decided(record.getSwept().getJob());
       case FORGET -> janitor.decided(record.getForget().getJob());
       case VOUCH -> vouching.decided(record);
-      case COMMIT, END_LEASE, ROLL_BACK, SEAL, PUBLISH, ADOPT, FAIL, CHANGE_NOT_SET -> {}
+      case COMMIT, END_LEASE, BILL, ROLL_BACK, SEAL, PUBLISH, ADOPT, FAIL, CHANGE_NOT_SET -> {}
     }
   }
 
@@ -169,7 +183,8 @@ public final class Leader {
 
   /** The job's status, with what only the leader knows. */
   public JobStatus report(Job job) {
-    return Reports.job(job, new Outlook(term, workforce, chores), term.wallMs());
+    return Reports.job(
+        job, new Outlook(term, workforce, chores), term.settings.slots(), term.wallMs());
   }
 
   /** What the log or the bucket has lost, if anything. */

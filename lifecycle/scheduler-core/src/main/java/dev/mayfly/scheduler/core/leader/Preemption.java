@@ -6,10 +6,13 @@ import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Takes slots back, at a checkpoint, from jobs that hold more than their share. */
 final class Preemption {
@@ -50,7 +53,7 @@ final class Preemption {
         });
   }
 
-  /** Shares slots among analysts, and then among each one's jobs. */
+  /** Shares slots among analysts, and then among each one's jobs in order of priority. */
   private Map<JobQueue, Integer> divide(int slots) {
     List<List<JobQueue>> analysts = queue.analysts().stream().map(each -> each.jobs).toList();
     List<Shares.Claim> totals =
@@ -60,13 +63,23 @@ final class Preemption {
     int[] shares = Shares.of(slots, totals);
     Map<JobQueue, Integer> byJob = new LinkedHashMap<>();
     for (int i = 0; i < shares.length; i++) {
-      List<JobQueue> jobs = analysts.get(i);
-      int[] jobShares = Shares.of(shares[i], jobs.stream().map(queue::claim).toList());
-      for (int j = 0; j < jobShares.length; j++) {
-        byJob.put(jobs.get(j), jobShares[j]);
+      int left = shares[i];
+      for (List<JobQueue> equals : byPriority(analysts.get(i))) {
+        int[] jobShares = Shares.of(left, equals.stream().map(queue::claim).toList());
+        for (int j = 0; j < jobShares.length; j++) {
+          byJob.put(equals.get(j), jobShares[j]);
+          left = Math.max(0, left - jobShares[j]);
+        }
       }
     }
     return byJob;
+  }
+
+  private static Collection<List<JobQueue>> byPriority(List<JobQueue> jobs) {
+    return jobs.stream()
+        .collect(Collectors.groupingBy(JobQueue::priority, TreeMap::new, Collectors.toList()))
+        .descendingMap()
+        .values();
   }
 
   private void shrink(JobQueue job, int excess, long turnMs) {

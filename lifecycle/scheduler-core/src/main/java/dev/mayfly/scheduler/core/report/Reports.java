@@ -1,13 +1,15 @@
 package dev.mayfly.scheduler.core.report;
 
 import dev.mayfly.proto.JobFailure;
+import dev.mayfly.proto.JobSpec;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Tally;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a job's status. */
@@ -15,7 +17,9 @@ public final class Reports {
   private Reports() {}
 
   /** Reports on a job as of {@code nowMs}. */
-  public static JobStatus job(Job job, LiveView live, long nowMs) {
+  public static JobStatus job(Job job, LiveView live, int slots, long nowMs) {
+    List<JobStatus.Stage> stages =
+        job.stages().stream().map(stage -> stage(stage, live.progress(stage), nowMs)).toList();
     return new JobStatus(
         job.id(),
         job.spec().getName(),
@@ -25,7 +29,9 @@ public final class Reports {
         job.reservedAtMs(),
         job.submittedAtMs(),
         job.endedAtMs(),
-        job.stages().stream().map(stage -> stage(stage, live.progress(stage))).toList(),
+        limits(job.spec()),
+        Forecast.of(job, stages, slots),
+        stages,
         live.waitingFor(job),
         failure(job),
         job.state() == JobState.SUCCEEDED
@@ -34,21 +40,32 @@ public final class Reports {
         job.pruned(),
         false,
         counts(job),
-        cost(job, nowMs));
+        Costs.of(job, nowMs));
   }
 
-  private static JobStatus.Stage stage(Stage stage, LiveView.Progress progress) {
-    double left =
-        stage.finishedCount() == stage.taskCount()
-            ? 0
-            : Math.max(0, stage.weight() - stage.covered() - progress.unsaved());
+  private static JobLimits limits(JobSpec spec) {
+    return new JobLimits(
+        spec.getDeadlineMs() == 0 ? null : Long.valueOf(spec.getDeadlineMs()),
+        spec.getMaxDollars() == 0 ? null : Double.valueOf(spec.getMaxDollars()),
+        spec.getPriority());
+  }
+
+  private static JobStatus.Stage stage(Stage stage, LiveView.Progress progress, long nowMs) {
+    boolean finished = stage.finishedCount() == stage.taskCount();
+    double left = finished ? 0 : Math.max(0, stage.weight() - stage.covered() - progress.unsaved());
     return new JobStatus.Stage(
         stage.spec().getName(),
         stage.taskCount(),
         stage.leases().size(),
         stage.finishedCount(),
-        left == 0 ? 1 : Math.max(0, 1 - left / stage.weight()),
-        progress.speed() > 0 ? Double.valueOf(left / progress.speed()) : null);
+        finished ? 1 : Math.clamp(1 - left / stage.weight(), 0, Forecast.NEARLY),
+        progress.speed() > 0 ? Double.valueOf(left / progress.speed()) : null,
+        stage.startedAtMs(),
+        finished || stage.job().state().ended() ? stage.lastEndedAtMs() : 0,
+        stage.tally(Tally.ROWS),
+        stage.tally(Tally.BYTES),
+        Costs.of(stage, nowMs),
+        stage.plannedAtRunTime() ? "planned while the job ran" : null);
   }
 
   private static JobStatus.@Nullable Failure failure(Job job) {
@@ -80,22 +97,5 @@ public final class Reports {
         job.tally(Tally.FENCED),
         job.tally(Tally.ROLLBACKS),
         job.badRecords());
-  }
-
-  private static JobStatus.Cost cost(Job job, long nowMs) {
-    long millis = job.tally(Tally.LEASE_MILLIS);
-    long megabyteMillis = job.tally(Tally.MEGABYTE_MILLIS);
-    for (Stage stage : job.stages()) {
-      for (Lease lease : stage.leases()) {
-        long heldMs = Math.max(0, nowMs - lease.grantedAtMs());
-        millis += heldMs;
-        megabyteMillis += heldMs * lease.memoryMb();
-      }
-    }
-    return JobStatus.Cost.of(
-        (double) millis / 1000,
-        (double) megabyteMillis / 1024 / 1000,
-        job.tally(Tally.STORAGE_READS),
-        job.tally(Tally.STORAGE_WRITES));
   }
 }

@@ -2,7 +2,6 @@ package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.JobFailure;
-import dev.mayfly.proto.JobSpec;
 import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.scheduler.api.JobState;
 import java.util.List;
@@ -23,8 +22,10 @@ final class Endings {
     Job job = lease.task().job();
     // Two leaders' clocks may disagree.
     long heldMs = Math.max(0, at - lease.grantedAtMs());
-    job.count(Tally.LEASE_MILLIS, heldMs);
-    job.count(Tally.MEGABYTE_MILLIS, heldMs * lease.memoryMb());
+    Stage stage = lease.task().stage();
+    stage.lastEndedAtMs = at;
+    stage.count(Tally.WORKER_MILLIS, heldMs);
+    stage.count(Tally.MEGABYTE_MILLIS, heldMs * lease.memoryMb());
     switch (ending) {
       case EXPIRED, DISCONNECTED, DIED, STUCK -> job.count(Tally.LOST, 1);
       case HANDED_OFF -> job.count(Tally.HANDOFFS, 1);
@@ -48,7 +49,7 @@ final class Endings {
     job.state = how;
     job.endedAtMs = at;
     job.findings = new JobFindings();
-    job.spec = JobSpec.newBuilder().setName(job.spec.getName()).build();
+    job.spec = job.spec.toBuilder().clearJar().clearOutput().build();
     for (Stage stage : job.stages) {
       for (Lease lease : List.copyOf(stage.leases)) {
         endLease(lease, Ending.JOB_ENDED, "the job has ended", at);

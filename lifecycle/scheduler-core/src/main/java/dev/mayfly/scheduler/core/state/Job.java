@@ -9,7 +9,6 @@ import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.Seal;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
-import dev.mayfly.proto.Usage;
 import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
@@ -78,7 +77,9 @@ public final class Job {
     return state;
   }
 
-  /** The specification without its stages. Once the job has ended, only the name is left. */
+  /**
+   * The specification without its stages. Once the job has ended, only what describes it is left.
+   */
   public JobSpec spec() {
     return spec;
   }
@@ -212,10 +213,5 @@ public final class Job {
 
   void count(Tally tally, long amount) {
     tallies[tally.ordinal()] += amount;
-  }
-
-  void count(Usage usage) {
-    count(Tally.STORAGE_READS, usage.getStorageReads());
-    count(Tally.STORAGE_WRITES, usage.getStorageWrites());
   }
 }

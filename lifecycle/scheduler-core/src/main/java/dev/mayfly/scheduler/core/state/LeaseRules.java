@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.BillJob;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.CommitCheckpoint;
@@ -40,6 +41,9 @@ final class LeaseRules {
         new Lease(
             task, ++state.lastToken, grant.getWorker(), grant.getHost(), grant.getMemoryMb(), at);
     state.add(lease);
+    if (task.stage().startedAtMs == 0) {
+      task.stage().startedAtMs = at;
+    }
     task.job().count(Tally.GRANTS, 1);
     task.job().count(Tally.RESUMES, task.head == null ? 0 : 1);
     changes.accept(new Change.Granted(lease));
@@ -79,7 +83,7 @@ final class LeaseRules {
     }
     lease.savedAtMs = at;
     task.advance(commit.getCheckpoint(), commit.getKind());
-    task.job().count(commit.getUsage());
+    task.stage().count(commit.getUsage());
     task.job().count(Tally.CHECKPOINTS, task.finished ? 0 : 1);
     changes.accept(new Change.Checkpointed(lease, commit.getKind()));
     switch (commit.getKind()) {
@@ -105,7 +109,7 @@ final class LeaseRules {
     }
     Task task = lease.task();
     Failure failure = record.getFailure();
-    task.job().count(failure.getUsage());
+    task.stage().count(failure.getUsage());
     endings.endLease(lease, record.getEnding(), failure.getMessage(), at);
     task.charge += record.getCharge();
     if (task.charge >= WHOLE_BUDGET) {
@@ -121,6 +125,17 @@ final class LeaseRules {
               .build(),
           at);
     }
+    return Verdict.DONE;
+  }
+
+  Verdict bill(BillJob bill) {
+    Job job = state.job(bill.getJob());
+    if (job == null) {
+      return Verdict.REFUSED;
+    }
+    job.count(Tally.WORKER_MILLIS, bill.getMillis());
+    job.count(Tally.MEGABYTE_MILLIS, bill.getMegabyteMillis());
+    job.count(Tally.INVOCATIONS, bill.getInvocations());
     return Verdict.DONE;
   }
 

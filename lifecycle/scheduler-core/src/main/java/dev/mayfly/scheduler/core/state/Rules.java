@@ -33,6 +33,7 @@ public final class Rules {
       case GRANT -> leases.grant(record.getGrant(), at);
       case COMMIT -> leases.commit(record.getCommit(), at);
       case END_LEASE -> leases.end(record.getEndLease(), at);
+      case BILL -> leases.bill(record.getBill());
       case SPLIT -> tasks.split(record.getSplit());
       case ROLL_BACK -> tasks.rollBack(record.getRollBack(), at);
       case SEAL -> output.seal(record.getSeal(), at);

@@ -113,6 +113,9 @@ public final class Snapshots {
               .setFinished(stage.finishedCount)
               .setWeight(stage.weight)
               .setCovered(stage.covered)
+              .addAllTallies(Arrays.stream(stage.tallies).boxed().toList())
+              .setStartedAtMs(stage.startedAtMs)
+              .setLastEndedAtMs(stage.lastEndedAtMs)
               .setPlannedTheRest(stage.plannedTheRest));
     }
     return saved.build();
@@ -134,19 +137,25 @@ public final class Snapshots {
     job.badRecords = saved.getBadRecords();
     saved.getTriesList().forEach(each -> job.tries.put(each.getId(), each.getReleased()));
     job.failure = saved.hasFailure() ? saved.getFailure() : null;
-    for (int i = 0; i < saved.getTalliesCount(); i++) {
-      job.tallies[i] = saved.getTallies(i);
-    }
+    load(saved.getTalliesList(), job.tallies);
     for (SavedStage savedStage : saved.getStagesList()) {
       Stage stage = new Stage(job, job.stages.size(), savedStage.getSpec());
       stage.taskCount = savedStage.getTasks();
       stage.finishedCount = savedStage.getFinished();
       stage.weight = savedStage.getWeight();
       stage.covered = savedStage.getCovered();
+      stage.startedAtMs = savedStage.getStartedAtMs();
+      stage.lastEndedAtMs = savedStage.getLastEndedAtMs();
+      load(savedStage.getTalliesList(), stage.tallies);
       stage.plannedTheRest = savedStage.getPlannedTheRest();
       job.stages.add(stage);
     }
     return job;
+  }
+
+  /** An older snapshot has fewer tallies. */
+  private static void load(List<Long> saved, long[] tallies) {
+    Arrays.setAll(tallies, i -> i < saved.size() ? saved.get(i) : 0);
   }
 
   private static SavedTask save(Task task) {

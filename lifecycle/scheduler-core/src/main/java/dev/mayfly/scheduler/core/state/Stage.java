@@ -4,6 +4,7 @@ import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.Usage;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -30,6 +31,9 @@ public final class Stage {
   int finishedCount;
   double weight;
   double covered;
+  final long[] tallies = new long[Tally.values().length];
+  long startedAtMs;
+  long lastEndedAtMs;
   boolean plannedTheRest;
 
   Stage(Job job, int index, StageSpec spec) {
@@ -88,6 +92,21 @@ public final class Stage {
     return index >= job.stages.size() || !job.stages.get(index).equals(this);
   }
 
+  /** What its attempts have used, and its tasks have committed. */
+  public long tally(Tally tally) {
+    return tallies[tally.ordinal()];
+  }
+
+  /** Its first grant, or zero. */
+  public long startedAtMs() {
+    return startedAtMs;
+  }
+
+  /** When an attempt of it last ended, or zero. */
+  public long lastEndedAtMs() {
+    return lastEndedAtMs;
+  }
+
   public List<Stage> inputs() {
     return spec.getInputsList().stream().map(job.stages::get).toList();
   }
@@ -130,6 +149,25 @@ public final class Stage {
     tasks.add(task);
     taskCount = tasks.size();
     return task;
+  }
+
+  /** Counts for the job as well. */
+  void count(Tally tally, long amount) {
+    tallies[tally.ordinal()] += amount;
+    job.count(tally, amount);
+  }
+
+  void count(Usage usage) {
+    count(Tally.STORAGE_READS, usage.getStorageReads());
+    count(Tally.STORAGE_WRITES, usage.getStorageWrites());
+  }
+
+  /** Adds segments to its output, or with a sign of -1 takes them away. */
+  void countOutput(List<ObjectRef> segments, int sign) {
+    for (ObjectRef segment : segments) {
+      tallies[Tally.ROWS.ordinal()] += sign * segment.getRows();
+      tallies[Tally.BYTES.ordinal()] += sign * segment.getSize();
+    }
   }
 
   void dropTasks() {

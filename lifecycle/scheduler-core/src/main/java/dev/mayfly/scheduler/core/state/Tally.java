@@ -1,6 +1,9 @@
 package dev.mayfly.scheduler.core.state;
 
-/** What is counted for each job. Snapshots store these by ordinal, so only add at the end. */
+/**
+ * What is counted for each job, and in part for each stage. Snapshots store these by ordinal, so
+ * only add at the end.
+ */
 public enum Tally {
   GRANTS,
   RESUMES,
@@ -12,8 +15,13 @@ public enum Tally {
   FAILURES,
   FENCED,
   ROLLBACKS,
-  LEASE_MILLIS,
+  WORKER_MILLIS,
   MEGABYTE_MILLIS,
   STORAGE_READS,
-  STORAGE_WRITES
+  STORAGE_WRITES,
+  INVOCATIONS,
+
+  /** These two are counted for stages alone, and a roll-back lowers them. */
+  ROWS,
+  BYTES
 }

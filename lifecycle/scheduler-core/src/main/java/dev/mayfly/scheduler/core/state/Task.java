@@ -154,6 +154,7 @@ public final class Task {
     double before = weightLeft();
     head = checkpoint.toBuilder().clearSegments().clearPlan().clearFindings().build();
     segments.addAll(checkpoint.getSegmentsList());
+    stage.countOutput(checkpoint.getSegmentsList(), 1);
     marks.removeIf(mark -> mark.getId().getToken() == checkpoint.getId().getToken());
     marks.add(
         CommitMark.newBuilder()
@@ -179,6 +180,7 @@ public final class Task {
     }
     finished = false;
     head = null;
+    stage.countOutput(segments, -1);
     segments.clear();
     stalledMs = 0;
   }

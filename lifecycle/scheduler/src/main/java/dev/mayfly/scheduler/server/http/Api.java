@@ -5,10 +5,12 @@ import dev.mayfly.http.Exchange;
 import dev.mayfly.http.Handler;
 import dev.mayfly.http.Response;
 import dev.mayfly.replication.ReplicatedLog;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.core.Event.Caller;
 import dev.mayfly.scheduler.server.chores.OutputCheck;
+import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Directory;
@@ -53,6 +55,8 @@ public final class Api implements Handler, AutoCloseable {
       ReplicatedLog log,
       Directory directory,
       OutputCheck outputs,
+      TimelineArchive timelines,
+      JobLimits defaultLimits,
       Metrics metrics) {}
 
   private record Route(Pattern request, int maxBody, Function<Call, Response> action) {
@@ -77,7 +81,7 @@ public final class Api implements Handler, AutoCloseable {
     follower = new Follower(services.directory(), tls);
     member = new MemberRoutes(services.driver(), services.log(), services.directory());
     vouching = new VouchRoutes(services.driver(), services.log());
-    JobRoutes jobs = new JobRoutes(services.driver(), services.log(), services.outputs());
+    JobRoutes jobs = new JobRoutes(services);
     routes =
         List.of(
             new Route("GET " + JOB, 0, onLeader(jobs::status)),
@@ -88,6 +92,7 @@ public final class Api implements Handler, AutoCloseable {
             new Route("POST /v1/outputs/prune", SMALL_BODY, onLeader(jobs::prune)),
             new Route("GET /v1/jobs", 0, onLeader(jobs::list)),
             new Route("GET " + JOB + "/attempts", 0, onLeader(jobs::attempts)),
+            new Route("GET " + JOB + "/source", 0, onLeader(jobs::source)),
             new Route("GET /v1/workers", 0, onLeader(_ -> jobs.workers())),
             new Route("GET /v1/cluster", 0, onLeader(_ -> jobs.cluster())),
             new Route("GET /v1/vouch", 0, evenIfStale(_ -> vouching.look())),
@@ -99,6 +104,7 @@ public final class Api implements Handler, AutoCloseable {
                 "POST /v1/member/override-wait",
                 SMALL_BODY,
                 call -> Json.ok(member.overrideWait(call))),
+            new Route("GET /v1/me", 0, call -> Json.ok(member.signedIn(call))),
             new Route("GET /metrics", 0, _ -> scrape()));
     threads.execute(() -> WarmUp.run(services.outputs()));
   }
@@ -133,9 +139,11 @@ public final class Api implements Handler, AutoCloseable {
   @Override
   public void handle(Exchange exchange) {
     boolean get = exchange.method().equals("GET");
-    Response file = get ? page.file(exchange.path()) : null;
+    Response file = get ? page.file(exchange.path(), services.directory()::urls) : null;
     if (file != null) {
       respond(exchange, file);
+    } else if (exchange.method().equals("OPTIONS")) {
+      respond(exchange, WebPage.PREFLIGHT);
     } else if (get && exchange.path().equals("/v1/member")) {
       respond(exchange, Json.ok(member.status()));
     } else {
@@ -215,6 +223,8 @@ public final class Api implements Handler, AutoCloseable {
     services.metrics().httpAnswered(response.status());
     exchange.respond(
         response
+            // The page calls the other members when its own stops. Tokens are never sent unasked.
+            .withHeader("Access-Control-Allow-Origin", "*")
             .withHeader("Cache-Control", "no-store")
             .withHeader("X-Content-Type-Options", "nosniff"));
   }

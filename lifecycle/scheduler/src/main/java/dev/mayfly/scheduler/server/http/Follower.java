@@ -38,18 +38,20 @@ final class Follower implements AutoCloseable {
             .orElseThrow(() -> RefusedException.unavailable("no scheduler leads at the moment"));
     String query = exchange.rawQuery().isEmpty() ? "" : "?" + exchange.rawQuery();
     String target = leader + exchange.rawPath() + query;
-    if (exchange.method().equals("GET") && exchange.header(RELAY_HEADER) != null) {
-      return relay(target, exchange.header("Authorization"));
+    boolean bodiless = exchange.method().equals("GET") || exchange.path().endsWith("/cancel");
+    if (bodiless && exchange.header(RELAY_HEADER) != null) {
+      return relay(exchange.method(), target, exchange.header("Authorization"));
     }
     return Response.empty(307).withHeader("Location", target);
   }
 
   /** The relayed request lacks the relay header, so it goes one hop at most. */
-  private Response relay(String target, @Nullable String authorization) {
+  private Response relay(String method, String target, @Nullable String authorization) {
     try {
       HttpRequest request =
           HttpRequest.newBuilder(URI.create(target))
               .header("Authorization", String.valueOf(authorization))
+              .method(method, HttpRequest.BodyPublishers.noBody())
               .timeout(RELAY_TIMEOUT)
               .build();
       HttpResponse<byte[]> answer = client().send(request, HttpResponse.BodyHandlers.ofByteArray());

@@ -7,6 +7,8 @@ import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.OutputPaths;
@@ -19,12 +21,15 @@ import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.server.chores.OutputCheck;
+import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -38,12 +43,16 @@ final class JobRoutes {
   private final Driver driver;
   private final ReplicatedLog log;
   private final OutputCheck outputs;
+  private final TimelineArchive timelines;
+  private final JobLimits defaultLimits;
   private final Turns<List<String>> reservations = new Turns<>();
 
-  JobRoutes(Driver driver, ReplicatedLog log, OutputCheck outputs) {
-    this.driver = driver;
-    this.log = log;
-    this.outputs = outputs;
+  JobRoutes(Api.Services services) {
+    driver = services.driver();
+    log = services.log();
+    outputs = services.outputs();
+    timelines = services.timelines();
+    defaultLimits = services.defaultLimits();
   }
 
   JobStatus reserve(Call call) {
@@ -120,7 +129,7 @@ final class JobRoutes {
   }
 
   JobStatus submit(Call call) {
-    JobSpec spec = Plans.encode(call.json(SubmitRequest.class));
+    JobSpec spec = Plans.encode(call.json(SubmitRequest.class), defaultLimits);
     // A repeat of a submit that was accepted gets its answer even on a full disk.
     if (log.diskShortage().isPresent() && job(call.job()).state() == JobState.RESERVED) {
       requireDiskSpace();
@@ -155,7 +164,12 @@ final class JobRoutes {
 
   List<JobStatus> list(Call call) {
     long limit = call.number("limit", Long.MAX_VALUE);
+    String analyst = call.exchange().query("analyst");
+    String search = Objects.requireNonNullElse(call.exchange().query("search"), "");
+    List<String> words = List.of(search.toLowerCase(Locale.ROOT).strip().split("\\s+", -1));
     return read(SchedulerCore::jobs).stream()
+        .filter(job -> analyst == null || job.analyst().equals(analyst))
+        .filter(job -> words.stream().allMatch(searchable(job)::contains))
         .sorted(
             Comparator.comparing((JobStatus job) -> job.state().ended())
                 .thenComparing(JobStatus::reservedAt, Comparator.reverseOrder()))
@@ -163,8 +177,31 @@ final class JobRoutes {
         .toList();
   }
 
+  private static String searchable(JobStatus job) {
+    return String.join(" ", job.id(), job.name(), job.analyst(), job.output(), job.state().name())
+        .toLowerCase(Locale.ROOT);
+  }
+
   List<Attempt> attempts(Call call) {
-    return read(core -> core.attempts(call.job())).orElseThrow(() -> unknown(call.job()));
+    JobStatus job = job(call.job());
+    List<Attempt> remembered =
+        await(driver.query(core -> core.attempts(call.job()))).orElse(List.of());
+    if (!job.state().ended() || remembered.size() >= job.counts().grants()) {
+      return remembered;
+    }
+    try {
+      List<Attempt> stored = timelines.read(job.id());
+      return stored.size() > remembered.size() ? stored : remembered;
+    } catch (IOException e) {
+      throw RefusedException.unavailable("cannot read the job's timeline: " + e.getMessage());
+    }
+  }
+
+  JobSource source(Call call) {
+    return read(core ->
+            Optional.ofNullable(core.state().job(call.job()))
+                .map(job -> new JobSource(job.spec().getSource())))
+        .orElseThrow(() -> unknown(call.job()));
   }
 
   List<WorkerStatus> workers() {

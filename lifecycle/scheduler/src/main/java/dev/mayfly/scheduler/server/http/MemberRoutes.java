@@ -5,6 +5,7 @@ import dev.mayfly.replication.Member;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Directory;
@@ -39,6 +40,10 @@ final class MemberRoutes {
         status.term(),
         status.appliedIndex(),
         status.gatedBecause());
+  }
+
+  SignedIn signedIn(Call call) {
+    return new SignedIn(call.caller().analyst(), call.caller().admin(), directory.urls());
   }
 
   MemberStatus overrideWait(Call call) {

@@ -14,11 +14,14 @@ import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +38,23 @@ final class Plans {
 
   private Plans() {}
 
-  static JobSpec encode(SubmitRequest plan) {
+  static JobSpec encode(SubmitRequest plan, JobLimits defaults) {
     List<SubmitRequest.Stage> stages = required(plan.stages(), "stages");
     check(!stages.isEmpty(), "a job needs at least one stage");
     limit(stages.size(), Limits.JOB_STAGES, "a job", "stages");
     JobSpec.Builder spec =
         JobSpec.newBuilder()
             .setName(text(plan.name(), "name", NAME_CHARACTERS))
+            .setSource(
+                text(Objects.requireNonNullElse(plan.source(), ""), "source", Limits.JOB_SOURCE))
             .setOutput(output(plan));
+    JobLimits limits = Objects.requireNonNullElse(plan.limits(), JobLimits.DEFAULTS);
+    limits.problem().ifPresent(problem -> check(false, problem));
+    for (JobLimits each : List.of(defaults, limits)) {
+      Optional.ofNullable(each.deadlineMs()).ifPresent(spec::setDeadlineMs);
+      Optional.ofNullable(each.maxDollars()).ifPresent(spec::setMaxDollars);
+      Optional.ofNullable(each.priority()).ifPresent(spec::setPriority);
+    }
     if (plan.jar() != null) {
       spec.setJar(blob(plan.jar(), "jar"));
     }

@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
@@ -23,14 +24,16 @@ final class WarmUp {
 
   private static final String STATUS =
       """
-      {"state": "RUNNING", "stages": [{}], "counts": {}, "cost": {}}
+      {"state": "RUNNING", "stages": [{}], "counts": {}, "cost": {}, "limits": {}, "progress": {}}
       """;
 
   private WarmUp() {}
 
   static void run(OutputCheck outputs) {
     Json.read("{}".getBytes(UTF_8), ReserveRequest.class);
-    var _ = Plans.encode(Json.read(PLAN.getBytes(UTF_8), SubmitRequest.class)).toByteArray();
+    var _ =
+        Plans.encode(Json.read(PLAN.getBytes(UTF_8), SubmitRequest.class), JobLimits.DEFAULTS)
+            .toByteArray();
     Json.ok(Json.read(STATUS.getBytes(UTF_8), JobStatus.class));
     try {
       outputs.published(Layout.ROOT + "warm-up");

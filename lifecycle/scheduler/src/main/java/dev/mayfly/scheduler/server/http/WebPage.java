@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The static files of the web page. They hold no data, so they need no token. */
@@ -19,6 +20,9 @@ final class WebPage {
           "app.js",
           "api.js",
           "dom.js",
+          "redraw.js",
+          "parts.js",
+          "job.js",
           "views.js",
           "timeline.js");
 
@@ -29,8 +33,14 @@ final class WebPage {
   /** Trusted Types make the browser refuse to turn any string into markup. */
   private static final String POLICY =
       "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
-          + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
-          + " require-trusted-types-for 'script'; trusted-types 'none'";
+          + " base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
+          + " require-trusted-types-for 'script'; trusted-types 'none'; connect-src 'self' ";
+
+  /** Lets the page of one member call another. */
+  static final Response PREFLIGHT =
+      Response.empty(204)
+          .withHeader("Access-Control-Allow-Headers", "Authorization, Mayfly-Relay")
+          .withHeader("Access-Control-Max-Age", "600");
 
   private final Map<String, Response> byPath = new HashMap<>();
 
@@ -41,13 +51,16 @@ final class WebPage {
         byPath.put(
             name.equals("index.html") ? "/" : "/" + name,
             Response.of(200, type, Objects.requireNonNull(in, name).readAllBytes())
-                .withHeader("Content-Security-Policy", POLICY)
                 .withHeader("Referrer-Policy", "no-referrer"));
       }
     }
   }
 
-  @Nullable Response file(String path) {
-    return byPath.get(path);
+  /** Returns a file of the page, which may connect to the members and to nothing else. */
+  @Nullable Response file(String path, Supplier<List<String>> members) {
+    Response file = byPath.get(path);
+    return file == null
+        ? null
+        : file.withHeader("Content-Security-Policy", POLICY + String.join(" ", members.get()));
   }
 }

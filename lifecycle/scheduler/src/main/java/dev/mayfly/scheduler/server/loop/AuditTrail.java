@@ -120,6 +120,8 @@ public final class AuditTrail implements AutoCloseable {
       case FAIL ->
           line.put("job", record.getFail().getJob()).put("detail", record.getFail().getReason());
       case RELEASE -> line.put("job", record.getRelease().getJob());
+      case BILL ->
+          line.put("job", record.getBill().getJob()).put("millis", record.getBill().getMillis());
       case PRUNED -> line.put("job", record.getPruned().getJob());
       case EXPIRE -> line.put("job", record.getExpire().getJob());
       case SWEPT -> line.put("job", record.getSwept().getJob());

@@ -60,6 +60,14 @@ public final class Directory {
     return otherLeader(status).map(member -> scheme + address(member, member.httpPort(), status));
   }
 
+  /** Every member's API. */
+  public List<String> urls() {
+    LogStatus status = log.get();
+    return members.stream()
+        .map(member -> scheme + address(member, member.httpPort(), status))
+        .toList();
+  }
+
   /** This member's API. */
   public String ownUrl() {
     MemberAddress own = named(self).orElseThrow();

@@ -1,0 +1,56 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.report.Costs;
+import dev.mayfly.scheduler.core.state.Job;
+import java.math.BigDecimal;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Fails a running job that has passed its deadline or its cost limit. */
+final class LimitWatch {
+  /** On 3,000 workers, a job spends under three cents in this time. */
+  private static final long ROUND_MS = 250;
+
+  private final Term term;
+  private long roundAtMs;
+
+  LimitWatch(Term term) {
+    this.term = term;
+  }
+
+  /** Takes the function that says why a job waits, which is often why it is late. */
+  void tick(Function<Job, @Nullable String> waitingFor) {
+    if (term.since(roundAtMs) < ROUND_MS) {
+      return;
+    }
+    roundAtMs = term.nowMs();
+    for (Job job : term.state.activeJobs()) {
+      if (job.state() != JobState.RUNNING) {
+        continue;
+      }
+      long deadlineMs = job.spec().getDeadlineMs();
+      double maxDollars = job.spec().getMaxDollars();
+      if (deadlineMs > 0 && term.wallMs() - job.submittedAtMs() >= deadlineMs) {
+        String wait = waitingFor.apply(job);
+        term.failJob(
+            job,
+            "the job passed its deadline of %s s%s; --deadline gives it longer"
+                .formatted(
+                    plain((double) deadlineMs / 1000),
+                    wait == null ? "" : " while it waited for " + wait));
+      } else if (maxDollars > 0
+          && !job.readyToSeal()
+          && Costs.of(job, term.wallMs()).dollars() >= maxDollars) {
+        term.failJob(
+            job,
+            "the job reached its cost limit of $%s; --max-cost allows more"
+                .formatted(plain(maxDollars)));
+      }
+    }
+  }
+
+  private static String plain(double number) {
+    return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+  }
+}

@@ -1,0 +1,108 @@
+package dev.mayfly.scheduler.core.report;
+
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Stage;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Estimates a whole job from its stages' reports. Stages that have made progress go by their own
+ * pace, and the others by the pace of the stage that has had the most worker time.
+ */
+final class Forecast {
+  /** Nothing reads as complete while a task still runs, even if all its input is covered. */
+  static final double NEARLY = 0.99;
+
+  /** What a worker reads of another stage's output. */
+  private static final double BYTES_PER_SECOND = 50e6;
+
+  /**
+   * Stages' weights need not have one unit, so a task is never guessed to be longer than this many.
+   */
+  private static final double LONGEST_TASK = 10;
+
+  private final Job job;
+  private final List<JobStatus.Stage> reports;
+
+  private Forecast(Job job, List<JobStatus.Stage> reports) {
+    this.job = job;
+    this.reports = reports;
+  }
+
+  static JobStatus.Progress of(Job job, List<JobStatus.Stage> reports, int slots) {
+    return job.seal().getVersion() > 0
+        ? new JobStatus.Progress(1, null)
+        : new Forecast(job, reports).estimate(slots);
+  }
+
+  private JobStatus.Progress estimate(int slots) {
+    Stage model =
+        job.stages().stream()
+            .filter(stage -> stage.taskCount() > 0 && report(stage).done() > 0)
+            .max(Comparator.comparingDouble(this::spent))
+            .orElse(null);
+    if (model == null) {
+      return new JobStatus.Progress(0, null);
+    }
+    int running = reports.stream().mapToInt(JobStatus.Stage::running).sum();
+    // While its tasks queue, the job is as wide as it is going to get.
+    boolean queues =
+        job.stages().stream()
+            .anyMatch(stage -> stage.ready() && unfinished(stage) > stage.leases().size());
+    int width = queues && running > 0 ? running : slots;
+    double spent = 0;
+    double workLeft = 0;
+    double seconds = 0;
+    for (Stage stage : job.stages()) {
+      spent += spent(stage);
+      if (unfinished(stage) > 0) {
+        double work = workLeft(stage, model);
+        workLeft += work;
+        seconds +=
+            work / (stage.ready() && running > 0 ? running : Math.min(width, unfinished(stage)));
+      }
+    }
+    return new JobStatus.Progress(
+        spent == 0 ? 0 : Math.min(NEARLY, spent / (spent + workLeft)),
+        job.state().ended() ? null : Double.valueOf(seconds));
+  }
+
+  /** In worker-seconds. */
+  private double workLeft(Stage stage, Stage model) {
+    JobStatus.Stage report = report(stage);
+    Double secondsLeft = report.secondsLeft();
+    if (secondsLeft != null) {
+      return secondsLeft * report.running();
+    }
+    if (report.done() > 0) {
+      return wholeWork(stage) - spent(stage);
+    }
+    double scale =
+        Math.min(
+            stage.weight() / model.weight(), LONGEST_TASK * stage.taskCount() / model.taskCount());
+    double inputBytes =
+        stage.inputs().stream()
+            .map(this::report)
+            .filter(input -> input.done() > 0)
+            .mapToDouble(input -> (double) input.bytes() / input.done())
+            .sum();
+    return Math.max(scale * wholeWork(model), inputBytes / BYTES_PER_SECOND);
+  }
+
+  private double wholeWork(Stage stage) {
+    return spent(stage) / report(stage).done();
+  }
+
+  private double spent(Stage stage) {
+    return report(stage).cost().workerSeconds();
+  }
+
+  private static int unfinished(Stage stage) {
+    return stage.taskCount() - stage.finishedCount();
+  }
+
+  private JobStatus.Stage report(Stage stage) {
+    return reports.get(stage.index());
+  }
+}

@@ -1,0 +1,38 @@
+// The pieces that every view is made of.
+
+import { el, span, words } from './dom.js';
+
+export const badge = (state) => el('span', { className: `badge ${state.toLowerCase()}` }, words(state));
+export const notice = (...content) => el('div', { className: 'notice' }, ...content);
+export const button = (id, text, onclick) => el('button', { id, type: 'button', onclick }, text);
+export const card = (id, title, ...content) =>
+  el('section', { id, className: 'card' }, el('h2', {}, title), ...content);
+export const elapsed = (job) =>
+  (job.submittedAt ? span((job.endedAt || Date.now()) - job.submittedAt) : '');
+
+export function tiles(pairs) {
+  const tile = ([label, value]) =>
+    el('div', { className: 'tile' }, el('strong', {}, value), el('span', {}, label));
+  return el('div', { className: 'tiles' }, pairs.filter(Boolean).map(tile));
+}
+
+/** A row is an id and its cells. On a narrow screen each cell shows its own heading. */
+export function table(headings, rows, whenEmpty) {
+  if (rows.length === 0) return el('p', { className: 'quiet' }, whenEmpty);
+  const cell = (value, column) => {
+    const element = el('td', { title: typeof value === 'string' ? value : '' }, value || null);
+    element.dataset.label = headings[column];
+    return element;
+  };
+  return el('table', {},
+    el('thead', {}, el('tr', {}, headings.map((heading) => el('th', {}, heading)))),
+    el('tbody', {}, rows.map(([id, ...cells]) => el('tr', { id }, cells.map(cell)))));
+}
+
+export function bar(share, text, tone = '') {
+  const fill = el('i', {});
+  fill.style.width = `${share * 100}%`;
+  return [el('span', { className: `bar ${tone}` }, fill), text];
+}
+
+export const progress = (share) => bar(share, `${Math.floor(share * 100)}%`, share >= 1 ? 'full' : '');
