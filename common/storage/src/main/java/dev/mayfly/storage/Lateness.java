@@ -27,10 +27,12 @@ final class Lateness {
     return (int) (MEDIANS * medianMillis);
   }
 
+  /** A time below zero is that of a write that beat its bytes' allowance, and says nothing. */
   synchronized void answeredAfter(long millis) {
-    medianMillis =
-        Math.max(
-            LEAST_MEDIAN_MILLIS, millis > medianMillis ? medianMillis * STEP : medianMillis / STEP);
+    if (millis >= 0) {
+      double moved = millis > medianMillis ? medianMillis * STEP : medianMillis / STEP;
+      medianMillis = Math.max(LEAST_MEDIAN_MILLIS, moved);
+    }
     repeats = Math.min(MOST_SAVED_REPEATS, repeats + REPEATS_PER_REQUEST);
   }
 

@@ -18,8 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class S3Transport {
   private static final int MOST_COPIES = 3;
 
-  /** Two thirds of a function's link. */
-  private static final long BYTES_PER_MILLI = 50_000;
+  final Link link = new Link();
 
   private final StorageSettings settings;
   private final Patience patience;
@@ -33,7 +32,6 @@ final class S3Transport {
   private final AtomicLong reads = new AtomicLong();
   private final AtomicLong writes = new AtomicLong();
   private final AtomicLong sentBytes = new AtomicLong();
-  private final AtomicLong unansweredBytes = new AtomicLong();
   private final Lateness lateReads = new Lateness();
   private final Lateness lateWrites = new Lateness();
 
@@ -183,7 +181,8 @@ final class S3Transport {
   /** Returns the reply to this try, or to a copy of it that was answered sooner. */
   private Reply race(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
     Race race = new Race();
-    unansweredBytes.addAndGet(request.bodyLength);
+    long began = System.nanoTime();
+    link.sending(request.bodyLength);
     try {
       race.finish(exchange(new Try(request, endpoint, retries, race, 1)));
     } catch (IOException e) {
@@ -191,9 +190,10 @@ final class S3Transport {
         throw e;
       }
     } finally {
-      unansweredBytes.addAndGet(-request.bodyLength);
+      link.ended(request.bodyLength);
     }
     Reply reply = Objects.requireNonNull(race.end());
+    link.carried(reply.status / 100 == 2 ? request.bodyLength : 0, began);
     if (!reply.endpoint.equals(endpoint)) {
       endpoint.failed(false);
     }
@@ -259,8 +259,7 @@ final class S3Transport {
       return new Reply(attempt.endpoint(), connection, toHead);
     }
     Lateness lateness = request.isRead() ? lateReads : lateWrites;
-    // Bodies that have left this process may still be in the sockets' buffers.
-    long drainMillis = request.bodyLength == 0 ? 0 : unansweredBytes.get() / BYTES_PER_MILLI;
+    long drainMillis = request.bodyLength == 0 ? 0 : link.drainMillis();
     long dueNanos = System.nanoTime() + drainMillis * 1_000_000;
     if (attempt.number() < MOST_COPIES
         && !connection.awaitByte(drainMillis + (long) lateness.limitMillis() * attempt.number())

@@ -111,6 +111,16 @@ class LateAnswersTest {
   }
 
   @Test
+  void aLargeWriteIsGivenTheTimeThatTheLinkIsKnownToNeed() {
+    Link link = new Link();
+    link.sending(3_000_000);
+    link.carried(3_000_000, System.nanoTime() - Duration.ofSeconds(1).toNanos());
+    assertThat(link.drainMillis()).isGreaterThan(1_000);
+    link.carried(780_000_000, System.nanoTime() - Duration.ofSeconds(10).toNanos());
+    assertThat(link.drainMillis()).isLessThan(100);
+  }
+
+  @Test
   void everyAddressOfANameIsTried() throws IOException {
     // A socket that is bound but does not listen refuses connections.
     try (Socket refusing = new Socket()) {
