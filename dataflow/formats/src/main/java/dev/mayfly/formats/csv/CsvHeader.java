@@ -25,8 +25,13 @@ record CsvHeader(CsvDialect dialect, List<String> names, int[] fields) {
 
   /** For a file that has no header: its fields are the declared columns. */
   static CsvHeader declared(CsvDialect dialect, Schema schema) {
-    List<String> names = schema.columns().stream().map(Schema.Column::name).toList();
-    return new CsvHeader(dialect, names, IntStream.range(0, names.size()).toArray());
+    List<String> names = new ArrayList<>();
+    int[] fields = new int[schema.size()];
+    for (int column = 0; column < fields.length; column++) {
+      names.add(schema.name(column));
+      fields[column] = column;
+    }
+    return new CsvHeader(dialect, names, fields);
   }
 
   /** Reads the first record that is not blank. */

@@ -44,6 +44,7 @@ public final class CsvReader extends TextReader {
   /** For each row of the batch, {@code width + 1} indexes as {@link CsvTokenizer#read} sets. */
   private int[] cuts = {};
 
+  private boolean batchHasEscapes;
   private byte[] unquoted = {};
 
   private CsvReader(FileRange range, TableFormat format, Findings findings) {
@@ -98,6 +99,7 @@ public final class CsvReader extends TextReader {
   @Override
   protected void readRows(Batch batch, int maxRows) {
     int rows = window.position() == window.limit() ? 0 : cut(maxRows);
+    batchHasEscapes = tokenizer.takeSawEscape();
     int[] needed = format.needed();
     for (int column = 0; column < needed.length; column++) {
       fill(batch.column(column), parsers[column], header.fields()[needed[column]], rows);
@@ -121,16 +123,13 @@ public final class CsvReader extends TextReader {
       int start = window.position();
       int at = rows * stride;
       int count = tokenizer.read(window, cuts, at, width);
-      if (count == 0) {
-        break;
-      }
       if (count == width
-          && cuts[at + width] > start
           && !tokenizer.spansLines()
-          && falseRows.judge(window.bytes(), cuts, at, width) == FalseRows.Kind.ROW) {
+          && !falseRows.suspects(window.bytes(), start)) {
         noteRow(rows++, start);
-      } else if (width == 1 && window.position() == window.limit() && !window.ended()) {
-        // It matters whether this is the last line.
+      } else if (count == 0
+          || (width == 1 && window.position() == window.limit() && !window.ended())) {
+        // In a file of one column, it matters whether this is the last line.
         window.moveTo(start);
         break;
       } else if (isRow(start, at, count)) {
@@ -264,9 +263,18 @@ public final class CsvReader extends TextReader {
     byte[] bytes = window.bytes();
     int stride = width + 1;
     int at = vector.size() * stride + field;
+    int[] bounds = cuts;
+    int quote = dialect.quote();
+    boolean simple = !dialect.spaced() && nullText.length == 0;
     try {
       for (int stop = rows * stride; at < stop; at += stride) {
-        append(bytes, dialect.valueStart(bytes, cuts[at] + 1), cuts[at + 1], parser, vector);
+        int from = bounds[at] + 1;
+        int to = bounds[at + 1];
+        if (simple && from < to && bytes[from] != quote) {
+          parser.append(bytes, from, to, vector);
+        } else {
+          append(bytes, dialect.valueStart(bytes, from), to, parser, vector);
+        }
       }
     } catch (BadValueException e) {
       int row = at / stride;
@@ -286,6 +294,8 @@ public final class CsvReader extends TextReader {
       parser.append(bytes, from, to, vector);
     } else if (!vector.isText() && isNullText(bytes, from + 1, to - 1)) {
       vector.appendNull();
+    } else if (!batchHasEscapes) {
+      parser.append(bytes, from + 1, to - 1, vector);
     } else {
       if (unquoted.length < to - from) {
         unquoted = new byte[2 * (to - from)];

@@ -23,6 +23,7 @@ final class CsvTokenizer {
   private final long quotes;
   private final long escapes;
   private boolean spansLines;
+  private boolean sawEscape;
   private String problem = "";
 
   CsvTokenizer(CsvDialect dialect) {
@@ -47,10 +48,11 @@ final class CsvTokenizer {
     int start = window.position();
     int end = start - 1;
     int fields = 0;
+    boolean spaced = dialect.spaced();
     cuts[at] = end;
     spansLines = false;
     do {
-      end = dialect.valueStart(bytes, end + 1);
+      end = spaced ? dialect.valueStart(bytes, end + 1) : end + 1;
       if (bytes[end] != quote) {
         end = plainEnd(bytes, end);
       } else if ((end = quotedEnd(window, end)) == MALFORMED) {
@@ -76,6 +78,13 @@ final class CsvTokenizer {
   /** Whether a value of the last record holds a line break. */
   boolean spansLines() {
     return spansLines;
+  }
+
+  /** Whether any value since the last call held an escaped quote, and so can't be read in place. */
+  boolean takeSawEscape() {
+    boolean saw = sawEscape;
+    sawEscape = false;
+    return saw;
   }
 
   /** What is wrong with the last record, if it was malformed. */
@@ -121,6 +130,7 @@ final class CsvTokenizer {
       } else if (found == 0) {
         continue;
       } else if (dialect.escapes(bytes, index)) {
+        sawEscape = true;
         index++;
       } else if (bytes[index] == quote) {
         return index;

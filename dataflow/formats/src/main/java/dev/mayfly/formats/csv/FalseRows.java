@@ -1,5 +1,6 @@
 package dev.mayfly.formats.csv;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.HashSet;
@@ -22,7 +23,7 @@ final class FalseRows {
 
   private static final byte FIRST_OF_BYTE_ORDER_MARK = (byte) 0xef;
 
-  private final List<String> names;
+  private final List<String> names = new ArrayList<>();
   private final Set<String> nameSet;
   private final int quote;
 
@@ -33,7 +34,9 @@ final class FalseRows {
   private long lengths;
 
   FalseRows(List<String> header, CsvDialect dialect) {
-    this.names = header.stream().map(name -> name.strip().toLowerCase(Locale.ROOT)).toList();
+    for (String name : header) {
+      names.add(name.strip().toLowerCase(Locale.ROOT));
+    }
     this.nameSet = new HashSet<>(names);
     this.quote = dialect.quote();
     for (String name : names) {
@@ -50,12 +53,13 @@ final class FalseRows {
     }
   }
 
-  /** Judges a record of {@code count} fields, as {@link CsvTokenizer#read} cut it. */
-  Kind judge(byte[] bytes, int[] cuts, int at, int count) {
-    return suspect[bytes[cuts[at] + 1] & 0xff] ? examine(bytes, cuts, at, count) : Kind.ROW;
+  /** Whether the record that starts at an index needs to be judged at all. */
+  boolean suspects(byte[] bytes, int start) {
+    return suspect[bytes[bytes[start] == quote ? start + 1 : start] & 0xff];
   }
 
-  private Kind examine(byte[] bytes, int[] cuts, int at, int count) {
+  /** Judges a record of {@code count} fields, as {@link CsvTokenizer#read} cut it. */
+  Kind judge(byte[] bytes, int[] cuts, int at, int count) {
     int empty = 0;
     int inPlace = 0;
     Set<String> seen = Set.of();
