@@ -18,16 +18,44 @@ public sealed interface Plan extends Serializable {
    *
    * @param options the table's options, such as {@code header}
    * @param columns which columns of {@code table} it yields; the planner narrows them
+   * @param conditions over the columns of {@code table}. Later steps drop every row that fails one,
+   *     so the scan may too. The planner finds them.
+   * @param jsonPaths by name, the columns that later steps read only at these paths. The planner
+   *     finds them.
    */
-  record Scan(String location, Schema table, Map<String, String> options, List<Integer> columns)
+  record Scan(
+      String location,
+      Schema table,
+      Map<String, String> options,
+      List<Integer> columns,
+      List<Expr> conditions,
+      Map<String, List<String>> jsonPaths)
       implements Plan {
     public Scan {
       options = Map.copyOf(options);
       columns = List.copyOf(columns);
+      conditions = List.copyOf(conditions);
+      jsonPaths = Map.copyOf(jsonPaths);
+    }
+
+    public Scan(String location, Schema table, Map<String, String> options, List<Integer> columns) {
+      this(location, table, options, columns, List.of(), Map.of());
     }
 
     public Scan(String location, Schema table, Map<String, String> options) {
       this(location, table, options, IntStream.range(0, table.size()).boxed().toList());
+    }
+
+    public Scan withColumns(List<Integer> chosen) {
+      return new Scan(location, table, options, chosen, conditions, jsonPaths);
+    }
+
+    public Scan withConditions(List<Expr> found) {
+      return new Scan(location, table, options, columns, found, jsonPaths);
+    }
+
+    public Scan withJsonPaths(Map<String, List<String>> found) {
+      return new Scan(location, table, options, columns, conditions, found);
     }
 
     @Override

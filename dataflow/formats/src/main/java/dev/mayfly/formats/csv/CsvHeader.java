@@ -10,7 +10,6 @@ import dev.mayfly.formats.text.TextWindow;
 import dev.mayfly.formats.value.Utf8;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * What the top of a file says about its records.

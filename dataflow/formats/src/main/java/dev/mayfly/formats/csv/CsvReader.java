@@ -123,9 +123,7 @@ public final class CsvReader extends TextReader {
       int start = window.position();
       int at = rows * stride;
       int count = tokenizer.read(window, cuts, at, width);
-      if (count == width
-          && !tokenizer.spansLines()
-          && !falseRows.suspects(window.bytes(), start)) {
+      if (count == width && !tokenizer.spansLines() && !falseRows.suspects(window.bytes(), start)) {
         noteRow(rows++, start);
       } else if (count == 0
           || (width == 1 && window.position() == window.limit() && !window.ended())) {

@@ -27,9 +27,7 @@ final class ColumnPruning {
   /** Returns a plan that yields exactly the wanted columns, which are in ascending order. */
   private static Plan prune(Plan plan, List<Integer> wanted) {
     return switch (plan) {
-      case Plan.Scan scan ->
-          new Plan.Scan(
-              scan.location(), scan.table(), scan.options(), pick(scan.columns(), wanted));
+      case Plan.Scan scan -> scan.withColumns(pick(scan.columns(), wanted));
       case Plan.Filter filter -> {
         List<Integer> kept = needed(wanted, List.of(filter.condition()));
         yield narrow(

@@ -37,11 +37,11 @@ public final class Planner {
     Sink.Spec sink = new TableSink.Spec(schema, format, output.options());
     List<TaskGraph.Stage> stages;
     try {
-      Plan plan = new JoinOrder(sizes).apply(FilterPushdown.apply(output.plan()));
+      Plan plan =
+          new JoinOrder(sizes).apply(FolderFilters.apply(FilterPushdown.apply(output.plan())));
       plan = new JoinRewrites(sizes).apply(ColumnPruning.apply(plan));
-      stages =
-          Round.first(
-              new Round.Job(ColumnPruning.apply(plan), sink, output.tuning(), costs, scans));
+      plan = JsonPaths.apply(ColumnPruning.apply(plan));
+      stages = Round.first(new Round.Job(plan, sink, output.tuning(), costs, scans));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

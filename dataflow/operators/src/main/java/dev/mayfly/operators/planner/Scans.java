@@ -3,11 +3,13 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.operators.table.TableSource;
 import java.io.IOException;
 import java.io.Serializable;
@@ -46,6 +48,7 @@ final class Scans implements Serializable {
 
   private final transient Catalog catalog;
   private final transient Map<List<?>, TableFiles> tables = new HashMap<>();
+  private final transient Map<List<?>, List<InputFile>> listings = new HashMap<>();
   private final long bytesPerTask;
   private final int slots;
   private final HashMap<Plan.Scan, Long> estimates = new HashMap<>();
@@ -89,7 +92,8 @@ final class Scans implements Serializable {
               scan.location(),
               scan.table(),
               Plans.toArray(scan.columns()),
-              TableOptions.parse(scan.options()));
+              TableOptions.parse(scan.options()),
+              jsonPaths(scan));
       return new Flow(
               new TableSource.Spec(format),
               scan.schema().types(),
@@ -98,6 +102,14 @@ final class Scans implements Serializable {
               TableFiles.MIN_SPLIT)
           .named("scan " + scan.location());
     };
+  }
+
+  private static Map<String, List<JsonPath>> jsonPaths(Plan.Scan scan) {
+    Map<String, List<JsonPath>> parsed = new HashMap<>();
+    scan.jsonPaths()
+        .forEach(
+            (column, paths) -> parsed.put(column, paths.stream().map(JsonPath::parse).toList()));
+    return parsed;
   }
 
   /** Call once a trial round has met every scan. From then on, each can start only once. */
@@ -129,14 +141,24 @@ final class Scans implements Serializable {
             Math.clamp(files.weight() / LEAST_TASK_BYTES, 1, Math.min(slots, MOST_TASKS)));
   }
 
-  /** A table is listed once, so that every scan of it sees the same files. */
   private TableFiles files(Plan.Scan scan) {
     return tables.computeIfAbsent(
-        List.of(scan.location(), scan.options()),
+        List.of(scan.location(), scan.options(), scan.table(), scan.conditions()),
+        _ -> {
+          TableOptions options = TableOptions.parse(scan.options());
+          List<InputFile> all = listing(scan.location(), options.hiddenFiles());
+          return TableFiles.of(
+              all.stream().filter(FolderFilters.of(scan, options)).toList(), options);
+        });
+  }
+
+  /** A location is listed once, so that every scan of it sees the same files. */
+  private List<InputFile> listing(String location, Catalog.HiddenFiles hidden) {
+    return listings.computeIfAbsent(
+        List.of(location, hidden),
         _ -> {
           try {
-            TableOptions options = TableOptions.parse(scan.options());
-            return TableFiles.of(catalog.resolve(scan.location(), options.hiddenFiles()), options);
+            return catalog.resolve(location, hidden);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }

@@ -44,7 +44,7 @@ class InputsTest {
       S3Store landing = (S3Store) cluster.store().bucket("landing");
       landing.ensureBucket();
       landing.put("clicks/dt=2027-01-04/a", "{\"p\":{\"n\":5}}{\"p\":{\"n\":6}}".getBytes(UTF_8));
-      landing.put("clicks/dt=2027-01-05/a", "{\"p\":{\"n\":70}}".getBytes(UTF_8));
+      landing.put("clicks/dt=2027-01-05/a", "never read".getBytes(UTF_8));
       String query =
           """
           CREATE EXTERNAL TABLE t (dt DATE, p VARCHAR) LOCATION 's3://%s/clicks' OPTIONS (format 'jsonl');

@@ -1,0 +1,79 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.FolderColumns;
+import dev.mayfly.formats.TableFormat;
+import dev.mayfly.formats.TableOptions;
+import dev.mayfly.operators.expression.Evaluator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Leaves out the files whose {@code key=value} folders show that a filter passes no row of them.
+ */
+final class FolderFilters {
+  private FolderFilters() {}
+
+  /**
+   * Tells each scan the conditions that {@link FilterPushdown} left on it. The filters themselves
+   * stay.
+   */
+  static Plan apply(Plan plan) {
+    return apply(plan, List.of());
+  }
+
+  private static Plan apply(Plan plan, List<Expr> above) {
+    return switch (plan) {
+      case Plan.Scan scan ->
+          scan.withConditions(
+              above.stream().map(each -> Plans.renumber(each, scan.columns()::get)).toList());
+      case Plan.Filter filter -> {
+        List<Expr> conditions = new ArrayList<>(above);
+        conditions.addAll(Exprs.conjuncts(filter.condition()));
+        yield Plans.mapInputs(filter, input -> apply(input, conditions));
+      }
+      default -> Plans.mapInputs(plan, FolderFilters::apply);
+    };
+  }
+
+  /** Whether a file may hold a row that meets the scan's conditions. */
+  static Predicate<InputFile> of(Plan.Scan scan, TableOptions options) {
+    TableFormat format = new TableFormat(scan.location(), scan.table(), new int[0], options);
+    Map<String, Boolean> byFolder = new HashMap<>();
+    return file ->
+        byFolder.computeIfAbsent(
+            file.folder(),
+            _ -> {
+              FolderColumns folders = FolderColumns.of(file, format);
+              return scan.conditions().stream().allMatch(each -> mayHold(each, folders, scan));
+            });
+  }
+
+  private static boolean mayHold(Expr condition, FolderColumns folders, Plan.Scan scan) {
+    int[] columns = Exprs.columns(List.of(condition)).stream().toArray();
+    if (columns.length == 0 || !Arrays.stream(columns).allMatch(folders::has)) {
+      return true;
+    }
+    Batch row = new Batch(scan.table().types());
+    for (int column = 0; column < row.width(); column++) {
+      folders.append(column, row.column(column));
+    }
+    row.setSize(1);
+    try {
+      Vector result = Evaluator.of(condition).evaluate(row);
+      return !result.isNull(0) && result.getLong(0) != 0;
+    } catch (ArithmeticException e) {
+      // The filter will fail on it, if a row gets that far.
+      return true;
+    }
+  }
+}
