@@ -1,5 +1,6 @@
 package dev.mayfly.benchmarks;
 
+import dev.mayfly.benchmarks.store.StoreBench;
 import dev.mayfly.benchmarks.front.FrontCommand;
 import dev.mayfly.benchmarks.fullsize.FullSizeBench;
 import dev.mayfly.benchmarks.join.JoinBench;
@@ -37,6 +38,7 @@ public final class BenchMain {
         RecoveryBench.class,
         SmallBench.class,
         StormBench.class,
+StoreBench.class,
         SchedulerBench.class
       })
   static final class Bench {}

@@ -151,6 +151,8 @@ final class Relay implements AutoCloseable {
     awaitPath();
     byte status = SUCCEEDED;
     try {
+      // Bytes that wait in a large buffer leave the cache, which doubles the cost of each copy.
+ target.setReceiveBufferSize(MOST_BUFFER_BYTES);
       target.connect(address, TIMEOUT_MILLIS);
     } catch (IOException e) {
       status = REFUSED;

@@ -1,8 +1,5 @@
 package dev.mayfly.benchmarks.front;
 
-import dev.mayfly.benchmarks.pool.ClickFiles;
-import dev.mayfly.benchmarks.pool.Dimension;
-import dev.mayfly.benchmarks.pool.Format;
 import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -44,9 +41,6 @@ public final class FrontCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     S3Limits limits = share == 0 ? null : new S3Limits(share);
     try (Front front = new Front(new InetSocketAddress(bind, port), limits, () -> store)) {
-      // The first use makes the pool, which no job should wait for.
-      var _ = Dimension.BILLING.bytes();
-      var _ = new ClickFiles(Format.CSV, Dimension.BILLING, 1, 1).bytes();
       System.out.println("ready " + front.uri());
       Thread.currentThread().join();
     }

@@ -1,54 +1,65 @@
 package dev.mayfly.benchmarks.front;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.mayfly.benchmarks.harness.Report;
+import dev.mayfly.benchmarks.pool.Table;
 import dev.mayfly.client.Parallel;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
-import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.concurrent.ConcurrentHashMap;
 
-/** The counters of a fleet's fronts at one moment. */
+/** The counters of a fleet's fronts at one moment. Those that did not answer are left out. */
 public record Fronts(Map<URI, Traffic> answers) {
-  private static final int TIMEOUT_MILLIS = 5_000;
+  private static final Duration CONNECT = Duration.ofSeconds(10);
 
-  /** Asks each front, and leaves out those that do not answer. */
-  public static Fronts ask(List<URI> fronts) throws IOException {
-    Map<URI, Traffic> answers =
-        Parallel.map(fronts, fronts.size(), Fronts::ask).stream()
-            .flatMap(Optional::stream)
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  /** Long enough to make any table's pool. */
+  private static final Duration ANSWER = Duration.ofMinutes(5);
+
+  /** First has each front make the pools of these tables, which no job should wait for. */
+  public static Fronts ask(List<URI> fronts, List<Table> tables) throws IOException {
+    Map<URI, Traffic> answers = new ConcurrentHashMap<>();
+    Parallel.map(
+        fronts,
+        fronts.size(),
+        front -> {
+          try {
+            for (Table table : tables) {
+              get(front, "/any?max-keys=1&prefix=" + table.folder());
+            }
+            answers.put(front, Traffic.parse(get(front, Front.TRAFFIC_PATH)));
+          } catch (IOException down) {
+            // Its machine may be one that the test has cut off.
+          }
+          return front;
+        });
     if (answers.size() < fronts.size()) {
-      Report.progress(
-          "%d fronts did not answer, so their traffic is not counted",
-          fronts.size() - answers.size());
+      Report.progress("%d fronts did not answer, so their traffic is not counted", fronts.size() - answers.size());
     }
     return new Fronts(answers);
   }
 
-  /** The traffic of all that answered both times. */
-  public Traffic since(Fronts earlier) {
-    return answers.entrySet().stream()
-        .map(
-            now -> now.getValue().minus(earlier.answers.getOrDefault(now.getKey(), now.getValue())))
+  /** The traffic since this moment. */
+  public Traffic growth() throws IOException {
+    return ask(List.copyOf(answers.keySet()), List.of()).answers.entrySet().stream()
+        .map(now -> now.getValue().minus(answers.getOrDefault(now.getKey(), Traffic.NONE)))
         .reduce(Traffic.NONE, Traffic::plus);
   }
 
-  private static Optional<Map.Entry<URI, Traffic>> ask(URI front) throws IOException {
-    URLConnection connection =
-        front.resolve(Front.TRAFFIC_PATH).toURL().openConnection(Proxy.NO_PROXY);
-    connection.setConnectTimeout(TIMEOUT_MILLIS);
-    connection.setReadTimeout(TIMEOUT_MILLIS);
+  private static String get(URI front, String path) throws IOException {
+    URLConnection connection = front.resolve(path).toURL().openConnection(Proxy.NO_PROXY);
+    connection.setConnectTimeout((int) CONNECT.toMillis());
+    connection.setReadTimeout((int) ANSWER.toMillis());
+    // A kept connection to a machine that has gone would wait out the long limit.
+    connection.setRequestProperty("Connection", "close");
     try (InputStream in = connection.getInputStream()) {
-      return Optional.of(
-          Map.entry(front, Traffic.parse(new String(in.readAllBytes(), StandardCharsets.UTF_8))));
-    } catch (IOException down) {
-      return Optional.empty();
+      return new String(in.readAllBytes(), UTF_8);
     }
   }
 }

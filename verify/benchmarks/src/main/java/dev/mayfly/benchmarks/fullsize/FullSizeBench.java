@@ -1,5 +1,7 @@
 package dev.mayfly.benchmarks.fullsize;
 
+import java.util.stream.Stream;
+import dev.mayfly.benchmarks.pool.Table;
 import dev.mayfly.benchmarks.front.Front;
 import dev.mayfly.benchmarks.front.Fronts;
 import dev.mayfly.benchmarks.harness.Machine;
@@ -131,16 +133,17 @@ public final class FullSizeBench implements Callable<Integer> {
     bed.platform()
         .changeProfile(Map.of("seed", options.seed(), "faults", faults, "faultWindow", window));
     bed.platform().dropWarm();
+ report.figure("hosts", bed.platform().meter().hosts());
 
     FaultReport faultsBefore = bed.platform().faults();
-    Fronts before = Fronts.ask(counting);
+    Fronts before = Fronts.ask(counting, Stream.<Table>concat(Stream.of(clicks), shape.dimensions().stream()).toList());
     Processors idle = bed.isLocal() ? Processors.of(bed.local()) : null;
     Run run =
         Run.time(
             bed,
             () -> Analyst.submit(bed.folder(), shape.sql(clicks)),
             new ProgressLines(Duration.ofSeconds(10)));
-    Bill bill = new Bill(run, Fronts.ask(counting).since(before), slots);
+    Bill bill = new Bill(run, before.growth(), slots);
     Timeline stages =
         new Timeline(run.status(), bed.client().api().attempts(run.status().id()), slots);
     if (timeline != null) {

@@ -17,7 +17,7 @@ public final class Report {
   private final List<Target> targets = new ArrayList<>();
   private final Map<String, Object> figures = new LinkedHashMap<>();
 
-  Report(boolean json) {
+  public Report(boolean json) {
     this.json = json;
   }
 
