@@ -10,6 +10,8 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.TreeMap;
 
@@ -42,6 +44,11 @@ public final class FakeFunction {
       case "forge" -> String.valueOf(post("someone-else/response", "forged"));
       case "big" -> "x".repeat(number);
       case "work" -> work(number);
+      case "dawdle" -> dawdle(number);
+      case "fill" -> {
+        Files.write(Path.of(System.getenv("TMPDIR"), "big"), new byte[number << 20]);
+        yield work(60_000);
+      }
       case "talk" -> talk(number);
       case "download" -> download(number);
       case "hog" -> {
@@ -67,6 +74,18 @@ public final class FakeFunction {
     }
     System.out.println("mayfly attempt-end " + token + " done");
     return String.valueOf((System.nanoTime() - start) / 1_000_000);
+  }
+
+  /** Takes this long to dial and as long to fetch, and then works for a moment. */
+  private static String dawdle(int millis) throws InterruptedException {
+    int token = ++tokens;
+    Thread.sleep(millis);
+    System.out.println("mayfly attempt-start job 0 7 " + token);
+    Thread.sleep(millis);
+    System.out.println("mayfly attempt-running " + token);
+    Thread.sleep(millis / 10);
+    System.out.println("mayfly attempt-end " + token + " done");
+    return "";
   }
 
   /** Pings an echo server, redialling after errors, until it answers 0. Returns the failures. */

@@ -155,10 +155,26 @@ final class FaultTest extends SharedRig {
       }
       List<FiredFault> fired = rig.admin.faults().fired().stream().skip(before).toList();
       // Six are dealt. The last may still be waiting for a run when the calls end.
-      assertThat(fired)
-          .hasSizeBetween(5, 6)
-          .allMatch(fault -> fault.midTask() && !fault.injected());
+      assertThat(fired).hasSizeBetween(5, 6).noneMatch(FiredFault::injected);
+      // The fifth is aimed at a fetch.
+      assertThat(fired).filteredOn(fault -> !fault.midTask()).hasSizeLessThan(2);
     }
+  }
+
+  @Test
+  void oneDealtFaultInFiveHitsAFetchOrADial() throws Exception {
+    long before = rig.admin.faults().total();
+    rig.admin.changeProfile(
+        Map.of("faults", Map.of("freeze", 100), "faultDuration", "1ms", "faultWindow", "1ms"));
+    for (int i = 1; i <= 10; i++) {
+      rig.answerTo(i % 5 == 0 ? "dawdle 1000" : "work 200");
+    }
+    List<FiredFault> fired = rig.admin.faults().fired().stream().skip(before).toList();
+    assertThat(fired)
+        .extracting(
+            fault -> fault.midTask() ? "task" : fault.victim().attempts() > 0 ? "fetch" : "dial")
+        .containsExactly(
+            "task", "task", "task", "task", "fetch", "task", "task", "task", "task", "dial");
   }
 
   private FiredFault inject(Injection injection) throws IOException {

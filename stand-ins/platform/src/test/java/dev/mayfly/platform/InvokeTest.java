@@ -76,9 +76,11 @@ final class InvokeTest extends SharedRig {
   }
 
   @Test
-  void theLifetimeAndMemoryCapsKillTheProcess() throws Exception {
+  void theLifetimeMemoryAndDiskCapsKillTheProcess() throws Exception {
     rig.admin.changeProfile(Map.of("memoryMb", 128));
     assertThat(error(rig.invoke("hog 200"))).contains("Runtime.OutOfMemory");
+    rig.admin.changeProfile(Map.of("diskMb", 1));
+    assertThat(error(rig.invoke("fill 2"))).contains("No space left on device");
     rig.admin.changeProfile(Map.of("lifetime", "300ms"));
     assertThat(error(rig.invoke("work 60000"))).contains("Task timed out after 0.30 seconds");
     assertThat(Rig.dead(rig.admin.invocations().getLast().pid())).isTrue();

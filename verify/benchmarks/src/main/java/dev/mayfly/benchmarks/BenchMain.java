@@ -1,6 +1,5 @@
 package dev.mayfly.benchmarks;
 
-import dev.mayfly.benchmarks.store.StoreBench;
 import dev.mayfly.benchmarks.front.FrontCommand;
 import dev.mayfly.benchmarks.fullsize.FullSizeBench;
 import dev.mayfly.benchmarks.join.JoinBench;
@@ -11,6 +10,7 @@ import dev.mayfly.benchmarks.nightly.NightlyBench;
 import dev.mayfly.benchmarks.recovery.RecoveryBench;
 import dev.mayfly.benchmarks.scheduler.SchedulerBench;
 import dev.mayfly.benchmarks.small.SmallBench;
+import dev.mayfly.benchmarks.store.StoreBench;
 import dev.mayfly.benchmarks.storm.StormBench;
 import dev.mayfly.http.Durations;
 import java.time.Duration;
@@ -38,7 +38,7 @@ public final class BenchMain {
         RecoveryBench.class,
         SmallBench.class,
         StormBench.class,
-StoreBench.class,
+        StoreBench.class,
         SchedulerBench.class
       })
   static final class Bench {}

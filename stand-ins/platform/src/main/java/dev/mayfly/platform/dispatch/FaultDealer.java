@@ -2,6 +2,7 @@ package dev.mayfly.platform.dispatch;
 
 import dev.mayfly.platform.admin.InvocationView.Origin;
 import dev.mayfly.platform.link.Fault;
+import dev.mayfly.platform.link.Phase;
 import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.platform.profile.Profile;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The moment is an amount of time spent inside tasks, which the host counts. A run may end
  * before it has worked that long. Its fault then passes to another run, with a new moment within
  * the time that the first did work, so faults find runs of any length and none is lost.
+ *
+ * <p>Dialling back, fetching and restoring are too short to be hit by chance, so one fault in five
+ * is aimed at them.
  */
 final class FaultDealer {
   /** Beyond this, nothing is doing any work, and further faults are forgotten. */
@@ -29,7 +33,12 @@ final class FaultDealer {
   /** A run spends the rest of its lifetime starting and handing off. */
   private static final double WORKING_SHARE_OF_LIFETIME = 0.8;
 
-  private record Timed(Fault fault, Duration after) {}
+  private static final int ONE_EARLY_IN = 5;
+
+  /** About as long as a cold worker takes to dial, or to fetch a small task. */
+  private static final Range EARLY_WINDOW = Range.upTo(Duration.ofMillis(100));
+
+  private record Timed(Fault fault, Phase phase, Duration after) {}
 
   private final Collection<Run> running;
   private final Deque<Timed> waitingForWorker = new ArrayDeque<>();
@@ -45,6 +54,7 @@ final class FaultDealer {
 
   private long faultsMade;
   private long drawn;
+  private long fromDeck;
 
   /** {@code running} is a live view. */
   FaultDealer(Profile profile, Collection<Run> running) {
@@ -60,6 +70,7 @@ final class FaultDealer {
     if (next.seed() != profile.seed() || !next.faults().equals(profile.faults())) {
       dealing = new SplittableRandom(next.seed());
       deck = new FaultDeck(next.faults(), dealing.split());
+      fromDeck = 0;
       waitingForWorker.clear();
       waitingForRequest.clear();
       for (Run run : running) {
@@ -109,8 +120,10 @@ final class FaultDealer {
   void ended(Run run, Duration worked) {
     for (ToHost.Arm missed : run.armed) {
       Duration after =
-          run.attempts == 0 ? missed.after() : Range.upTo(worked).at(passing.nextDouble());
-      Timed again = new Timed(missed.fault(), after);
+          run.attempts == 0 || missed.phase() != Phase.TASK
+              ? missed.after()
+              : Range.upTo(worked).at(passing.nextDouble());
+      Timed again = new Timed(missed.fault(), missed.phase(), after);
       Run heir = anyOf(running.stream().filter(other -> canInherit(other, again)).toList());
       if (heir != null) {
         heir.host().link.send(arm(heir, again));
@@ -151,13 +164,17 @@ final class FaultDealer {
       return;
     }
     drawn++;
+    fromDeck++;
     Fault fault = newFault(kind, profile.faultDuration().at(dealing.nextDouble()), false);
     if (kind.beforeStart()) {
       giveToNextRequest(fault);
+    } else if (fromDeck % ONE_EARLY_IN == 0) {
+      Phase phase = fromDeck / ONE_EARLY_IN % 2 == 0 ? Phase.DIAL : Phase.FETCH;
+      addBounded(waitingForWorker, new Timed(fault, phase, EARLY_WINDOW.at(dealing.nextDouble())));
     } else {
       Duration mostWork = Range.upTo(profile.lifetime()).at(WORKING_SHARE_OF_LIFETIME);
       Range window = Range.upTo(Collections.min(List.of(profile.faultWindow(), mostWork)));
-      addBounded(waitingForWorker, new Timed(fault, window.at(dealing.nextDouble())));
+      addBounded(waitingForWorker, new Timed(fault, Phase.TASK, window.at(dealing.nextDouble())));
     }
   }
 
@@ -167,7 +184,7 @@ final class FaultDealer {
   }
 
   private static ToHost.Arm arm(Run run, Timed timed) {
-    ToHost.Arm arm = new ToHost.Arm(run.id, timed.fault(), timed.after());
+    ToHost.Arm arm = new ToHost.Arm(run.id, timed.fault(), timed.phase(), timed.after());
     run.armed.add(arm);
     return arm;
   }

@@ -2,9 +2,13 @@ package dev.mayfly.platform.host;
 
 import dev.mayfly.platform.link.Fault;
 import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.link.Phase;
+import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.link.ToPlatform;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -12,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows what a worker says it is doing, counts the time that it spends inside tasks, and sets off
- * armed faults by that count. So a fault can only go off mid-task.
+ * armed faults by that count. A fault for an earlier phase goes off at that phase's end at the
+ * latest.
  */
 final class Activity {
   static final String MARK = "mayfly attempt-";
@@ -23,6 +28,14 @@ final class Activity {
   private final Consumer<ToPlatform.Step> report;
   private final Consumer<Fault> fire;
   private final Queue<Armed> armed = new PriorityQueue<>(Comparator.comparing(Armed::due));
+
+  /** Faults for the phases before a task runs. */
+  private final List<ToHost.Arm> early = new ArrayList<>();
+
+  /** Those of them whose phase has begun. */
+  private final List<ToHost.Arm> due = new ArrayList<>();
+
+  private boolean dialling;
   private ToPlatform.@Nullable AttemptStarted attempt;
   private Duration workedBefore = Duration.ZERO;
   private boolean working;
@@ -42,9 +55,13 @@ final class Activity {
       setWorking(false);
       attempt = new ToPlatform.AttemptStarted(words[1], words[2], words[3], words[4]);
       report.accept(attempt);
+      dialling = false;
+      endPhase();
+      begin(Phase.FETCH);
     } else if (words[0].equals("running") && current) {
       report.accept(new ToPlatform.AttemptRunning());
       setWorking(true);
+      endPhase();
     } else if (words[0].equals("end") && current) {
       setWorking(false);
       attempt = null;
@@ -62,13 +79,28 @@ final class Activity {
     }
   }
 
-  void arm(Fault fault, Duration after) {
-    armed.add(new Armed(fault, worked().plus(after)));
-    schedule();
+  /** The worker has taken the invocation. */
+  void delivered() {
+    dialling = attempt == null;
+    begin(Phase.DIAL);
+  }
+
+  void arm(ToHost.Arm order) {
+    if (order.phase() == Phase.TASK) {
+      armed.add(new Armed(order.fault(), worked().plus(order.after())));
+      schedule();
+    } else {
+      early.add(order);
+      if (dialling) {
+        begin(Phase.DIAL);
+      }
+    }
   }
 
   void disarm() {
     armed.clear();
+    early.clear();
+    due.clear();
     schedule();
   }
 
@@ -78,6 +110,27 @@ final class Activity {
 
   Duration worked() {
     return working ? workedBefore.plusNanos(System.nanoTime() - workingSinceNanos) : workedBefore;
+  }
+
+  /** A fault that came too late for the dial takes the next fetch. */
+  private void begin(Phase phase) {
+    for (ToHost.Arm order : List.copyOf(early)) {
+      if (phase == Phase.FETCH || order.phase() == phase) {
+        early.remove(order);
+        due.add(order);
+        loop.after(order.after(), () -> goOffEarly(order));
+      }
+    }
+  }
+
+  private void endPhase() {
+    List.copyOf(due).forEach(this::goOffEarly);
+  }
+
+  private void goOffEarly(ToHost.Arm order) {
+    if (due.remove(order)) {
+      fire.accept(order.fault());
+    }
   }
 
   private void setWorking(boolean now) {

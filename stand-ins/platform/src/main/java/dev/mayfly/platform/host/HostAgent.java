@@ -64,8 +64,7 @@ final class HostAgent implements Sandbox.Owner {
         invocations.put(invoke.run(), invocation);
         invocation.sandbox.run(invocation);
       }
-      case ToHost.Arm arm ->
-          ifRunning(arm.run(), run -> run.activity.arm(arm.fault(), arm.after()));
+      case ToHost.Arm arm -> ifRunning(arm.run(), run -> run.activity.arm(arm));
       case ToHost.Disarm(String id) -> ifRunning(id, run -> run.activity.disarm());
       case ToHost.Strike strike -> strike(strike);
       case ToHost.Retire(String id) -> {

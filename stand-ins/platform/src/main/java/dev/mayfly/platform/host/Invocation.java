@@ -33,6 +33,9 @@ final class Invocation {
 
   void report(ToPlatform.Step step) {
     platform.accept(new ToPlatform.Progress(order.run(), step));
+    if (step instanceof ToPlatform.Delivered) {
+      activity.delivered();
+    }
   }
 
   byte[] error(String type, String cause) {

@@ -151,8 +151,6 @@ final class Relay implements AutoCloseable {
     awaitPath();
     byte status = SUCCEEDED;
     try {
-      // Bytes that wait in a large buffer leave the cache, which doubles the cost of each copy.
- target.setReceiveBufferSize(MOST_BUFFER_BYTES);
       target.connect(address, TIMEOUT_MILLIS);
     } catch (IOException e) {
       status = REFUSED;
@@ -193,8 +191,9 @@ final class Relay implements AutoCloseable {
     try {
       try (Arena arena = Arena.ofConfined()) {
         ByteBuffer buffer = arena.allocate(bufferBytes).asByteBuffer();
+        long overslept = 0;
         while (from.getChannel().read(buffer.clear()) >= 0) {
-          pace.pass(buffer.flip().remaining());
+          overslept = pace.pass(buffer.flip().remaining(), overslept);
           awaitPath();
           while (buffer.hasRemaining()) {
             to.getChannel().write(buffer);
@@ -229,8 +228,10 @@ final class Relay implements AutoCloseable {
 
   /** Spaces bytes out to a rate. */
   private static final class Pace {
-    /** Credit that makes up for sleeps that overshoot. */
-    private static final long BURST_NANOS = 20_000_000;
+    /** Credit for the time that the relay itself takes between two buffers. */
+    private static final long BURST_NANOS = 10_000_000;
+
+    private static final long MOST_MADE_UP_NANOS = 200_000_000;
 
     private final double nanosPerByte;
     private long freeAtNanos = System.nanoTime();
@@ -239,16 +240,23 @@ final class Relay implements AutoCloseable {
       nanosPerByte = mbit == 0 ? 0 : 8000 / mbit;
     }
 
-    void pass(int bytes) throws InterruptedException {
-      if (nanosPerByte > 0) {
-        TimeUnit.NANOSECONDS.sleep(reserve(bytes));
+    /**
+     * Returns the nanoseconds by which it overslept. The next call makes them up, since a real link
+     * does not stop while its host's cores are busy.
+     */
+    long pass(int bytes, long overslept) throws InterruptedException {
+      if (nanosPerByte == 0) {
+        return 0;
       }
+      long due = reserve(bytes, BURST_NANOS + overslept);
+      TimeUnit.NANOSECONDS.sleep(due - System.nanoTime());
+      return Math.clamp(System.nanoTime() - due - BURST_NANOS, 0, MOST_MADE_UP_NANOS);
     }
 
-    private synchronized long reserve(int bytes) {
-      long now = System.nanoTime();
-      freeAtNanos = Math.max(freeAtNanos, now - BURST_NANOS) + (long) (bytes * nanosPerByte);
-      return freeAtNanos - now;
+    private synchronized long reserve(int bytes, long creditNanos) {
+      freeAtNanos =
+          Math.max(freeAtNanos, System.nanoTime() - creditNanos) + (long) (bytes * nanosPerByte);
+      return freeAtNanos;
     }
   }
 }

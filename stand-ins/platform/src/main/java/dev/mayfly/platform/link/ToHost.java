@@ -21,8 +21,11 @@ public sealed interface ToHost {
       Duration coldStart)
       implements ToHost {}
 
-  /** Carry out the fault once the run has spent a further {@code after} inside tasks. */
-  record Arm(String run, Fault fault, Duration after) implements ToHost {}
+  /**
+   * Carry out the fault once the run has spent a further {@code after} inside tasks, or that far
+   * into an earlier phase.
+   */
+  record Arm(String run, Fault fault, Phase phase, Duration after) implements ToHost {}
 
   /** Forget the run's armed faults. */
   record Disarm(String run) implements ToHost {}

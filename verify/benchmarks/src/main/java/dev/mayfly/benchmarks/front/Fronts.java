@@ -40,7 +40,9 @@ public record Fronts(Map<URI, Traffic> answers) {
           return front;
         });
     if (answers.size() < fronts.size()) {
-      Report.progress("%d fronts did not answer, so their traffic is not counted", fronts.size() - answers.size());
+      Report.progress(
+          "%d fronts did not answer, so their traffic is not counted",
+          fronts.size() - answers.size());
     }
     return new Fronts(answers);
   }

@@ -38,8 +38,6 @@ final class Session implements Runnable {
     try (client;
         Arena arena = Arena.ofConfined()) {
       client.socket().setTcpNoDelay(true);
-      // Bytes that wait in a large buffer leave the cache, which doubles the cost of each copy.
- client.socket().setSendBufferSize(REPLY_BYTES);
       ByteBuffer scratch = arena.allocate(Table.SCRATCH_BYTES).asByteBuffer();
       Input input = new Input(front.limits(), front::count, scratch, client);
       while (true) {

@@ -1,7 +1,5 @@
 package dev.mayfly.benchmarks.fullsize;
 
-import java.util.stream.Stream;
-import dev.mayfly.benchmarks.pool.Table;
 import dev.mayfly.benchmarks.front.Front;
 import dev.mayfly.benchmarks.front.Fronts;
 import dev.mayfly.benchmarks.harness.Machine;
@@ -13,6 +11,7 @@ import dev.mayfly.benchmarks.harness.Sizes;
 import dev.mayfly.benchmarks.harness.Testbed;
 import dev.mayfly.benchmarks.pool.ClickFiles;
 import dev.mayfly.benchmarks.pool.Format;
+import dev.mayfly.benchmarks.pool.Table;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.platform.admin.FaultReport;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -133,10 +133,13 @@ public final class FullSizeBench implements Callable<Integer> {
     bed.platform()
         .changeProfile(Map.of("seed", options.seed(), "faults", faults, "faultWindow", window));
     bed.platform().dropWarm();
- report.figure("hosts", bed.platform().meter().hosts());
+    report.figure("hosts", bed.platform().meter().hosts());
 
     FaultReport faultsBefore = bed.platform().faults();
-    Fronts before = Fronts.ask(counting, Stream.<Table>concat(Stream.of(clicks), shape.dimensions().stream()).toList());
+    Fronts before =
+        Fronts.ask(
+            counting,
+            Stream.<Table>concat(Stream.of(clicks), shape.dimensions().stream()).toList());
     Processors idle = bed.isLocal() ? Processors.of(bed.local()) : null;
     Run run =
         Run.time(

@@ -23,7 +23,8 @@ record Board(ObjectStore store) {
   }
 
   /** Waits for so many authors, and returns what those posted who were in time. */
-  List<long[]> await(String topic, int authors, Duration limit) throws IOException, InterruptedException {
+  List<long[]> await(String topic, int authors, Duration limit)
+      throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(limit);
     List<ObjectInfo> posts = store.list(FOLDER + topic + "/");
     while (posts.size() < authors && Instant.now().isBefore(deadline)) {
@@ -36,7 +37,10 @@ record Board(ObjectStore store) {
     return Parallel.map(
         posts,
         Parallel.TRANSFERS,
-        post -> Arrays.stream(new String(store.get(post.key()), UTF_8).split(",", -1)).mapToLong(Long::parseLong).toArray());
+        post ->
+            Arrays.stream(new String(store.get(post.key()), UTF_8).split(",", -1))
+                .mapToLong(Long::parseLong)
+                .toArray());
   }
 
   /** Deletes the posts and the load's objects. */

@@ -32,10 +32,16 @@ public final class StoreBench implements Callable<Integer> {
   @Option(names = "--cluster", paramLabel = "DIR", required = true)
   private Path cluster;
 
-  @Option(names = "--store", paramLabel = "URL,...", description = "Default: the cluster's endpoints.")
+  @Option(
+      names = "--store",
+      paramLabel = "URL,...",
+      description = "Default: the cluster's endpoints.")
   private @Nullable String endpoints;
 
-  @Option(names = "--as", paramLabel = "NAME", description = "Make load under this name, rather than lead.")
+  @Option(
+      names = "--as",
+      paramLabel = "NAME",
+      description = "Make load under this name, rather than lead.")
   private @Nullable String name;
 
   @Option(names = "--machines", description = "How many make load. Default: ${DEFAULT-VALUE}.")
@@ -44,7 +50,9 @@ public final class StoreBench implements Callable<Integer> {
   @Option(names = "--clients", description = "Requests at once, in all. Default: ${DEFAULT-VALUE}.")
   private int clients = 32;
 
-  @Option(names = "--time", description = "For which each of four phases sends requests. Default: 5s.")
+  @Option(
+      names = "--time",
+      description = "For which each of four phases sends requests. Default: 5s.")
   private Duration time = Duration.ofSeconds(5);
 
   @Override
@@ -97,7 +105,8 @@ public final class StoreBench implements Callable<Integer> {
         own.add(new Client(board.store(), Board.FOLDER + "data/" + name + "/" + own.size() + "-"));
       }
       Thread.sleep(Math.max(0, order[0] - System.currentTimeMillis()));
-      List<Long> counts = Parallel.map(own, own.size(), client -> client.load(phase, body, order[1]));
+      List<Long> counts =
+          Parallel.map(own, own.size(), client -> client.load(phase, body, order[1]));
       long requests = counts.stream().mapToLong(Long::longValue).sum();
       board.post("done-" + phase.name(), name, requests, System.currentTimeMillis());
     }
