@@ -44,8 +44,7 @@ public record Settings(
           Duration.ofMinutes(10),
           Duration.ofSeconds(1),
           Duration.ofSeconds(60),
-          Duration.ofMinutes(10),
-          Duration.ofSeconds(20),
+          Duration.ofMinutes(10), Duration.ofSeconds(20),
           Duration.ofMinutes(30),
           Duration.ofDays(7),
           5000,
@@ -59,4 +58,8 @@ public record Settings(
           "a scheduler needs at least one slot, and a lease of at least three heartbeats");
     }
   }
+
+public Settings withSlots(int count) {
+return new Settings(count, heartbeat, lease, workerLifetime, idleTimeout, dialTimeout, stuckAfter, headStart, reservation, history, maxHistory, maxJobs, maxJobsPerAnalyst, maxTasks);
+}
 }

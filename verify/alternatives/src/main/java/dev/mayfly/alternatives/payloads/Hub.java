@@ -56,23 +56,7 @@ final class Hub {
     this.trial = trial;
     this.link = link;
     this.invoker = invoker;
-    Settings usual = Settings.DEFAULTS;
-    Settings settings =
-        new Settings(
-            trial.tasks(),
-            usual.heartbeat(),
-            usual.lease(),
-            usual.workerLifetime(),
-            usual.idleTimeout(),
-            usual.dialTimeout(),
-            usual.stuckAfter(),
-            usual.headStart(),
-            usual.reservation(),
-            usual.history(),
-            usual.maxHistory(),
-            usual.maxJobs(),
-            usual.maxJobsPerAnalyst(),
-            usual.maxTasks());
+    Settings settings = Settings.DEFAULTS.withSlots(trial.tasks());
     core = new SchedulerCore(settings, "hub", new Random(), this::perform);
   }
 

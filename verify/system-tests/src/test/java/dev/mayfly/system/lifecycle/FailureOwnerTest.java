@@ -48,7 +48,7 @@ class FailureOwnerTest {
       proxy.interceptStorage(cluster);
       proxy.follow(
           request ->
-              request.matches("PUT .*\\.csv.*")
+              request.matches("PUT .*\\.txt.*")
                   ? HttpProxy.Fate.EXPIRED_TOKEN
                   : HttpProxy.Fate.PASS);
       RunningJob job = cluster.submit(counting);
