@@ -121,9 +121,10 @@ final class ExecutorProxy implements Executor {
     return Duration.ofMillis(Math.max(0, retiresAtMs - term.nowMs()));
   }
 
-  /** Whether nine tenths of the life that this leader has seen is left. */
+  /** Whether a task would have about as long here as any worker could give it. */
   boolean fresh() {
-    return timeLeft().toMillis() * 10 >= lifeMs * 9;
+    // A successor spends some of its life waiting for the hand-off.
+    return timeLeft().toMillis() * 10 >= lifeMs * (releasedToken == 0 ? 5 : 9);
   }
 
   boolean hasTimeForTask() {
