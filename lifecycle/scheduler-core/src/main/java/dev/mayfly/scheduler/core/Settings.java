@@ -44,7 +44,8 @@ public record Settings(
           Duration.ofMinutes(10),
           Duration.ofSeconds(1),
           Duration.ofSeconds(60),
-          Duration.ofMinutes(10), Duration.ofSeconds(20),
+          Duration.ofMinutes(10),
+          Duration.ofSeconds(20),
           Duration.ofMinutes(30),
           Duration.ofDays(7),
           5000,
@@ -59,7 +60,21 @@ public record Settings(
     }
   }
 
-public Settings withSlots(int count) {
-return new Settings(count, heartbeat, lease, workerLifetime, idleTimeout, dialTimeout, stuckAfter, headStart, reservation, history, maxHistory, maxJobs, maxJobsPerAnalyst, maxTasks);
-}
+  public Settings withSlots(int count) {
+    return new Settings(
+        count,
+        heartbeat,
+        lease,
+        workerLifetime,
+        idleTimeout,
+        dialTimeout,
+        stuckAfter,
+        headStart,
+        reservation,
+        history,
+        maxHistory,
+        maxJobs,
+        maxJobsPerAnalyst,
+        maxTasks);
+  }
 }

@@ -40,7 +40,7 @@ public final class LeaseKeeper {
   private final RandomGenerator random;
   private final Consumer<Action> driver;
   private final Link link;
-  private @Nullable Tenure tenure;
+  private @Nullable HeldLease lease;
   private long highestToken;
 
   /** The attempt that occupies the task thread, which may outlast its lease. */
@@ -82,8 +82,8 @@ public final class LeaseKeeper {
               .setMemoryMb(identity.memoryMb())
               .setDedicatedTo(dedicatedTo)
               .setTimeLeftMs(timeLeft(now).toMillis());
-      if (tenure != null) {
-        hello.setLease(tenure.lease());
+      if (lease != null) {
+        hello.setLease(lease.ref());
       }
       emit(new Action.Send(connection, FromWorker.newBuilder().setHello(hello).build()));
     }
@@ -104,8 +104,8 @@ public final class LeaseKeeper {
     switch (message.getMessageCase()) {
       case WELCOME -> {
         link.welcomed(connection, message.getWelcome(), now);
-        if (tenure != null) {
-          tenure.resend(now);
+        if (lease != null) {
+          lease.resend(now);
         }
       }
       case REDIRECT -> link.redirected(connection, message.getRedirect().getLeader(), now);
@@ -115,13 +115,13 @@ public final class LeaseKeeper {
               message.getDismiss().getReason());
       case GRANT -> granted(message.getGrant(), now);
       case COMMITTED -> {
-        if (tenure != null) {
-          tenure.committed(message.getCommitted().getId(), now).ifPresent(this::dropLease);
+        if (lease != null) {
+          lease.committed(message.getCommitted().getId(), now).ifPresent(this::dropLease);
         }
       }
       case LEASE_LOST -> ifHeld(message.getLeaseLost().getToken(), _ -> dropLease(How.LOST));
       case YIELD -> ifHeld(message.getYield().getToken(), held -> held.giveBack(now));
-      case SAVE_NOW -> ifHeld(message.getSaveNow().getToken(), Tenure::saveNow);
+      case SAVE_NOW -> ifHeld(message.getSaveNow().getToken(), HeldLease::saveNow);
       case HEARTBEAT_ACK -> link.stopWaiting(now);
       case MESSAGE_NOT_SET -> {}
     }
@@ -154,8 +154,8 @@ public final class LeaseKeeper {
     if (failure.getCause() == Failure.Cause.OUT_OF_MEMORY) {
       exitBy = Times.min(exitBy, now.plus(GRACE));
       retired = true;
-      if (tenure != null) {
-        tenure.retire();
+      if (lease != null) {
+        lease.retire();
       }
     }
     ifHeld(token, held -> held.fail(failure, now));
@@ -176,7 +176,7 @@ public final class LeaseKeeper {
     if (ended) {
       return;
     }
-    Tenure held = tenure;
+    HeldLease held = lease;
     if (held != null) {
       if (running == NOBODY && held.start(now)) {
         running = held.token();
@@ -199,7 +199,7 @@ public final class LeaseKeeper {
     if (ended) {
       return Times.NEVER;
     }
-    Duration next = tenure == null ? lifetime.handOffAt(Duration.ZERO) : tenure.nextTick();
+    Duration next = lease == null ? lifetime.handOffAt(Duration.ZERO) : lease.nextTick();
     next = Times.min(next, Times.min(link.nextTick(), giveUpAt()));
     return Times.min(next, Times.min(lifetime.endAt(), Times.min(stopBy, exitBy)));
   }
@@ -213,12 +213,12 @@ public final class LeaseKeeper {
     if (grant.getLease().getToken() > highestToken) {
       highestToken = grant.getLease().getToken();
       dropLease(How.LOST);
-      tenure = new Tenure(grant, lifetime, link, random, this::emit, now);
+      lease = new HeldLease(grant, lifetime, link, random, this::emit, now);
       String job = grant.getLease().getJob();
       if (retired) {
-        tenure.retire(Failure.Cause.RETURNED, "the worker is ending", now);
+        lease.retire(Failure.Cause.RETURNED, "the worker is ending", now);
       } else if (isDedicated() && !dedicatedTo.equals(job)) {
-        tenure.retire(Failure.Cause.RETURNED, "the worker has run another job's own code", now);
+        lease.retire(Failure.Cause.RETURNED, "the worker has run another job's own code", now);
       } else if (OwnCode.isIn(grant.getJar())) {
         dedicatedTo = job;
       }
@@ -226,13 +226,13 @@ public final class LeaseKeeper {
   }
 
   private void endIfDue(Duration now) {
-    boolean idleAndDone = tenure == null && timeLeft(now).isZero();
+    boolean idleAndDone = lease == null && timeLeft(now).isZero();
     boolean over = idleAndDone || Times.reached(now, lifetime.endAt());
     if (!exitBy.equals(Times.NEVER) && (over || Times.reached(now, exitBy))) {
       end(Reason.OUT_OF_MEMORY, "a task ran out of memory");
     } else if (Times.reached(now, stopBy)) {
-      if (tenure != null) {
-        tenure.retire(Failure.Cause.RETURNED, "the worker's last task would not stop", now);
+      if (lease != null) {
+        lease.retire(Failure.Cause.RETURNED, "the worker's last task would not stop", now);
       }
       end(Reason.RUNAWAY, "job code still ran " + Times.describe(GRACE) + " after its lease ended");
     } else if (Times.reached(now, giveUpAt()) || (over && highestToken == 0 && !link.isUp())) {
@@ -247,36 +247,36 @@ public final class LeaseKeeper {
   }
 
   private Duration giveUpAt() {
-    return link.downSince().plus(tenure == null ? PATIENCE_WHEN_IDLE : PATIENCE_WITH_LEASE);
+    return link.downSince().plus(lease == null ? PATIENCE_WHEN_IDLE : PATIENCE_WITH_LEASE);
   }
 
   private Duration timeLeft(Duration now) {
-    if (tenure != null) {
-      return tenure.timeLeft(now);
+    if (lease != null) {
+      return lease.timeLeft(now);
     }
     return retired
         ? Duration.ZERO
         : Times.max(lifetime.handOffAt(Duration.ZERO).minus(now), Duration.ZERO);
   }
 
-  private void ifHeld(long token, Consumer<Tenure> change) {
-    if (tenure != null && tenure.token() == token) {
-      change.accept(tenure);
+  private void ifHeld(long token, Consumer<HeldLease> change) {
+    if (lease != null && lease.token() == token) {
+      change.accept(lease);
     }
   }
 
   private void dropLease(How how) {
-    if (tenure != null) {
+    if (lease != null) {
       // An interrupt can break a job's classes for good, as it does in a static initializer.
-      interrupted |= isDedicated() && tenure.isUnderWay();
-      retired |= tenure.isRetiring() || interrupted;
-      tenure.stop(how);
-      tenure = null;
+      interrupted |= isDedicated() && lease.isUnderWay();
+      retired |= lease.isRetiring() || interrupted;
+      lease.stop(how);
+      lease = null;
     }
   }
 
   private void end(Reason reason, String detail) {
-    if (tenure == null && reason != Reason.DISMISSED && reason != Reason.REFUSED) {
+    if (lease == null && reason != Reason.DISMISSED && reason != Reason.REFUSED) {
       link.send(FromWorker.newBuilder().setGoodbye(Goodbye.getDefaultInstance()).build());
     }
     dropLease(How.LOST);

@@ -43,7 +43,7 @@ final class Scheduler implements StateMachine {
   private final SchedulerCore core;
   private final LongSupplier clockErrorMs;
   private final List<Connection> connections = new ArrayList<>();
-  private @Nullable Reign reign;
+  private @Nullable LeaderDriver driver;
   private Consumer<Effect.Applied> onApplied = _ -> {};
 
   Scheduler(Surroundings around, Group group, int id, Disk disk, LongSupplier clockErrorMs) {
@@ -63,7 +63,7 @@ final class Scheduler implements StateMachine {
   }
 
   boolean leads() {
-    return reign != null;
+    return driver != null;
   }
 
   void handle(Event event) {
@@ -79,7 +79,7 @@ final class Scheduler implements StateMachine {
     if (effect instanceof Effect.Applied applied) {
       onApplied.accept(applied);
     } else {
-      Objects.requireNonNull(reign, "only a leader may act").perform(effect);
+      Objects.requireNonNull(driver, "only a leader may act").perform(effect);
     }
   }
 
@@ -124,16 +124,16 @@ final class Scheduler implements StateMachine {
   @Override
   public void lead() {
     world.reachIf(replica.applied() > 1, Branch.LEADER_CHANGED);
-    reign = new Reign(around, this);
+    driver = new LeaderDriver(around, this);
     core.lead(now());
   }
 
   @Override
   public void follow() {
     core.follow();
-    if (reign != null) {
-      reign.end();
-      reign = null;
+    if (driver != null) {
+      driver.end();
+      driver = null;
     }
   }
 
@@ -153,8 +153,8 @@ final class Scheduler implements StateMachine {
   }
 
   private void received(Connection connection, FromWorker frame) {
-    if (reign != null) {
-      reign.received(connection, frame);
+    if (driver != null) {
+      driver.received(connection, frame);
     } else if (frame.hasHello()) {
       String leader = replica.leader() < 0 ? "" : Cluster.ADDRESSES.get(replica.leader());
       connection
@@ -166,18 +166,18 @@ final class Scheduler implements StateMachine {
 
   private void closed(Connection connection) {
     connections.remove(connection);
-    if (reign != null) {
-      reign.closed(connection);
+    if (driver != null) {
+      driver.closed(connection);
     }
   }
 
   void request(LongFunction<Event> request, Consumer<Effect> reply) {
-    if (reign != null) {
-      reign.request(request, reply);
+    if (driver != null) {
+      driver.request(request, reply);
     }
   }
 
   Optional<JobStatus> status(String job) {
-    return reign == null ? Optional.empty() : core.job(job);
+    return driver == null ? Optional.empty() : core.job(job);
   }
 }

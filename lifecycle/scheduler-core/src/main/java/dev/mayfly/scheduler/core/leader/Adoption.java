@@ -4,12 +4,14 @@ import dev.mayfly.proto.AdoptManifest;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /** Finds the manifest that a job published in a history that the log has lost. */
-record Adoption(Term term, Chores chores) {
+record Adoption(LeaderContext context, Chores chores) {
   /** Calls back with the version that the job has published, or with zero. */
   void find(Job job, BooleanSupplier wanted, LongConsumer then) {
     chores.run(
@@ -21,7 +23,7 @@ record Adoption(Term term, Chores chores) {
 
   /** Proposes that the job has succeeded with this version. */
   void adopt(Job job, long version) {
-    term.propose(
+    context.propose(
         LogRecord.newBuilder()
             .setAdopt(AdoptManifest.newBuilder().setJob(job.id()).setVersion(version)));
   }

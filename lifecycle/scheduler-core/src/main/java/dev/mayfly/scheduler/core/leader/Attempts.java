@@ -7,6 +7,9 @@ import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.GrantLease;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.state.Change;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
@@ -19,11 +22,11 @@ import java.util.Objects;
 
 /** Follows the log's decisions about leases, and tells the workers concerned. */
 final class Attempts {
-  private final Term term;
+  private final LeaderContext context;
   private final Workforce workforce;
 
-  Attempts(Term term, Workforce workforce) {
-    this.term = term;
+  Attempts(LeaderContext context, Workforce workforce) {
+    this.context = context;
     this.workforce = workforce;
   }
 
@@ -31,7 +34,7 @@ final class Attempts {
   void granted(Lease lease) {
     ExecutorProxy proxy = workforce.executors.holder(lease);
     proxy.serve(lease.task().job());
-    proxy.attempt = new LiveAttempt(lease, term.nowMs(), proxy.connected() && proxy.fresh());
+    proxy.attempt = new LiveAttempt(lease, context.nowMs(), proxy.connected() && proxy.fresh());
     sendGrant(proxy, proxy.attempt);
     workforce.update(proxy);
   }
@@ -40,7 +43,7 @@ final class Attempts {
     if (!proxy.connected()) {
       return;
     }
-    attempt.grantSentAtMs = term.nowMs();
+    attempt.grantSentAtMs = context.nowMs();
     Task task = attempt.lease.task();
     Grant.Builder grant =
         Grant.newBuilder()
@@ -53,7 +56,7 @@ final class Attempts {
             .setStart(task.start())
             .setEnd(task.end())
             .setIntermediate(!task.stage().equals(task.job().stages().getLast()))
-            .setHasSlack(waiting(task.stage()) >= term.settings.slots())
+            .setHasSlack(waiting(task.stage()) >= context.settings.slots())
             .setMeanTimeToLossMs(workforce.budgets.meanTimeToLossMs());
     if (task.head() != null) {
       grant.setHead(task.head());
@@ -91,7 +94,7 @@ final class Attempts {
         proxy.attempt != null && proxy.attempt.lease.token() == token ? proxy.attempt : null;
     if (attempt != null) {
       attempt.commitsInLog = Math.max(0, attempt.commitsInLog - 1);
-      attempt.progressedAtMs = term.nowMs();
+      attempt.progressedAtMs = context.nowMs();
     }
     switch (verdict.outcome()) {
       case DONE, REPEAT ->
@@ -114,16 +117,16 @@ final class Attempts {
     workforce.setbacks.progressed(lease.task());
     LiveAttempt attempt = workforce.executors.holder(lease).attempt;
     if (attempt != null) {
-      attempt.savedAtMs = term.nowMs();
+      attempt.savedAtMs = context.nowMs();
     }
     Task task = lease.task();
     Duration limit =
         Collections.max(
             List.of(
-                term.settings.workerLifetime().multipliedBy(3).dividedBy(2),
-                term.settings.stuckAfter()));
+                context.settings.workerLifetime().multipliedBy(3).dividedBy(2),
+                context.settings.stuckAfter()));
     if (!task.finished() && task.stalled().compareTo(limit) > 0) {
-      term.failJob(
+      context.failJob(
           task.job(),
           "task %s of stage '%s' took steps for %s s at position %s without moving or changing its state"
               .formatted(

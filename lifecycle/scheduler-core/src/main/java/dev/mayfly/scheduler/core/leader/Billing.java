@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.leader;
 import dev.mayfly.proto.BillJob;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Change;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
@@ -49,7 +50,7 @@ final class Billing {
     }
   }
 
-  private final Term term;
+  private final LeaderContext context;
 
   /** More than one for an invocation that the platform ran twice. */
   private final Map<Long, List<Run>> byInvocation = new HashMap<>();
@@ -64,9 +65,9 @@ final class Billing {
 
   private long loggedAtMs;
 
-  Billing(Term term) {
-    this.term = term;
-    term.state.activeJobs().forEach(job -> latestJob = job.id());
+  Billing(LeaderContext context) {
+    this.context = context;
+    context.state.activeJobs().forEach(job -> latestJob = job.id());
   }
 
   void observe(Event event) {
@@ -91,7 +92,7 @@ final class Billing {
   }
 
   void invoked(long invocation) {
-    byInvocation.put(invocation, new ArrayList<>(List.of(new Run(term.wallMs(), latestJob, 1))));
+    byInvocation.put(invocation, new ArrayList<>(List.of(new Run(context.wallMs(), latestJob, 1))));
   }
 
   private void dialled(Event.Dialled dial) {
@@ -99,7 +100,7 @@ final class Billing {
     Run run = byWorker.computeIfAbsent(dial.worker(), _ -> runThatDialled(dial.invocation()));
     run.connected = true;
     run.ended = false;
-    run.leased = term.state.leaseOf(dial.worker()) != null;
+    run.leased = context.state.leaseOf(dial.worker()) != null;
     byConnection.put(dial.connection(), run);
   }
 
@@ -109,12 +110,12 @@ final class Billing {
   private Run runThatDialled(long invocation) {
     List<Run> runs = byInvocation.computeIfAbsent(invocation, _ -> new ArrayList<>());
     if (runs.isEmpty()) {
-      runs.add(new Run(term.wallMs(), latestJob, 0));
+      runs.add(new Run(context.wallMs(), latestJob, 0));
     } else if (runs.getLast().startMs >= 0) {
-      runs.add(new Run(term.wallMs() - runs.getLast().startMs, latestJob, 1));
+      runs.add(new Run(context.wallMs() - runs.getLast().startMs, latestJob, 1));
     }
     Run run = runs.getLast();
-    run.startMs = Math.max(0, term.wallMs() - run.invokedAtMs);
+    run.startMs = Math.max(0, context.wallMs() - run.invokedAtMs);
     return run;
   }
 
@@ -145,7 +146,7 @@ final class Billing {
     Run run = byConnection.remove(connection);
     if (run != null) {
       run.connected = false;
-      bill(run, term.wallMs());
+      bill(run, context.wallMs());
     }
   }
 
@@ -156,7 +157,7 @@ final class Billing {
             || end.result() == Event.InvocationResult.DIED;
     if (runs != null && ran) {
       Run run = runs.stream().filter(each -> !each.connected).findFirst().orElse(runs.getFirst());
-      bill(run, term.wallMs());
+      bill(run, context.wallMs());
       run.ended = !run.connected || runs.size() == 1;
     }
   }
@@ -176,20 +177,21 @@ final class Billing {
   }
 
   void tick() {
-    if (term.since(loggedAtMs) < LOG_EVERY_MS) {
+    if (context.since(loggedAtMs) < LOG_EVERY_MS) {
       return;
     }
-    loggedAtMs = term.nowMs();
+    loggedAtMs = context.nowMs();
     log();
     long tooOldMs =
-        term.wallMs() - term.settings.workerLifetime().plus(term.settings.dialTimeout()).toMillis();
+        context.wallMs()
+            - context.settings.workerLifetime().plus(context.settings.dialTimeout()).toMillis();
     Predicate<Run> over = run -> run.ended || run.invokedAtMs < tooOldMs;
     byWorker.values().removeIf(over);
     byInvocation.values().removeIf(runs -> runs.stream().allMatch(over));
   }
 
   private void log() {
-    unlogged.values().forEach(bill -> term.propose(LogRecord.newBuilder().setBill(bill)));
+    unlogged.values().forEach(bill -> context.propose(LogRecord.newBuilder().setBill(bill)));
     unlogged.clear();
   }
 }

@@ -5,6 +5,7 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import java.util.HashSet;
 import java.util.List;
@@ -15,13 +16,13 @@ final class Inquiries {
   /** Clients repeat their requests for as long as storage is away. */
   private static final int MOST_WAITING = 10_000;
 
-  private final Term term;
+  private final LeaderContext context;
   private final Vouching vouching;
   private final Adoption adoption;
   private int waiting;
 
-  Inquiries(Term term, Vouching vouching, Adoption adoption) {
-    this.term = term;
+  Inquiries(LeaderContext context, Vouching vouching, Adoption adoption) {
+    this.context = context;
     this.vouching = vouching;
     this.adoption = adoption;
   }
@@ -29,7 +30,7 @@ final class Inquiries {
   void received(Event.Vouch request) {
     long number = request.request();
     if (waiting == MOST_WAITING) {
-      term.emit(
+      context.emit(
           new Effect.Refuse(
               number, new Refusal(Refusal.Reason.UNAVAILABLE, "storage does not answer")));
       return;
@@ -52,7 +53,7 @@ final class Inquiries {
   private void answer(long request) {
     waiting--;
     String loss = vouching.loss();
-    term.emit(
+    context.emit(
         loss == null
             ? new Effect.Vouched(request)
             : new Effect.Refuse(request, new Refusal(Refusal.Reason.STALE, loss)));
@@ -61,7 +62,7 @@ final class Inquiries {
   /** A job that this log has not seen to its last sweep may have published in the lost history. */
   private void accept(Runnable answer) {
     List<Job> doubtful =
-        term.state.jobs().stream()
+        context.state.jobs().stream()
             .filter(job -> !job.swept() && job.state() != JobState.SUCCEEDED)
             .toList();
     Set<Job> left = new HashSet<>(doubtful);
@@ -71,7 +72,7 @@ final class Inquiries {
             // A repeat of this request got there first, or the right disk is back.
             vouching.mark(answer);
           } else if (left.isEmpty()) {
-            term.count(Metric.LOSSES, "accepted");
+            context.count(Metric.LOSSES, "accepted");
             vouching.acceptLoss(answer);
           }
         };

@@ -8,6 +8,8 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,7 +33,7 @@ final class Janitor {
   /** Clean-up is never urgent, so it leaves storage and the log to running jobs. */
   private static final int MOST_AT_ONCE = 8;
 
-  private final Term term;
+  private final LeaderContext context;
   private final Chores chores;
   private final Vouching vouching;
   private final Set<Job> busy = new HashSet<>();
@@ -42,15 +44,15 @@ final class Janitor {
   /** Whether the last round left work undone. */
   private boolean behind;
 
-  Janitor(Term term, Chores chores, Vouching vouching) {
+  Janitor(LeaderContext context, Chores chores, Vouching vouching) {
     this.vouching = vouching;
-    this.term = term;
+    this.context = context;
     this.chores = chores;
   }
 
   void tick() {
-    if (term.since(roundAtMs) >= ROUND_MS) {
-      roundAtMs = term.nowMs();
+    if (context.since(roundAtMs) >= ROUND_MS) {
+      roundAtMs = context.nowMs();
       expireReservations();
     } else if (!behind) {
       return;
@@ -60,8 +62,10 @@ final class Janitor {
       return;
     }
     int excess =
-        term.state.jobs().size() - term.state.activeJobs().size() - term.settings.maxHistory();
-    for (Job job : term.state.jobs()) {
+        context.state.jobs().size()
+            - context.state.activeJobs().size()
+            - context.settings.maxHistory();
+    for (Job job : context.state.jobs()) {
       boolean overLimit = job.state().ended() && excess-- > 0;
       if (busy.size() >= MOST_AT_ONCE) {
         behind = true;
@@ -75,26 +79,26 @@ final class Janitor {
 
   /** This needs no storage, so it does not wait behind sweeps that keep failing. */
   private void expireReservations() {
-    for (Job job : term.state.activeJobs()) {
+    for (Job job : context.state.activeJobs()) {
       if (job.state() == JobState.RESERVED
-          && term.wallMs() > job.reservationExpiresAtMs()
+          && context.wallMs() > job.reservationExpiresAtMs()
           && busy.add(job)) {
-        term.propose(
+        context.propose(
             LogRecord.newBuilder().setExpire(ExpireReservation.newBuilder().setJob(job.id())));
       }
     }
   }
 
   private void tend(Job job, boolean overLimit) {
-    long now = term.wallMs();
+    long now = context.wallMs();
     if (job.state() == JobState.RUNNING) {
-      if (term.since(sweptWhileRunningAtMs.computeIfAbsent(job, _ -> term.nowMs()))
+      if (context.since(sweptWhileRunningAtMs.computeIfAbsent(job, _ -> context.nowMs()))
           > RUNNING_SWEEP_MS) {
-        sweptWhileRunningAtMs.put(job, term.nowMs());
+        sweptWhileRunningAtMs.put(job, context.nowMs());
         sweep(job, () -> busy.remove(job));
       }
     } else if (job.swept()) {
-      boolean old = now - job.endedAtMs() > term.settings.history().toMillis();
+      boolean old = now - job.endedAtMs() > context.settings.history().toMillis();
       if ((old || overLimit) && now > job.firstTriedAtMs()) {
         forget(job);
       }
@@ -109,7 +113,7 @@ final class Janitor {
   }
 
   private long zombieMs() {
-    long lifetimeMs = term.settings.workerLifetime().toMillis();
+    long lifetimeMs = context.settings.workerLifetime().toMillis();
     return lifetimeMs + Math.min(lifetimeMs, LATE_WRITE.toMillis());
   }
 
@@ -121,7 +125,10 @@ final class Janitor {
 
   private void sweep(Job job, Runnable then) {
     deleteUnder(
-        job, Layout.jobFolder(job.id()), keys -> job.deadAmong(keys, term.state.lastToken()), then);
+        job,
+        Layout.jobFolder(job.id()),
+        keys -> job.deadAmong(keys, context.state.lastToken()),
+        then);
   }
 
   private void abortUploadsAndMark(Job job) {
@@ -130,7 +137,8 @@ final class Janitor {
         new Effect.AbortUploads(Layout.jobFolder(job.id())),
         () -> true,
         _ ->
-            term.propose(LogRecord.newBuilder().setSwept(MarkSwept.newBuilder().setJob(job.id()))));
+            context.propose(
+                LogRecord.newBuilder().setSwept(MarkSwept.newBuilder().setJob(job.id()))));
   }
 
   /** A job that was never submitted printed nothing, but its client may have uploaded very late. */
@@ -140,7 +148,7 @@ final class Janitor {
         job.stages().isEmpty() ? Layout.jobFolder(job.id()) : Layout.logFolder(job.id()),
         keys -> keys,
         () ->
-            term.propose(
+            context.propose(
                 LogRecord.newBuilder().setForget(ForgetJob.newBuilder().setJob(job.id()))));
   }
 

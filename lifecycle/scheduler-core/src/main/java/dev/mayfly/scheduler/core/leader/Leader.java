@@ -10,6 +10,9 @@ import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.report.Reports;
 import dev.mayfly.scheduler.core.report.Timeline;
 import dev.mayfly.scheduler.core.state.Change;
@@ -27,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One leadership: routes events and applied records to the parts that act on them. */
 public final class Leader {
-  private final Term term;
+  private final LeaderContext context;
   private final Chores chores;
   private final Workforce workforce;
   private final Attempts attempts;
@@ -50,20 +53,20 @@ public final class Leader {
       RandomGenerator random,
       Consumer<Effect> effects,
       Instant now) {
-    term = new Term(state, settings, random, effects.andThen(this::emitted), now);
-    billing = new Billing(term);
-    limits = new LimitWatch(term);
-    chores = new Chores(term);
-    workforce = new Workforce(term, chores);
-    attempts = new Attempts(term, workforce);
-    recovery = new Recovery(term, workforce.stages, chores);
-    reception = new Reception(term, workforce, attempts, recovery, timeline);
-    vouching = new Vouching(term, chores, cluster);
-    Adoption adoption = new Adoption(term, chores);
-    inquiries = new Inquiries(term, vouching, adoption);
-    publisher = new Publisher(term, chores, recovery, vouching, adoption);
-    janitor = new Janitor(term, chores, vouching);
-    requests = new Requests(term, vouching, this::report);
+    context = new LeaderContext(state, settings, random, effects.andThen(this::emitted), now);
+    billing = new Billing(context);
+    limits = new LimitWatch(context);
+    chores = new Chores(context);
+    workforce = new Workforce(context, chores);
+    attempts = new Attempts(context, workforce);
+    recovery = new Recovery(context, workforce.stages, chores);
+    reception = new Reception(context, workforce, attempts, recovery, timeline);
+    vouching = new Vouching(context, chores, cluster);
+    Adoption adoption = new Adoption(context, chores);
+    inquiries = new Inquiries(context, vouching, adoption);
+    publisher = new Publisher(context, chores, recovery, vouching, adoption);
+    janitor = new Janitor(context, chores, vouching);
+    requests = new Requests(context, vouching, this::report);
     vouching.start();
     for (Job job : state.activeJobs()) {
       if (job.state() != JobState.RESERVED) {
@@ -82,7 +85,7 @@ public final class Leader {
 
   /** Acts on one event. */
   public void handle(Event event, Instant now) {
-    term.setWallClock(now);
+    context.setWallClock(now);
     billing.observe(event);
     switch (event) {
       case Event.Tick _ -> tick();
@@ -110,18 +113,18 @@ public final class Leader {
   }
 
   private void tick() {
-    term.tick();
+    context.tick();
     chores.tick();
     vouching.tick();
     workforce.tick();
     janitor.tick();
     billing.tick();
-    limits.tick(new Outlook(term, workforce, chores)::waitingFor);
+    limits.tick(new Outlook(context, workforce, chores)::waitingFor);
   }
 
   /** Acts on a record that has just been applied, whoever proposed it. */
   public void applied(LogRecord record, Verdict verdict, List<Change> changes, Instant now) {
-    term.setWallClock(now);
+    context.setWallClock(now);
     if (record.hasCommit()) {
       attempts.commitDecided(record.getCommit(), verdict);
     }
@@ -163,7 +166,7 @@ public final class Leader {
       case Change.JobEnded(Job job) -> {
         workforce.jobEnded(job);
         recovery.jobEnded(job);
-        term.emit(new Effect.JobEnded(job.id()));
+        context.emit(new Effect.JobEnded(job.id()));
       }
     }
   }
@@ -175,7 +178,7 @@ public final class Leader {
   }
 
   private void splitDecided(SplitTask split) {
-    Task task = term.state.task(split.getJob(), split.getStage(), split.getTask());
+    Task task = context.state.task(split.getJob(), split.getStage(), split.getTask());
     if (task != null) {
       workforce.placement.settle(task);
     }
@@ -184,7 +187,7 @@ public final class Leader {
   /** The job's status, with what only the leader knows. */
   public JobStatus report(Job job) {
     return Reports.job(
-        job, new Outlook(term, workforce, chores), term.settings.slots(), term.wallMs());
+        job, new Outlook(context, workforce, chores), context.settings.slots(), context.wallMs());
   }
 
   /** What the log or the bucket has lost, if anything. */

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.report.Costs;
 import dev.mayfly.scheduler.core.state.Job;
 import java.math.BigDecimal;
@@ -12,28 +13,28 @@ final class LimitWatch {
   /** On 3,000 workers, a job spends under three cents in this time. */
   private static final long ROUND_MS = 250;
 
-  private final Term term;
+  private final LeaderContext context;
   private long roundAtMs;
 
-  LimitWatch(Term term) {
-    this.term = term;
+  LimitWatch(LeaderContext context) {
+    this.context = context;
   }
 
   /** Takes the function that says why a job waits, which is often why it is late. */
   void tick(Function<Job, @Nullable String> waitingFor) {
-    if (term.since(roundAtMs) < ROUND_MS) {
+    if (context.since(roundAtMs) < ROUND_MS) {
       return;
     }
-    roundAtMs = term.nowMs();
-    for (Job job : term.state.activeJobs()) {
+    roundAtMs = context.nowMs();
+    for (Job job : context.state.activeJobs()) {
       if (job.state() != JobState.RUNNING) {
         continue;
       }
       long deadlineMs = job.spec().getDeadlineMs();
       double maxDollars = job.spec().getMaxDollars();
-      if (deadlineMs > 0 && term.wallMs() - job.submittedAtMs() >= deadlineMs) {
+      if (deadlineMs > 0 && context.wallMs() - job.submittedAtMs() >= deadlineMs) {
         String wait = waitingFor.apply(job);
-        term.failJob(
+        context.failJob(
             job,
             "the job passed its deadline of %s s%s; --deadline gives it longer"
                 .formatted(
@@ -41,8 +42,8 @@ final class LimitWatch {
                     wait == null ? "" : " while it waited for " + wait));
       } else if (maxDollars > 0
           && !job.readyToSeal()
-          && Costs.of(job, term.wallMs()).dollars() >= maxDollars) {
-        term.failJob(
+          && Costs.of(job, context.wallMs()).dollars() >= maxDollars) {
+        context.failJob(
             job,
             "the job reached its cost limit of $%s; --max-cost allows more"
                 .formatted(plain(maxDollars)));

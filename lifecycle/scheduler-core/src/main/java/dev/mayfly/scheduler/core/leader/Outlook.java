@@ -1,6 +1,10 @@
 package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.sharing.JobQueue;
 import dev.mayfly.scheduler.core.report.LiveView;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
@@ -11,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader can add to a job's status: live progress, and why the job waits. */
 final class Outlook implements LiveView {
-  private final Term term;
+  private final LeaderContext context;
   private final Workforce workforce;
   private final Chores chores;
 
-  Outlook(Term term, Workforce workforce, Chores chores) {
-    this.term = term;
+  Outlook(LeaderContext context, Workforce workforce, Chores chores) {
+    this.context = context;
     this.workforce = workforce;
     this.chores = chores;
   }
@@ -62,8 +66,8 @@ final class Outlook implements LiveView {
     if (workforce.fleet.problem() != null) {
       return "workers: " + workforce.fleet.problem();
     }
-    return workforce.queue.held() >= term.settings.slots()
-        ? "a slot: all " + term.settings.slots() + " are in use"
+    return workforce.queue.held() >= context.settings.slots()
+        ? "a slot: all " + context.settings.slots() + " are in use"
         : "workers to start";
   }
 }

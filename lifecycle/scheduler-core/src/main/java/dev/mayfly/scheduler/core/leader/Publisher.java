@@ -7,6 +7,8 @@ import dev.mayfly.proto.SealJob;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import java.util.HashSet;
 import java.util.Set;
@@ -18,7 +20,7 @@ import java.util.Set;
 final class Publisher {
   private static final int MANIFEST_FORMAT = 1;
 
-  private final Term term;
+  private final LeaderContext context;
   private final Chores chores;
   private final Recovery recovery;
   private final Vouching vouching;
@@ -27,11 +29,16 @@ final class Publisher {
   /** Jobs of earlier leaders. A log that went back by a moment may not know that one published. */
   private final Set<Job> inherited;
 
-  Publisher(Term term, Chores chores, Recovery recovery, Vouching vouching, Adoption adoption) {
+  Publisher(
+      LeaderContext context,
+      Chores chores,
+      Recovery recovery,
+      Vouching vouching,
+      Adoption adoption) {
     this.vouching = vouching;
     this.adoption = adoption;
-    inherited = new HashSet<>(term.state.activeJobs());
-    this.term = term;
+    inherited = new HashSet<>(context.state.activeJobs());
+    this.context = context;
     this.chores = chores;
     this.recovery = recovery;
   }
@@ -73,7 +80,7 @@ final class Publisher {
             recovery.found(job, checked.lostKeys());
             return;
           }
-          term.propose(
+          context.propose(
               LogRecord.newBuilder()
                   .setSeal(
                       SealJob.newBuilder()
@@ -104,6 +111,6 @@ final class Publisher {
   }
 
   private void publish(Job job) {
-    term.propose(LogRecord.newBuilder().setPublish(PublishJob.newBuilder().setJob(job.id())));
+    context.propose(LogRecord.newBuilder().setPublish(PublishJob.newBuilder().setJob(job.id())));
   }
 }

@@ -15,12 +15,16 @@ import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.Executors;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.report.Timeline;
 import dev.mayfly.scheduler.core.state.Task;
 
 /** Takes in what workers and the platform say. Nothing here decides whether a commit counts. */
 final class Reception {
-  private final Term term;
+  private final LeaderContext context;
   private final Workforce workforce;
   private final Executors executors;
   private final Attempts attempts;
@@ -28,8 +32,12 @@ final class Reception {
   private final Timeline timeline;
 
   Reception(
-      Term term, Workforce workforce, Attempts attempts, Recovery recovery, Timeline timeline) {
-    this.term = term;
+      LeaderContext context,
+      Workforce workforce,
+      Attempts attempts,
+      Recovery recovery,
+      Timeline timeline) {
+    this.context = context;
     this.workforce = workforce;
     this.executors = workforce.executors;
     this.attempts = attempts;
@@ -39,9 +47,9 @@ final class Reception {
 
   void dialled(Event.Dialled dial) {
     Hello hello = dial.hello();
-    if (hello.getLease().getToken() > term.state.lastToken()) {
+    if (hello.getLease().getToken() > context.state.lastToken()) {
       // Another member has granted leases since this one led.
-      term.emit(new Effect.Close(dial.connection()));
+      context.emit(new Effect.Close(dial.connection()));
       return;
     }
     boolean known = executors.knows(dial.worker());
@@ -49,14 +57,14 @@ final class Reception {
       turnAway(dial);
       return;
     }
-    term.count(Metric.DIAL_BACKS, known ? "redial" : "first");
+    context.count(Metric.DIAL_BACKS, known ? "redial" : "first");
     ExecutorProxy proxy = executors.obtain(dial.worker(), hello.getHost(), hello.getMemoryMb());
     // It is dialling, so a reported end was that of another run of its invocation.
     proxy.reportedEnd = null;
-    workforce.leases.endIfOverdue(proxy);
-    workforce.leases.forget(proxy);
+    workforce.expiry.endIfOverdue(proxy);
+    workforce.expiry.forget(proxy);
     executors.attach(proxy, dial.connection(), dial.invocation());
-    proxy.heardAtMs = term.nowMs();
+    proxy.heardAtMs = context.nowMs();
     proxy.reportTimeLeft(hello.getTimeLeftMs());
     if (!hello.getDedicatedTo().isEmpty()) {
       proxy.dedicatedTo = hello.getDedicatedTo();
@@ -69,21 +77,21 @@ final class Reception {
         ToWorker.newBuilder()
             .setWelcome(
                 Welcome.newBuilder()
-                    .setHeartbeatMs(term.settings.heartbeat().toMillis())
-                    .setLeaseMs(term.settings.lease().toMillis())));
+                    .setHeartbeatMs(context.settings.heartbeat().toMillis())
+                    .setLeaseMs(context.settings.lease().toMillis())));
     reconcile(proxy, hello);
     workforce.update(proxy);
   }
 
   private void turnAway(Event.Dialled dial) {
-    term.count(Metric.DIAL_BACKS, "refused");
+    context.count(Metric.DIAL_BACKS, "refused");
     if (dial.hello().hasLease() && !endedByHolder(dial.hello().getLease())) {
       fenced(dial.hello().getLease().getToken(), "hello");
     }
-    term.send(
+    context.send(
         dial.connection(),
         ToWorker.newBuilder().setDismiss(Dismiss.newBuilder().setReason("the ticket has expired")));
-    term.emit(new Effect.Close(dial.connection()));
+    context.emit(new Effect.Close(dial.connection()));
   }
 
   /** Repeats whatever the worker may have missed while it was away. */
@@ -102,7 +110,7 @@ final class Reception {
     if (attempt == null || attempt.revoked || attempt.released) {
       return;
     }
-    attempt.progressedAtMs = term.nowMs();
+    attempt.progressedAtMs = context.nowMs();
     if (attempt.lease.token() != claimed) {
       attempts.sendGrant(proxy, attempt);
     }
@@ -112,7 +120,7 @@ final class Reception {
   }
 
   private boolean endedByHolder(LeaseRef claim) {
-    Task task = term.state.task(claim);
+    Task task = context.state.task(claim);
     return task != null && task.releasedBy(claim.getToken());
   }
 
@@ -121,8 +129,8 @@ final class Reception {
     if (proxy == null) {
       return;
     }
-    workforce.leases.endIfOverdue(proxy);
-    proxy.heardAtMs = term.nowMs();
+    workforce.expiry.endIfOverdue(proxy);
+    proxy.heardAtMs = context.nowMs();
     switch (message.getMessageCase()) {
       case HEARTBEAT -> heartbeat(proxy, message.getHeartbeat());
       case COMMIT -> commit(proxy, message.getCommit());
@@ -139,7 +147,7 @@ final class Reception {
     long token = heartbeat.getToken();
     if (attempt != null && attempt.lease.token() == token) {
       boolean wasRunning = attempt.phase == Heartbeat.Phase.RUNNING;
-      long pauseMs = attempt.observe(heartbeat, term.nowMs());
+      long pauseMs = attempt.observe(heartbeat, context.nowMs());
       if (wasRunning) {
         workforce.stragglers.pace(attempt.lease.task().stage()).paused(pauseMs);
       }
@@ -151,14 +159,14 @@ final class Reception {
     }
     if (attempt != null
         && attempt.settled()
-        && term.since(attempt.grantSentAtMs) > 3 * term.settings.heartbeat().toMillis()) {
+        && context.since(attempt.grantSentAtMs) > 3 * context.settings.heartbeat().toMillis()) {
       attempts.sendGrant(proxy, attempt);
     }
   }
 
   /** A result frees the worker at once, so that its next grant shares the result's log write. */
   private void commit(ExecutorProxy proxy, Commit commit) {
-    term.propose(
+    context.propose(
         LogRecord.newBuilder()
             .setCommit(CommitCheckpoint.newBuilder().setWorker(proxy.id()).setCommit(commit)));
     proxy.reportTimeLeft(commit.getTimeLeftMs());
@@ -199,8 +207,8 @@ final class Reception {
   }
 
   private void fenced(long token, String kind) {
-    term.count(Metric.FENCED_MESSAGES, kind);
-    timeline.fenced(token, term.wallMs());
+    context.count(Metric.FENCED_MESSAGES, kind);
+    timeline.fenced(token, context.wallMs());
   }
 
   void disconnected(long connection) {
@@ -210,8 +218,8 @@ final class Reception {
     }
     executors.detach(proxy);
     if (proxy.engaged() && !proxy.gone) {
-      workforce.leases.reset(proxy);
-      workforce.leases.endIfOverdue(proxy);
+      workforce.expiry.reset(proxy);
+      workforce.expiry.endIfOverdue(proxy);
     }
     workforce.update(proxy);
   }
@@ -226,7 +234,7 @@ final class Reception {
       // With a duplicate, the report does not say which run it is about.
       if (!proxy.duplicated) {
         proxy.reportedEnd = cut(end.detail());
-        workforce.leases.endIfOverdue(proxy);
+        workforce.expiry.endIfOverdue(proxy);
       }
     }
   }

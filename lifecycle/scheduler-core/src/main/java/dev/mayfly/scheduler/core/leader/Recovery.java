@@ -7,6 +7,9 @@ import dev.mayfly.proto.RollBack;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.placement.Stages;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import java.util.HashSet;
@@ -22,13 +25,13 @@ final class Recovery {
   /** All of a big job's keys would not fit in a log entry. */
   private static final int KEYS_PER_RECORD = 20_000;
 
-  private final Term term;
+  private final LeaderContext context;
   private final Stages stages;
   private final Chores chores;
   private final Set<Job> auditing = new HashSet<>();
 
-  Recovery(Term term, Stages stages, Chores chores) {
-    this.term = term;
+  Recovery(LeaderContext context, Stages stages, Chores chores) {
+    this.context = context;
     this.stages = stages;
     this.chores = chores;
   }
@@ -78,6 +81,6 @@ final class Recovery {
   }
 
   private void propose(RollBack.Builder rollBack) {
-    term.propose(LogRecord.newBuilder().setRollBack(rollBack));
+    context.propose(LogRecord.newBuilder().setRollBack(rollBack));
   }
 }

@@ -15,6 +15,7 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Verdict;
 import java.util.HashMap;
@@ -32,22 +33,22 @@ final class Requests {
   /** Inline payloads live in every member's heap, and once more while a snapshot is written. */
   private static final long MAX_PLAN_BYTES = 128L << 20;
 
-  private final Term term;
+  private final LeaderContext context;
   private final Vouching vouching;
   private final Function<Job, JobStatus> report;
 
   /** The driver's number for each record that a client waits on. */
   private final Map<Long, Long> waiting = new HashMap<>();
 
-  Requests(Term term, Vouching vouching, Function<Job, JobStatus> report) {
+  Requests(LeaderContext context, Vouching vouching, Function<Job, JobStatus> report) {
     this.vouching = vouching;
-    this.term = term;
+    this.context = context;
     this.report = report;
   }
 
   void reserve(Event.Reserve request) {
     byte[] id = new byte[JOB_ID_BYTES];
-    term.random.nextBytes(id);
+    context.random.nextBytes(id);
     ReserveRequest body = request.body();
     ReserveJob.Builder reservation =
         ReserveJob.newBuilder()
@@ -62,9 +63,9 @@ final class Requests {
             .setReplace(body.replace())
             .setTryId(Objects.requireNonNullElse(body.tryId(), ""))
             .setSeen(request.seen())
-            .setExpiresAtMs(term.wallMs() + term.settings.reservation().toMillis())
-            .setMaxJobs(term.settings.maxJobs())
-            .setMaxJobsPerAnalyst(term.settings.maxJobsPerAnalyst());
+            .setExpiresAtMs(context.wallMs() + context.settings.reservation().toMillis())
+            .setMaxJobs(context.settings.maxJobs())
+            .setMaxJobsPerAnalyst(context.settings.maxJobsPerAnalyst());
     Optional.ofNullable(body.readVersion()).ifPresent(reservation::setReadVersion);
     propose(request.request(), LogRecord.newBuilder().setReserve(reservation));
   }
@@ -78,7 +79,7 @@ final class Requests {
                     .setJob(request.job())
                     .setAnalyst(request.caller().analyst())
                     .setSpec(request.spec())
-                    .setMaxTasks(term.settings.maxTasks())
+                    .setMaxTasks(context.settings.maxTasks())
                     .setMaxPlanBytes(MAX_PLAN_BYTES)));
   }
 
@@ -113,12 +114,12 @@ final class Requests {
   private void propose(long request, LogRecord.Builder record) {
     String loss = vouching.loss();
     if (loss != null) {
-      term.emit(new Effect.Refuse(request, new Refusal(Refusal.Reason.STALE, loss)));
+      context.emit(new Effect.Refuse(request, new Refusal(Refusal.Reason.STALE, loss)));
       return;
     }
-    long number = term.uniqueNumber();
+    long number = context.uniqueNumber();
     waiting.put(number, request);
-    term.propose(record.setRequest(number));
+    context.propose(record.setRequest(number));
   }
 
   void decided(LogRecord record, Verdict verdict) {
@@ -132,12 +133,12 @@ final class Requests {
     }
     Refusal refusal = verdict.refusal();
     if (refusal != null) {
-      term.count(Metric.REFUSED_REQUESTS, refusal.reason().name().toLowerCase(Locale.ROOT));
-      term.emit(new Effect.Refuse(request, refusal));
+      context.count(Metric.REFUSED_REQUESTS, refusal.reason().name().toLowerCase(Locale.ROOT));
+      context.emit(new Effect.Refuse(request, refusal));
     } else {
       JobStatus status = report.apply(Objects.requireNonNull(verdict.job()));
       boolean repeat = record.hasReserve() && status.state() != JobState.RESERVED;
-      term.emit(new Effect.Answer(request, repeat ? status.asRepeat() : status));
+      context.emit(new Effect.Answer(request, repeat ? status.asRepeat() : status));
     }
   }
 }

@@ -8,6 +8,8 @@ import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Markers;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,7 +33,7 @@ final class Vouching {
   /** Steps of a lost history may still be on their way, and must land below the new floor. */
   private static final long GAP_AFTER_LOSS = 1000;
 
-  private final Term term;
+  private final LeaderContext context;
   private final Chores chores;
   private final String cluster;
   private final Markers markers;
@@ -50,11 +52,11 @@ final class Vouching {
 
   private @Nullable String loss;
 
-  Vouching(Term term, Chores chores, String cluster) {
-    this.term = term;
+  Vouching(LeaderContext context, Chores chores, String cluster) {
+    this.context = context;
     this.chores = chores;
     this.cluster = cluster;
-    markers = term.state.markers();
+    markers = context.state.markers();
   }
 
   /** Takes this leadership's first look, and claims a bucket that has no marker of this log's. */
@@ -104,7 +106,7 @@ final class Vouching {
   }
 
   void tick() {
-    if (loss != null && !looking && term.since(listedAtMs) >= LOOK_AGAIN_MS) {
+    if (loss != null && !looking && context.since(listedAtMs) >= LOOK_AGAIN_MS) {
       look(() -> {});
     }
   }
@@ -150,7 +152,7 @@ final class Vouching {
   private void writeMarker(List<Runnable> served) {
     log(
         Vouch.newBuilder()
-            .setIntend(Marker.newBuilder().setCluster(cluster).setNonce(term.uniqueNumber())),
+            .setIntend(Marker.newBuilder().setCluster(cluster).setNonce(context.uniqueNumber())),
         () -> {
           MarkerKey marker = markers.newest();
           chores.runForAll(
@@ -199,7 +201,7 @@ final class Vouching {
   /** Lists the markers and judges them. */
   private void examine(Consumer<Evidence> then) {
     long number = ++listings;
-    listedAtMs = term.nowMs();
+    listedAtMs = context.nowMs();
     MarkerKey expected = markers.confirmed();
     chores.runForAll(
         new Effect.ListMarkers(expected),
@@ -226,7 +228,7 @@ final class Vouching {
       judged = evidence;
       String found = evidence.loss(markers, cluster).orElse(null);
       if (found != null && loss == null) {
-        term.count(Metric.LOSSES, "found");
+        context.count(Metric.LOSSES, "found");
       }
       loss = found;
     }
@@ -234,8 +236,8 @@ final class Vouching {
   }
 
   private void log(Vouch.Builder step, Runnable applied) {
-    long number = term.uniqueNumber();
+    long number = context.uniqueNumber();
     proposed.put(number, applied);
-    term.propose(LogRecord.newBuilder().setRequest(number).setVouch(step));
+    context.propose(LogRecord.newBuilder().setRequest(number).setVouch(step));
   }
 }

@@ -1,5 +1,20 @@
 package dev.mayfly.scheduler.core.leader;
 
+import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.Executors;
+import dev.mayfly.scheduler.core.leader.failures.Budgets;
+import dev.mayfly.scheduler.core.leader.failures.Expiry;
+import dev.mayfly.scheduler.core.leader.failures.Setbacks;
+import dev.mayfly.scheduler.core.leader.fleet.Fleet;
+import dev.mayfly.scheduler.core.leader.placement.Hosts;
+import dev.mayfly.scheduler.core.leader.placement.Placement;
+import dev.mayfly.scheduler.core.leader.placement.Stages;
+import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
+import dev.mayfly.scheduler.core.leader.sharing.Preemption;
+import dev.mayfly.scheduler.core.leader.stragglers.StorageOutage;
+import dev.mayfly.scheduler.core.leader.stragglers.Stragglers;
 import dev.mayfly.scheduler.core.state.Job;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,10 +32,10 @@ final class Workforce {
   final Budgets budgets;
   final Placement placement;
   final Fleet fleet;
-  final LeaseKeeper leases;
+  final Expiry expiry;
   final Stragglers stragglers;
 
-  private final Term term;
+  private final LeaderContext context;
   private final Preemption preemption;
 
   /** Busy workers that are about to hand off. */
@@ -28,20 +43,20 @@ final class Workforce {
 
   private long reviewedAtMs;
 
-  Workforce(Term term, Chores chores) {
-    this.term = term;
-    executors = new Executors(term);
-    queue = new FairQueue(term);
+  Workforce(LeaderContext context, Chores chores) {
+    this.context = context;
+    executors = new Executors(context);
+    queue = new FairQueue(context);
     stages = new Stages(queue, chores);
-    hosts = new Hosts(term);
+    hosts = new Hosts(context);
 
-    placement = new Placement(term, queue, stages, hosts);
-    setbacks = new Setbacks(term, placement, hosts);
+    placement = new Placement(context, queue, stages, hosts);
+    setbacks = new Setbacks(context, placement, hosts);
     budgets = new Budgets(hosts, setbacks);
-    fleet = new Fleet(term);
-    leases = new LeaseKeeper(term, budgets);
-    stragglers = new Stragglers(term, executors, placement);
-    preemption = new Preemption(term, queue, executors);
+    fleet = new Fleet(context);
+    expiry = new Expiry(context, budgets);
+    stragglers = new Stragglers(context, executors, placement);
+    preemption = new Preemption(context, queue, executors);
   }
 
   /** Call after anything about a proxy has changed. Drops it once it has no further use. */
@@ -54,7 +69,7 @@ final class Workforce {
       if (proxy.gone && proxy.reportedEnd == null) {
         fleet.left(proxy.invocation);
       }
-      leases.forget(proxy);
+      expiry.forget(proxy);
       executors.remove(proxy);
     }
   }
@@ -85,7 +100,7 @@ final class Workforce {
    * Parked workers hold no slot, so that others start elsewhere. That at most doubles the fleet.
    */
   private int alive() {
-    return executors.size() - Math.min(placement.parked(), term.settings.slots());
+    return executors.size() - Math.min(placement.parked(), context.settings.slots());
   }
 
   void tick() {
@@ -98,21 +113,21 @@ final class Workforce {
     }
     queue.tick();
     preemption.rebalance(fleet.capacity(alive()));
-    if (term.since(reviewedAtMs) >= REVIEW_MS) {
-      budgets.worked(queue.held() * term.since(reviewedAtMs));
-      reviewedAtMs = term.nowMs();
-      StorageOutage.review(executors, term.nowMs());
+    if (context.since(reviewedAtMs) >= REVIEW_MS) {
+      budgets.worked(queue.held() * context.since(reviewedAtMs));
+      reviewedAtMs = context.nowMs();
+      StorageOutage.review(executors, context.nowMs());
       stragglers.review(spare());
     }
   }
 
   private void inspectProxies() {
-    leases.startTick();
+    expiry.startTick();
     retiringSoon = 0;
     Duration leadTime = fleet.leadTime();
     List<ExecutorProxy> spent = new ArrayList<>();
     for (ExecutorProxy proxy : executors.all()) {
-      leases.check(proxy);
+      expiry.check(proxy);
       if (proxy.attempt != null && !proxy.free() && proxy.connected()) {
         retiringSoon += proxy.retiring || proxy.timeLeft().compareTo(leadTime) < 0 ? 1 : 0;
       } else if (!proxy.engaged() && !proxy.hasTimeForTask()) {

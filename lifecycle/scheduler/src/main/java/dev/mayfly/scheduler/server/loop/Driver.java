@@ -44,7 +44,7 @@ public final class Driver implements AutoCloseable {
    * Everything that belongs to one spell as leader. Dropping it drops the lot, and a late result is
    * stale if the spell that asked for it is not the current one.
    */
-  private record Reign(long term, Proposals proposals, Links links, Waiters waiters) {}
+  private record Leading(long term, Proposals proposals, Links links, Waiters waiters) {}
 
   private final InstantSource clock;
   private final Outside outside;
@@ -62,7 +62,7 @@ public final class Driver implements AutoCloseable {
   private final List<String> startedJobs = new ArrayList<>();
   private final List<String> endedJobs = new ArrayList<>();
   private volatile @Nullable ReplicatedLog log;
-  private @Nullable Reign reign;
+  private @Nullable Leading leading;
   private long ticks;
 
   /**
@@ -112,10 +112,10 @@ public final class Driver implements AutoCloseable {
   public void dialled(Event.Dialled event, WorkerLink link) {
     loop.post(
         () -> {
-          if (reign == null) {
+          if (leading == null) {
             link.redirect();
           } else {
-            reign.links().add(event.connection(), link);
+            leading.links().add(event.connection(), link);
             handle(event);
           }
         });
@@ -126,7 +126,7 @@ public final class Driver implements AutoCloseable {
     loop.post(
         () -> {
           FromWorker message = frame.get();
-          if (reign != null && reign.links().isOpen(connection)) {
+          if (leading != null && leading.links().isOpen(connection)) {
             handle(new Event.Received(connection, message));
           }
         });
@@ -135,7 +135,7 @@ public final class Driver implements AutoCloseable {
   public void disconnected(long connection) {
     loop.post(
         () -> {
-          if (reign != null && reign.links().remove(connection)) {
+          if (leading != null && leading.links().remove(connection)) {
             handle(new Event.Disconnected(connection));
           }
         });
@@ -186,13 +186,13 @@ public final class Driver implements AutoCloseable {
     return end;
   }
 
-  private void asLeader(CompletableFuture<?> answer, Consumer<Reign> step) {
+  private void asLeader(CompletableFuture<?> answer, Consumer<Leading> step) {
     loop.post(
         () -> {
-          if (reign == null) {
+          if (leading == null) {
             answer.completeExceptionally(RefusedException.unavailable("this member does not lead"));
           } else {
-            step.accept(reign);
+            step.accept(leading);
           }
         });
   }
@@ -225,18 +225,18 @@ public final class Driver implements AutoCloseable {
       feed.failed(problem.get());
       return;
     }
-    reign = new Reign(term, new Proposals(), new Links(), new Waiters());
+    leading = new Leading(term, new Proposals(), new Links(), new Waiters());
     core.lead(clock.instant());
   }
 
   void follow() {
-    Reign ended = reign;
+    Leading ended = leading;
     if (ended == null) {
       return;
     }
     flushAudit();
     core.follow();
-    reign = null;
+    leading = null;
     metrics.showCluster(null);
     ended.links().closeAll();
     ended.links().flush();
@@ -252,7 +252,7 @@ public final class Driver implements AutoCloseable {
   private void tick() {
     tickQueued.set(false);
     handle(new Event.Tick());
-    if (reign != null && ticks++ % TICKS_PER_GAUGE_READING == 0) {
+    if (leading != null && ticks++ % TICKS_PER_GAUGE_READING == 0) {
       metrics.showCluster(core.cluster());
       operatorLog.loss(core.loss().orElse(null));
     }
@@ -274,20 +274,20 @@ public final class Driver implements AutoCloseable {
         }
       }
       case Effect.JobEnded(var job) -> endedJobs.add(job);
-      case Effect _ when reign == null -> {}
-      case Effect.Propose(var record) -> reign().proposals().add(record);
-      case Effect.Send(var connection, var message) -> reign().links().send(connection, message);
-      case Effect.Close(var connection) -> reign().links().close(connection);
-      case Effect.Answer(var request, var status) -> reign().waiters().answer(request, status);
-      case Effect.Vouched(var request) -> reign().waiters().vouched(request);
-      case Effect.Refuse(var request, var refusal) -> reign().waiters().refuse(request, refusal);
-      case Effect.Invoke invoke -> outside.invoker().accept(invoke, handlerFor(reign().term()));
-      case Effect.Chore chore -> outside.chores().accept(chore, handlerFor(reign().term()));
+      case Effect _ when leading == null -> {}
+      case Effect.Propose(var record) -> leading().proposals().add(record);
+      case Effect.Send(var connection, var message) -> leading().links().send(connection, message);
+      case Effect.Close(var connection) -> leading().links().close(connection);
+      case Effect.Answer(var request, var status) -> leading().waiters().answer(request, status);
+      case Effect.Vouched(var request) -> leading().waiters().vouched(request);
+      case Effect.Refuse(var request, var refusal) -> leading().waiters().refuse(request, refusal);
+      case Effect.Invoke invoke -> outside.invoker().accept(invoke, handlerFor(leading().term()));
+      case Effect.Chore chore -> outside.chores().accept(chore, handlerFor(leading().term()));
     }
   }
 
-  private Reign reign() {
-    return Objects.requireNonNull(reign);
+  private Leading leading() {
+    return Objects.requireNonNull(leading);
   }
 
   private Consumer<Event> handlerFor(long term) {
@@ -297,7 +297,7 @@ public final class Driver implements AutoCloseable {
   private void postDuring(long term, Runnable step) {
     loop.post(
         () -> {
-          if (reign != null && reign.term() == term) {
+          if (leading != null && leading.term() == term) {
             step.run();
           }
         });
@@ -306,7 +306,7 @@ public final class Driver implements AutoCloseable {
   /** Ends a batch: what it proposed shares an entry, and what it sends shares a wake-up. */
   private void flush() {
     flushAudit();
-    Reign current = reign;
+    Leading current = leading;
     ReplicatedLog openLog = log;
     if (current != null) {
       while (openLog != null && current.proposals().ready()) {
@@ -327,7 +327,7 @@ public final class Driver implements AutoCloseable {
     endedJobs.clear();
   }
 
-  private void append(ReplicatedLog openLog, Reign current) {
+  private void append(ReplicatedLog openLog, Leading current) {
     LogEntry entry = current.proposals().next();
     long started = System.nanoTime();
     var _ =

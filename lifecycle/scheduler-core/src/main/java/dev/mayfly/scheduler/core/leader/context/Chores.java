@@ -1,0 +1,92 @@
+package dev.mayfly.scheduler.core.leader.context;
+
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Effect.StorageWork;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.Event.ChoreResult;
+import dev.mayfly.scheduler.core.state.Job;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Has work done in storage, and asks again with a growing pause for as long as it is wanted. */
+public final class Chores {
+  private static final long FIRST_PAUSE_MS = 100;
+  private static final long LONGEST_PAUSE_MS = 5000;
+
+  private static final class Chore {
+    final @Nullable Job job;
+    final StorageWork work;
+    final BooleanSupplier wanted;
+    final Consumer<ChoreResult> then;
+    long pauseMs = FIRST_PAUSE_MS;
+    long dueAtMs;
+    @Nullable String problem;
+
+    Chore(@Nullable Job job, StorageWork work, BooleanSupplier wanted, Consumer<ChoreResult> then) {
+      this.job = job;
+      this.work = work;
+      this.wanted = wanted;
+      this.then = then;
+    }
+  }
+
+  private final LeaderContext context;
+  private final Map<Long, Chore> running = new LinkedHashMap<>();
+  private final List<Chore> paused = new ArrayList<>();
+
+  public Chores(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Calls {@code then} with the first success, unless the work is no longer wanted by then. */
+  public void run(Job job, StorageWork work, BooleanSupplier wanted, Consumer<ChoreResult> then) {
+    start(new Chore(job, work, wanted, then));
+  }
+
+  /** As {@link #run}, for work that is always wanted, and that any job may be waiting for. */
+  public void runForAll(StorageWork work, Consumer<ChoreResult> then) {
+    start(new Chore(null, work, () -> true, then));
+  }
+
+  private void start(Chore chore) {
+    long number = context.uniqueNumber();
+    running.put(number, chore);
+    context.emit(new Effect.Chore(number, chore.work));
+  }
+
+  public void ended(long number, ChoreResult result) {
+    Chore chore = running.remove(number);
+    if (chore == null || !chore.wanted.getAsBoolean()) {
+      return;
+    }
+    if (result instanceof Event.Failed(String reason)) {
+      chore.problem = reason;
+      chore.dueAtMs = context.nowMs() + chore.pauseMs;
+      chore.pauseMs = Math.min(LONGEST_PAUSE_MS, chore.pauseMs * 2);
+      paused.add(chore);
+    } else {
+      chore.then.accept(result);
+    }
+  }
+
+  public void tick() {
+    List<Chore> due = paused.stream().filter(chore -> chore.dueAtMs <= context.nowMs()).toList();
+    paused.removeIf(chore -> chore.dueAtMs <= context.nowMs());
+    due.stream().filter(chore -> chore.wanted.getAsBoolean()).forEach(this::start);
+  }
+
+  /** What storage last said against a chore that the job still waits for. */
+  public Optional<String> problem(Job job) {
+    return Stream.concat(running.values().stream(), paused.stream())
+        .filter(chore -> (chore.job == null || chore.job.equals(job)) && chore.problem != null)
+        .findFirst()
+        .map(chore -> chore.problem);
+  }
+}

@@ -1,0 +1,91 @@
+package dev.mayfly.scheduler.core.leader.context;
+
+import dev.mayfly.proto.FailJob;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.State;
+import java.time.Instant;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** What the parts of one leadership share: the state, the settings, the clocks and the way out. */
+public final class LeaderContext {
+  /** The most that one tick adds to the listening clock. The rest of a gap was a pause. */
+  private static final long LONGEST_TICK_MS = 250;
+
+  public final State state;
+  public final Settings settings;
+  public final RandomGenerator random;
+
+  private final Consumer<Effect> effects;
+  private long wallMs;
+  private long lastTickWallMs;
+  private long listeningMs;
+
+  public LeaderContext(
+      State state,
+      Settings settings,
+      RandomGenerator random,
+      Consumer<Effect> effects,
+      Instant now) {
+    this.state = state;
+    this.settings = settings;
+    this.random = random;
+    this.effects = effects;
+    wallMs = now.toEpochMilli();
+    lastTickWallMs = wallMs;
+  }
+
+  public void setWallClock(Instant now) {
+    wallMs = now.toEpochMilli();
+  }
+
+  public void tick() {
+    listeningMs += Math.clamp(wallMs - lastTickWallMs, 0, LONGEST_TICK_MS);
+    lastTickWallMs = wallMs;
+  }
+
+  /** Unix time, for records and for periods that outlast a leader. */
+  public long wallMs() {
+    return wallMs;
+  }
+
+  /** How long this leader has been able to listen. Every deadline on a worker uses this clock. */
+  public long nowMs() {
+    return listeningMs;
+  }
+
+  public long since(long listeningTimeMs) {
+    return listeningMs - listeningTimeMs;
+  }
+
+  public void propose(LogRecord.Builder record) {
+    effects.accept(new Effect.Propose(record.setAtMs(wallMs).build()));
+  }
+
+  public void failJob(Job job, String reason) {
+    propose(
+        LogRecord.newBuilder().setFail(FailJob.newBuilder().setJob(job.id()).setReason(reason)));
+  }
+
+  public void send(long connection, ToWorker.Builder message) {
+    effects.accept(new Effect.Send(connection, message.build()));
+  }
+
+  public void emit(Effect effect) {
+    effects.accept(effect);
+  }
+
+  public void count(Metric metric, String label) {
+    effects.accept(new Effect.Measured(metric, label, 1));
+  }
+
+  /** A positive number that no other leader will draw. */
+  public long uniqueNumber() {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.mayfly.scheduler.core.leader.executors;
+
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.state.Lease;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** Every proxy, found by worker, connection or invocation. */
+public final class Executors {
+  private final LeaderContext context;
+  private final Map<String, ExecutorProxy> byWorker = new LinkedHashMap<>();
+  private final Map<Long, ExecutorProxy> byConnection = new HashMap<>();
+  private final Map<Long, List<ExecutorProxy>> byInvocation = new HashMap<>();
+
+  /** Workers that vanished, and when. They may redial on an expired ticket while they can live. */
+  private final SequencedMap<String, Long> missing = new LinkedHashMap<>();
+
+  public Executors(LeaderContext context) {
+    this.context = context;
+  }
+
+  public Collection<ExecutorProxy> all() {
+    return byWorker.values();
+  }
+
+  public int size() {
+    return byWorker.size();
+  }
+
+  public int connected() {
+    return byConnection.size();
+  }
+
+  public @Nullable ExecutorProxy byWorker(String worker) {
+    return byWorker.get(worker);
+  }
+
+  public @Nullable ExecutorProxy byConnection(long connection) {
+    return byConnection.get(connection);
+  }
+
+  /** More than one if the platform ran the invocation twice. */
+  public List<ExecutorProxy> byInvocation(long invocation) {
+    return byInvocation.getOrDefault(invocation, List.of());
+  }
+
+  public boolean knows(String worker) {
+    return byWorker.containsKey(worker) || missing.containsKey(worker);
+  }
+
+  public ExecutorProxy obtain(String worker, String host, int memoryMb) {
+    missing.remove(worker);
+    return byWorker.computeIfAbsent(
+        worker, _ -> new ExecutorProxy(context, worker, host, memoryMb));
+  }
+
+  public ExecutorProxy holder(Lease lease) {
+    return obtain(lease.worker(), lease.host(), lease.memoryMb());
+  }
+
+  /** Binds a connection, and closes the one that it replaces. */
+  public void attach(ExecutorProxy proxy, long connection, long invocation) {
+    hangUp(proxy);
+    proxy.connect(connection);
+    byConnection.put(connection, proxy);
+    if (proxy.invocation == 0) {
+      proxy.invocation = invocation;
+      List<ExecutorProxy> runs = byInvocation.computeIfAbsent(invocation, _ -> new ArrayList<>(1));
+      runs.add(proxy);
+      runs.forEach(run -> run.duplicated |= runs.size() > 1);
+    }
+  }
+
+  public void detach(ExecutorProxy proxy) {
+    byConnection.remove(proxy.connection());
+    proxy.disconnect();
+  }
+
+  public void remove(ExecutorProxy proxy) {
+    hangUp(proxy);
+    byWorker.remove(proxy.id());
+    List<ExecutorProxy> runs = byInvocation.get(proxy.invocation);
+    if (runs != null && runs.remove(proxy) && runs.isEmpty()) {
+      byInvocation.remove(proxy.invocation);
+    }
+    if (!proxy.gone) {
+      missing.put(proxy.id(), context.nowMs());
+    }
+    long lifetimeMs = context.settings.workerLifetime().toMillis();
+    while (!missing.isEmpty() && context.since(missing.firstEntry().getValue()) > lifetimeMs) {
+      missing.pollFirstEntry();
+    }
+  }
+
+  public void hangUp(ExecutorProxy proxy) {
+    if (proxy.connected()) {
+      context.emit(new Effect.Close(proxy.connection()));
+      detach(proxy);
+    }
+  }
+}

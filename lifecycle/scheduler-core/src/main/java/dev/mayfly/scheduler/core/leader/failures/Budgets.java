@@ -1,0 +1,100 @@
+package dev.mayfly.scheduler.core.leader.failures;
+
+import dev.mayfly.proto.Ending;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.placement.Hosts;
+import dev.mayfly.scheduler.core.state.Lease;
+
+/**
+ * Decides whose fault a failure is, and so what it costs of the task's budget, in thousandths. Only
+ * what may be the job's own fault costs anything, and progress restores the whole budget.
+ */
+public final class Budgets {
+  private static final int ONE_TRY = 1000;
+  private static final int TWO_TRIES = 500;
+  private static final int THREE_TRIES = 334;
+  private static final int FOUR_TRIES = 250;
+  private static final int TWENTY_TRIES = 50;
+
+  /** Failing again on the same host says less about a task than failing on another does. */
+  private static final int SAME_HOST_DISCOUNT = 4;
+
+  /** Until losses are seen, assume that a worker lasts this long. */
+  private static final long ASSUMED_TIME_TO_LOSS_MS = 600_000;
+
+  private final Hosts hosts;
+  private final Setbacks setbacks;
+  private long workedMs;
+  private long losses;
+
+  public Budgets(Hosts hosts, Setbacks setbacks) {
+    this.setbacks = setbacks;
+    this.hosts = hosts;
+  }
+
+  /** Ends an attempt whose worker reported a failure. */
+  public void reported(ExecutorProxy proxy, LiveAttempt attempt, Failure failure) {
+    Lease lease = attempt.lease;
+    int charge =
+        switch (failure.getCause()) {
+          case RETURNED -> 0;
+          case BAD_INPUT -> ONE_TRY;
+          case OUT_OF_TIME -> attempt.hadFreshWorker ? THREE_TRIES : 0;
+          case LOST_OBJECT -> TWENTY_TRIES;
+          case OUT_OF_MEMORY -> blame(lease, THREE_TRIES);
+          case JOB_CODE, UNRECOGNIZED -> pausing(lease, failure, blame(lease, THREE_TRIES));
+          case STORAGE -> pausing(lease, failure, blame(lease, 0));
+          // The second try shows whether only one host lacks the right.
+          case INPUT_DENIED -> pausing(lease, failure, blame(lease, TWO_TRIES));
+        };
+    proxy.revoke(
+        failure.getCause() == Failure.Cause.RETURNED ? Ending.RETURNED : Ending.FAILED,
+        failure,
+        charge);
+  }
+
+  private int pausing(Lease lease, Failure failure, int charge) {
+    setbacks.pause(lease, failure);
+    return charge;
+  }
+
+  /** Ends an attempt on the leader's own judgement. */
+  public void judged(ExecutorProxy proxy, Ending ending, String message) {
+    LiveAttempt attempt = proxy.attempt;
+    if (attempt == null || attempt.revoked) {
+      return;
+    }
+    int charge =
+        switch (ending) {
+          case INVALID -> THREE_TRIES;
+          case STUCK -> FOUR_TRIES;
+          // A task can kill its worker, and only a long run of losses shows that it does.
+          default -> TWENTY_TRIES;
+        };
+    losses++;
+    proxy.revoke(
+        ending,
+        Failure.newBuilder().setMessage(message).setPosition(attempt.position()).build(),
+        blame(attempt.lease, charge));
+  }
+
+  private int blame(Lease lease, int charge) {
+    boolean sameHost = lease.host().equals(hosts.lastFailedOn(lease.task()));
+    hosts.failed(lease);
+    if (hosts.quarantined(lease.host())) {
+      return 0;
+    }
+    return sameHost && hosts.several() ? charge / SAME_HOST_DISCOUNT : charge;
+  }
+
+  public void worked(long millis) {
+    workedMs += millis;
+  }
+
+  /** Workers weigh the cost of a checkpoint against this. */
+  public long meanTimeToLossMs() {
+    return (workedMs + ASSUMED_TIME_TO_LOSS_MS) / (losses + 1);
+  }
+}

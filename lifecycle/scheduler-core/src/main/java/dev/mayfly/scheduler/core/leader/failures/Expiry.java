@@ -1,0 +1,108 @@
+package dev.mayfly.scheduler.core.leader.failures;
+
+import dev.mayfly.proto.Ending;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+
+/** Decides when a lease is overdue. It ends when the log says so. */
+public final class Expiry {
+  /** How long a worker whose connection was reset alone has to redial. */
+  private static final long GRACE_MS = 1500;
+
+  /** Resets in a crowd point at the network, and their redials queue, so each adds to the grace. */
+  private static final long GRACE_PER_RESET_MS = 250;
+
+  /** At most this many overdue leases end in a tick, so that their tasks return gradually. */
+  private static final int ENDS_PER_TICK = 25;
+
+  private final LeaderContext context;
+  private final Budgets budgets;
+  private int recentResets;
+  private long lastResetAtMs = ExecutorProxy.NEVER;
+  private int endsLeft;
+
+  /** Disconnected holders, with the crowd that each was last seen in. */
+  private final Map<ExecutorProxy, Integer> crowds = new HashMap<>();
+
+  public Expiry(LeaderContext context, Budgets budgets) {
+    this.context = context;
+    this.budgets = budgets;
+  }
+
+  public void reset(ExecutorProxy proxy) {
+    if (context.since(lastResetAtMs) > 100) {
+      recentResets = 0;
+    }
+    recentResets++;
+    lastResetAtMs = context.nowMs();
+    crowds.put(proxy, recentResets);
+  }
+
+  public void forget(ExecutorProxy proxy) {
+    crowds.remove(proxy);
+  }
+
+  public void startTick() {
+    endsLeft = ENDS_PER_TICK;
+    // The first resets of a crowd get the same grace as its last.
+    crowds.replaceAll(
+        (proxy, crowd) ->
+            Math.abs(lastResetAtMs - proxy.disconnectedAtMs) < GRACE_MS / 3
+                ? Math.max(crowd, recentResets)
+                : crowd);
+  }
+
+  /** Ends the proxy's lease if it is overdue and this tick has not ended too many. */
+  public void check(ExecutorProxy proxy) {
+    if (endsLeft > 0 && endIfOverdue(proxy)) {
+      endsLeft--;
+    }
+  }
+
+  /** Also called before anything is taken from a worker, so that an overdue lease cannot revive. */
+  public boolean endIfOverdue(ExecutorProxy proxy) {
+    LiveAttempt attempt = proxy.attempt;
+    if (attempt == null || attempt.revoked || (attempt.released && attempt.commitsInLog > 0)) {
+      return false;
+    }
+    long leaseMs = context.settings.lease().toMillis();
+    if (!proxy.connected() && proxy.reportedEnd != null) {
+      proxy.gone = true;
+      budgets.judged(proxy, Ending.DIED, "the worker died: " + proxy.reportedEnd);
+    } else if (proxy.gone) {
+      proxy.revoke(
+          Ending.RETURNED, Failure.newBuilder().setMessage("the worker had left").build(), 0);
+    } else if (context.since(proxy.heardAtMs) > leaseMs) {
+      budgets.judged(proxy, Ending.EXPIRED, "the worker sent no heartbeat for " + seconds(leaseMs));
+    } else if (graceIsOver(proxy)) {
+      budgets.judged(
+          proxy, Ending.DISCONNECTED, "the worker's connection closed and it did not redial");
+    } else if (stuck(proxy, attempt)) {
+      budgets.judged(
+          proxy,
+          Ending.STUCK,
+          "the task made no progress for " + seconds(context.since(attempt.progressedAtMs)));
+    }
+    return attempt.revoked;
+  }
+
+  private boolean graceIsOver(ExecutorProxy proxy) {
+    Integer crowd = proxy.connected() ? null : crowds.get(proxy);
+    return crowd != null
+        && context.since(proxy.disconnectedAtMs) > GRACE_MS + (crowd - 1) * GRACE_PER_RESET_MS;
+  }
+
+  private boolean stuck(ExecutorProxy proxy, LiveAttempt attempt) {
+    long limitMs = context.settings.stuckAfter().toMillis();
+    return attempt.commitsInLog == 0 && attempt.stillMs(proxy.heardAtMs) > limitMs;
+  }
+
+  private static String seconds(long millis) {
+    return String.format(Locale.ROOT, "%.1f s", (double) millis / 1000);
+  }
+}

@@ -1,0 +1,181 @@
+package dev.mayfly.scheduler.core.leader.placement;
+
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
+import dev.mayfly.scheduler.core.leader.sharing.JobQueue;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Task;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Matches free executors with runnable tasks, and lets go of those that nothing needs. */
+public final class Placement {
+  /** How many idle executors to look through for one on another host. */
+  private static final int HOST_SEARCH = 16;
+
+  private final LeaderContext context;
+  private final FairQueue queue;
+  private final Stages stages;
+  private final Hosts hosts;
+
+  /** The newest is used first, so that a surplus grows old and is let go. */
+  private final IdleExecutors idle = new IdleExecutors();
+
+  /**
+   * Idle on a bad host. They are kept so that the platform does not offer their sandboxes again.
+   */
+  private final Set<ExecutorProxy> parked = new LinkedHashSet<>();
+
+  /** Tasks that a record in the log's queue is about. */
+  private final Set<Task> pending = new HashSet<>();
+
+  public Placement(LeaderContext context, FairQueue queue, Stages stages, Hosts hosts) {
+    this.context = context;
+    this.queue = queue;
+    this.stages = stages;
+    this.hosts = hosts;
+  }
+
+  public int idle() {
+    return idle.size();
+  }
+
+  public int parked() {
+    return parked.size();
+  }
+
+  /** Brings the proxy's place here, and its job's share, in line with what it is doing. */
+  public void update(ExecutorProxy proxy) {
+    if (proxy.launching != null) {
+      queue.charge(proxy, proxy.launching.job());
+    } else {
+      queue.charge(
+          proxy, proxy.attempt == null || proxy.free() ? null : proxy.attempt.lease.task().job());
+    }
+    if (!proxy.free() || !proxy.connected() || proxy.gone || !proxy.hasTimeForTask()) {
+      idle.remove(proxy);
+      parked.remove(proxy);
+    } else if (hosts.bad(proxy.host())) {
+      idle.remove(proxy);
+      parked.add(proxy);
+    } else if (idle.add(proxy)) {
+      parked.remove(proxy);
+      proxy.idleSinceMs = context.nowMs();
+    }
+  }
+
+  /** Keeps a task from being granted until {@link #settle}. False if it already is kept. */
+  public boolean hold(Task task) {
+    return pending.add(task);
+  }
+
+  /** Queues a task, if it can run, once the log has decided what became of it. */
+  public void settle(Task task) {
+    pending.remove(task);
+    requeue(task);
+  }
+
+  public void requeue(Task task) {
+    if (!pending.contains(task) && stages.placeable(task)) {
+      queue.add(task, true);
+    }
+  }
+
+  /**
+   * Proposes grants while there are both free executors and waiting tasks. A dedicated executor
+   * stays with its job up to the job's share, whoever is next, since moving its slot costs a start.
+   */
+  public void place() {
+    for (var own : idle.dedicated()) {
+      JobQueue job = running(own.getKey());
+      while (job != null && job.waiting() > 0 && job.held < job.share && canUse(own.getValue())) {
+        launch(queue.take(job), own.getValue());
+      }
+    }
+    while (queue.waiting() > 0 && canUse(idle.shared())) {
+      launch(queue.take(), idle.shared());
+    }
+  }
+
+  private @Nullable JobQueue running(String id) {
+    Job job = context.state.job(id);
+    return job == null ? null : queue.of(job);
+  }
+
+  private boolean canUse(SequencedSet<ExecutorProxy> candidates) {
+    return !candidates.isEmpty() && queue.held() < context.settings.slots();
+  }
+
+  private void launch(JobQueue.Waiting next, SequencedSet<ExecutorProxy> candidates) {
+    Task task = next.task();
+    if (!stages.placeable(task) || !hold(task)) {
+      return;
+    }
+    ExecutorProxy proxy = executorFor(task, candidates);
+    proxy.launch(task);
+    update(proxy);
+    context.emit(
+        new Effect.Measured(
+            Metric.QUEUE_WAIT,
+            next.retry() ? "again" : "first",
+            (double) Math.max(0, context.wallMs() - next.sinceWallMs()) / 1000));
+  }
+
+  private ExecutorProxy executorFor(Task task, SequencedSet<ExecutorProxy> candidates) {
+    String suspect = hosts.lastFailedOn(task);
+    if (suspect == null) {
+      return candidates.getLast();
+    }
+    return candidates.reversed().stream()
+        .limit(HOST_SEARCH)
+        .filter(proxy -> !proxy.host().equals(suspect))
+        .findFirst()
+        .orElse(candidates.getLast());
+  }
+
+  /**
+   * Returns the idle dedicated executors that are in the way: all those of jobs that have ended,
+   * and enough others to free {@code wanted} slots. As in {@link #surplus}, an engaged one stays.
+   */
+  public List<ExecutorProxy> inTheWay(int wanted) {
+    List<ExecutorProxy> found = new ArrayList<>();
+    for (var own : idle.dedicated()) {
+      own.getValue().stream()
+          .limit(
+              running(own.getKey()) == null ? Long.MAX_VALUE : Math.max(0, wanted - found.size()))
+          .filter(proxy -> !proxy.engaged())
+          .forEach(found::add);
+    }
+    return found;
+  }
+
+  /**
+   * Returns the executors that have been idle for too long, beyond those to be kept in reserve. One
+   * whose last commit is not yet durable stays: it may have to repeat it to the next leader.
+   */
+  public List<ExecutorProxy> surplus(int reserve) {
+    List.copyOf(parked).forEach(this::update);
+    long timeoutMs = context.settings.idleTimeout().toMillis();
+    Stream<ExecutorProxy> unneeded =
+        idle.stream()
+            .limit(Math.max(0, idle.size() - reserve))
+            .takeWhile(proxy -> context.since(proxy.idleSinceMs) >= timeoutMs);
+    return Stream.concat(
+            unneeded, queue.waiting() + queue.held() == 0 ? parked.stream() : Stream.empty())
+        .filter(proxy -> !proxy.engaged())
+        .toList();
+  }
+
+  public void jobEnded(Job job) {
+    pending.removeIf(task -> task.job().equals(job));
+  }
+}

@@ -1,0 +1,157 @@
+package dev.mayfly.scheduler.core.leader.sharing;
+
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Task;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the next task. Jobs with a head start go first, oldest first. Otherwise it comes from the
+ * waiting analyst who holds the fewest workers, and among that analyst's jobs of the highest
+ * priority from the one that holds the fewest. Ties go to whoever has waited longest.
+ */
+public final class FairQueue {
+  /** One analyst's running jobs. */
+  static final class Analyst {
+    final List<JobQueue> jobs = new ArrayList<>();
+    int held;
+    int waiting;
+  }
+
+  private final LeaderContext context;
+  private final HeadStarts headStarts;
+  private final Map<String, Analyst> analysts = new LinkedHashMap<>();
+  private final Map<Job, JobQueue> jobs = new LinkedHashMap<>();
+  private final Set<Analyst> waitingAnalysts = new LinkedHashSet<>();
+  private int waiting;
+  private int held;
+
+  public FairQueue(LeaderContext context) {
+    this.context = context;
+    headStarts = new HeadStarts(context);
+  }
+
+  public void tick() {
+    headStarts.tick(analysts);
+  }
+
+  /** Whether a task with a head start has no worker. */
+  boolean urgent() {
+    return headStarts.firstWaiting().isPresent();
+  }
+
+  Shares.Claim claim(JobQueue queue) {
+    int demand = queue.held + queue.waiting();
+    return new Shares.Claim(headStarts.has(queue) ? demand : 0, queue.held, demand);
+  }
+
+  /** The number of runnable tasks that have no worker. */
+  public int waiting() {
+    return waiting;
+  }
+
+  /** The number of workers that count against a job. */
+  public int held() {
+    return held;
+  }
+
+  Collection<Analyst> analysts() {
+    return analysts.values();
+  }
+
+  public @Nullable JobQueue of(Job job) {
+    return jobs.get(job);
+  }
+
+  public void open(Job job) {
+    JobQueue queue = new JobQueue(job, analysts.computeIfAbsent(job.analyst(), _ -> new Analyst()));
+    queue.analyst.jobs.add(queue);
+    jobs.put(job, queue);
+    headStarts.offer(queue);
+  }
+
+  public void close(Job job) {
+    clear(job);
+    JobQueue queue = jobs.remove(job);
+    if (queue != null) {
+      headStarts.end(queue);
+      queue.analyst.jobs.remove(queue);
+      if (queue.analyst.jobs.isEmpty()) {
+        analysts.remove(job.analyst());
+      }
+    }
+  }
+
+  public void clear(Job job) {
+    JobQueue queue = jobs.get(job);
+    if (queue != null) {
+      countWaiting(queue.analyst, -queue.waiting());
+      queue.clear();
+    }
+  }
+
+  public void add(Task task, boolean retry) {
+    JobQueue queue = jobs.get(task.job());
+    if (queue != null && queue.add(task, retry, context.wallMs())) {
+      countWaiting(queue.analyst, 1);
+    }
+  }
+
+  /** Removes the next task. There must be one. */
+  public JobQueue.Waiting take() {
+    return take(headStarts.firstWaiting().orElseGet(this::neediest));
+  }
+
+  /** Removes the next task of one job. There must be one. */
+  public JobQueue.Waiting take(JobQueue queue) {
+    waitingAnalysts.remove(queue.analyst);
+    countWaiting(queue.analyst, -1);
+    return queue.take();
+  }
+
+  private JobQueue neediest() {
+    return Collections.min(waitingAnalysts, Comparator.comparingInt(each -> each.held))
+        .jobs
+        .stream()
+        .filter(each -> each.waiting() > 0)
+        .min(
+            Comparator.comparing(JobQueue::priority, Comparator.reverseOrder())
+                .thenComparingInt(each -> each.held))
+        .orElseThrow();
+  }
+
+  /** Counts the worker against a job, or against none. */
+  public void charge(ExecutorProxy proxy, @Nullable Job job) {
+    countHeld(proxy.charged, -1);
+    proxy.charged = job == null ? null : jobs.get(job);
+    countHeld(proxy.charged, 1);
+  }
+
+  private void countHeld(@Nullable JobQueue queue, int change) {
+    if (queue != null) {
+      queue.held += change;
+      queue.analyst.held += change;
+      held += change;
+    }
+  }
+
+  private void countWaiting(Analyst analyst, int change) {
+    analyst.waiting += change;
+    waiting += change;
+    if (analyst.waiting > 0) {
+      waitingAnalysts.add(analyst);
+    } else {
+      waitingAnalysts.remove(analyst);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package dev.mayfly.scheduler.core.leader.sharing;
+
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.state.Job;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Lets a job that may be small go before all others, until it has shown that it is not.
+ *
+ * <p>The slot time is lent. An analyst may owe a few head starts' worth, and pays it back by
+ * holding less than half an even share. So over time head starts take at most half of the cluster,
+ * and cutting a big job into small ones gains nothing.
+ */
+final class HeadStarts {
+  /** Every unfinished task is taken to need this much more. */
+  private static final long TASK_MS = 1000;
+
+  private static final int AT_ONCE = 3;
+  private static final double PART_OF_EVEN_SHARE = 0.5;
+
+  private final LeaderContext context;
+
+  /** Slot time. No more than a second of the whole cluster, so that none waits long for another. */
+  private final long allowanceMs;
+
+  /** In order of arrival, with the slot time that each has used. */
+  private final Map<JobQueue, Long> usedMs = new LinkedHashMap<>();
+
+  /** The slot time that each analyst has yet to pay back. It outlasts the analyst's jobs. */
+  private final Map<String, Double> owedMs = new HashMap<>();
+
+  private long tickedAtMs;
+
+  HeadStarts(LeaderContext context) {
+    this.context = context;
+    allowanceMs =
+        Math.min(context.settings.headStart().toMillis(), 1000L * context.settings.slots());
+  }
+
+  /** The oldest job that has a head start and a task waiting. */
+  Optional<JobQueue> firstWaiting() {
+    return usedMs.keySet().stream()
+        .filter(queue -> queue.waiting() > 0 && !queue.outranked())
+        .findFirst();
+  }
+
+  boolean has(JobQueue queue) {
+    return usedMs.containsKey(queue) && !queue.outranked();
+  }
+
+  void offer(JobQueue queue) {
+    String analyst = queue.job.analyst();
+    // A job that an earlier leader started may have been running for long.
+    long leases = queue.job.stages().stream().mapToLong(stage -> stage.leases().size()).sum();
+    long used = leases * Math.max(0, context.wallMs() - queue.job.submittedAtMs());
+    if (fits(queue.job, used) && owedMs.getOrDefault(analyst, 0.0) <= (AT_ONCE - 1) * allowanceMs) {
+      owedMs.merge(analyst, (double) allowanceMs, Double::sum);
+      usedMs.put(queue, used);
+    }
+  }
+
+  /** Gives back what the job has not used. */
+  void end(JobQueue queue) {
+    Long used = usedMs.remove(queue);
+    if (used != null) {
+      owedMs.merge(queue.job.analyst(), (double) (used - allowanceMs), Double::sum);
+    }
+  }
+
+  /** Counts the time since the last tick, given the analysts who have jobs. */
+  void tick(Map<String, FairQueue.Analyst> analysts) {
+    long elapsedMs = context.since(tickedAtMs);
+    tickedAtMs = context.nowMs();
+    usedMs.replaceAll((queue, used) -> used + queue.held * elapsedMs);
+    usedMs.entrySet().stream()
+        .filter(entry -> !fits(entry.getKey().job, entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList()
+        .forEach(this::end);
+    double modest =
+        PART_OF_EVEN_SHARE * context.settings.slots() / Math.max(analysts.size(), owedMs.size());
+    owedMs.replaceAll(
+        (name, owed) -> {
+          FairQueue.Analyst analyst = analysts.get(name);
+          return owed - Math.max(0, modest - (analyst == null ? 0 : analyst.held)) * elapsedMs;
+        });
+    owedMs.values().removeIf(owed -> owed <= 0);
+  }
+
+  private boolean fits(Job job, long used) {
+    long unfinished =
+        job.stages().stream().mapToLong(stage -> stage.taskCount() - stage.finishedCount()).sum();
+    return used + unfinished * TASK_MS < allowanceMs;
+  }
+}

@@ -1,0 +1,120 @@
+package dev.mayfly.scheduler.core.leader.sharing;
+
+import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.protocol.OwnCode;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.Executors;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.Stage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Takes slots back, at a checkpoint, from jobs that hold more than their share. */
+public final class Preemption {
+  /** An attempt runs at least this long, so that short tasks give up their slots by finishing. */
+  private static final long SHORTEST_TURN_MS = 500;
+
+  /** The same while a job with a head start waits. In a burst, most attempts are young. */
+  private static final long URGENT_TURN_MS = 100;
+
+  private final LeaderContext context;
+  private final FairQueue queue;
+  private final Executors executors;
+
+  public Preemption(LeaderContext context, FairQueue queue, Executors executors) {
+    this.context = context;
+    this.queue = queue;
+    this.executors = executors;
+  }
+
+  /** Sets each job's share of {@code capacity} slots, and asks for yields from those above it. */
+  public void rebalance(int capacity) {
+    if (queue.waiting() == 0 || queue.held() + queue.waiting() <= capacity) {
+      queue.analysts().forEach(each -> each.jobs.forEach(job -> job.share = Integer.MAX_VALUE));
+      return;
+    }
+    Map<JobQueue, Integer> shares = divide(Math.max(capacity, queue.held()));
+    // A slot that is not in hand may be a cold start away, or held by a zombie.
+    boolean urgent = queue.urgent();
+    Map<JobQueue, Integer> inHand = urgent ? divide(queue.held()) : shares;
+    shares.forEach(
+        (job, share) -> {
+          job.share = share;
+          // A dedicated worker that yields can only be replaced, which is a cold start too.
+          int kept = OwnCode.isIn(job.job.spec().getJar()) ? share : inHand.getOrDefault(job, 0);
+          if (job.held > kept) {
+            shrink(job, job.held - kept, urgent ? URGENT_TURN_MS : SHORTEST_TURN_MS);
+          }
+        });
+  }
+
+  /** Shares slots among analysts, and then among each one's jobs in order of priority. */
+  private Map<JobQueue, Integer> divide(int slots) {
+    List<List<JobQueue>> analysts = queue.analysts().stream().map(each -> each.jobs).toList();
+    List<Shares.Claim> totals =
+        analysts.stream()
+            .map(jobs -> jobs.stream().map(queue::claim).reduce(Shares.Claim::plus).orElseThrow())
+            .toList();
+    int[] shares = Shares.of(slots, totals);
+    Map<JobQueue, Integer> byJob = new LinkedHashMap<>();
+    for (int i = 0; i < shares.length; i++) {
+      int left = shares[i];
+      for (List<JobQueue> equals : byPriority(analysts.get(i))) {
+        int[] jobShares = Shares.of(left, equals.stream().map(queue::claim).toList());
+        for (int j = 0; j < jobShares.length; j++) {
+          byJob.put(equals.get(j), jobShares[j]);
+          left = Math.max(0, left - jobShares[j]);
+        }
+      }
+    }
+    return byJob;
+  }
+
+  private static Collection<List<JobQueue>> byPriority(List<JobQueue> jobs) {
+    return jobs.stream()
+        .collect(Collectors.groupingBy(JobQueue::priority, TreeMap::new, Collectors.toList()))
+        .descendingMap()
+        .values();
+  }
+
+  private void shrink(JobQueue job, int excess, long turnMs) {
+    List<Lease> candidates = new ArrayList<>();
+    int wanted = excess;
+    for (Stage stage : job.job.stages()) {
+      for (Lease lease : stage.leases()) {
+        ExecutorProxy holder = executors.holder(lease);
+        LiveAttempt attempt = holder.attempt;
+        if (attempt == null || attempt.released || !holder.responsive()) {
+          continue;
+        }
+        if (!attempt.settled()) {
+          wanted--;
+        } else if (context.since(attempt.startedAtMs) >= turnMs) {
+          candidates.add(lease);
+        }
+      }
+    }
+    candidates.stream()
+        .sorted(Comparator.comparingLong(Preemption::stateBytes))
+        .limit(Math.max(0, wanted))
+        .forEach(lease -> executors.holder(lease).requestYield());
+  }
+
+  /** A guide to what it costs to move a task. */
+  private static long stateBytes(Lease lease) {
+    Checkpoint head = lease.task().head();
+    return head == null
+        ? 0
+        : head.getState().getStored().getLength()
+            + head.getKeptList().stream().mapToLong(ObjectRef::getSize).sum();
+  }
+}

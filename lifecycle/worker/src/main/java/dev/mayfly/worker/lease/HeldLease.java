@@ -1,0 +1,355 @@
+package dev.mayfly.worker.lease;
+
+import dev.mayfly.proto.CheckpointId;
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.proto.LeaseRef;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One lease, from its grant until the scheduler has answered the message that ends it. */
+final class HeldLease {
+  /** A fetch fails after this many checks in a row without a byte. A freeze counts as one. */
+  private static final int STALLED_CHECKS = 20;
+
+  private static final Duration CHECK_PERIOD = Duration.ofSeconds(1);
+
+  private enum Stage {
+    /** The last attempt has not stopped yet. */
+    WAITING,
+    RESTORING,
+    STEPPING,
+    /** The last checkpoint has been asked for. */
+    RELEASING,
+    /** The message that ends the lease is in the outbox. */
+    CLOSING
+  }
+
+  private final Grant grant;
+  private final Lifetime lifetime;
+  private final CheckpointPacer pacer;
+  private final Link link;
+  private final Consumer<Action> actions;
+  private final Duration grantedAt;
+
+  /** Only the first has been sent. Holds at most a periodic checkpoint and a closing message. */
+  private final Deque<FromWorker> outbox = new ArrayDeque<>(2);
+
+  private Stage stage = Stage.WAITING;
+  private boolean owesStop;
+  private boolean retiring;
+  private CheckpointId head;
+  private int sequence;
+  private Duration restoredAt = Times.NEVER;
+  private Duration saveAt = Times.NEVER;
+  private Duration askedAt = Times.NEVER;
+  private boolean periodicUnderWay;
+  private boolean saveWanted;
+  private Heartbeat.Phase phase = Heartbeat.Phase.FETCHING;
+  private long position;
+  private long progress;
+  private Duration checkAt;
+  private int stalledChecks;
+  private @Nullable String stalledKey;
+
+  HeldLease(
+      Grant grant,
+      Lifetime lifetime,
+      Link link,
+      RandomGenerator random,
+      Consumer<Action> actions,
+      Duration now) {
+    this.grant = grant;
+    this.lifetime = lifetime;
+    this.link = link;
+    this.actions = actions;
+    pacer = new CheckpointPacer(grant, lifetime.cap(), random);
+    grantedAt = now;
+    checkAt = now.plus(CHECK_PERIOD);
+    head = grant.getHead().getId();
+    position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
+  }
+
+  LeaseRef ref() {
+    return grant.getLease();
+  }
+
+  long token() {
+    return ref().getToken();
+  }
+
+  /** Whether the worker must take no task after this one. */
+  boolean isRetiring() {
+    return retiring;
+  }
+
+  /** Whether the attempt has started, and has neither failed nor made its last checkpoint. */
+  boolean isUnderWay() {
+    return stage != Stage.WAITING && stage != Stage.CLOSING;
+  }
+
+  Duration timeLeft(Duration now) {
+    return retiring ? Duration.ZERO : Times.max(handOffAt().minus(now), Duration.ZERO);
+  }
+
+  private Duration handOffAt() {
+    return lifetime.handOffAt(stage == Stage.CLOSING ? Duration.ZERO : pacer.saveTime());
+  }
+
+  /** Starts the attempt if it is waiting and worth starting. Returns whether it did. */
+  boolean start(Duration now) {
+    if (stage != Stage.WAITING) {
+      return false;
+    }
+    // Restoring takes about as long as saving, and should be followed by as much work.
+    Duration needed = lifetime.isFresh(now) ? Duration.ZERO : pacer.saveTime().multipliedBy(2);
+    if (timeLeft(now).compareTo(needed) <= 0) {
+      retire(Failure.Cause.RETURNED, "the grant came too late in the worker's life", now);
+      return false;
+    }
+    stage = Stage.RESTORING;
+    owesStop = true;
+    actions.accept(new Action.Start(grant));
+    return true;
+  }
+
+  void progressed(Heartbeat.Phase newPhase, long newPosition, long newProgress) {
+    if (newProgress != progress) {
+      stalledChecks = 0;
+    }
+    phase = newPhase;
+    position = newPosition;
+    progress = newProgress;
+  }
+
+  void stalledOn(@Nullable String key) {
+    stalledKey = key;
+  }
+
+  Heartbeat.Builder describe() {
+    return Heartbeat.newBuilder()
+        .setToken(token())
+        .setPhase(stage.compareTo(Stage.RELEASING) >= 0 ? Heartbeat.Phase.SAVING : phase)
+        .setPosition(position)
+        .setProgress(progress)
+        .setAwaitsStorage(stalledKey != null);
+  }
+
+  void restored(Duration now) {
+    if (stage == Stage.RESTORING) {
+      stage = Stage.STEPPING;
+      restoredAt = now;
+      pacer.timedRestore(now.minus(grantedAt));
+      saveAt = pacer.restored(now, handOffAt());
+    }
+  }
+
+  void saveNow() {
+    saveWanted = true;
+  }
+
+  void giveBack(Duration now) {
+    if (stage == Stage.STEPPING) {
+      release(now);
+    } else if (stage.compareTo(Stage.STEPPING) < 0) {
+      fail(failure(Failure.Cause.RETURNED, "asked to yield before the first step"), now);
+    }
+  }
+
+  void saved(Saved saved, Duration now) {
+    if (stage == Stage.CLOSING) {
+      return;
+    }
+    Commit.Kind kind =
+        switch (saved.sequel()) {
+          case CONTINUES -> Commit.Kind.PERIODIC;
+          case STOPS -> retiring ? Commit.Kind.HANDOFF : Commit.Kind.YIELDED;
+          case FINISHES -> Commit.Kind.FINISHED;
+        };
+    if (kind != Commit.Kind.PERIODIC) {
+      stage = Stage.CLOSING;
+    } else if (stage == Stage.STEPPING) {
+      saveAt = pacer.measured(saved, askedAt, now);
+    }
+    CheckpointId id = CheckpointId.newBuilder().setToken(token()).setSequence(++sequence).build();
+    Commit.Builder commit =
+        Commit.newBuilder()
+            .setLease(ref())
+            .setKind(kind)
+            .setUsage(saved.usage())
+            .setCheckpoint(saved.checkpoint().toBuilder().setId(id).setPredecessor(head));
+    head = id;
+    position = saved.checkpoint().getPosition();
+    enqueue(FromWorker.newBuilder().setCommit(commit).build(), now);
+  }
+
+  /** Ends the attempt without a checkpoint, unless it has already ended. */
+  void fail(Failure failure, Duration now) {
+    if (stage != Stage.CLOSING) {
+      stage = Stage.CLOSING;
+      stop(Action.How.FAILED);
+      enqueue(FromWorker.newBuilder().setFailure(failure.toBuilder().setLease(ref())).build(), now);
+    }
+  }
+
+  /** Fails the attempt, and the worker takes no other. */
+  void retire(Failure.Cause cause, String message, Duration now) {
+    retire();
+    fail(failure(cause, message), now);
+  }
+
+  void retire() {
+    retiring = true;
+  }
+
+  /** Takes the answer to a checkpoint. Returns how the lease ended, if this ended it. */
+  Optional<Action.How> committed(CheckpointId id, Duration now) {
+    FromWorker sent = outbox.peek();
+    if (sent == null || !sent.hasCommit() || !sent.getCommit().getCheckpoint().getId().equals(id)) {
+      return Optional.empty();
+    }
+    outbox.remove();
+    periodicUnderWay = false;
+    resend(now);
+    return switch (sent.getCommit().getKind()) {
+      case PERIODIC, UNRECOGNIZED -> Optional.empty();
+      case FINISHED -> Optional.of(Action.How.FINISHED);
+      case HANDOFF -> Optional.of(Action.How.HANDED_OFF);
+      case YIELDED -> Optional.of(Action.How.YIELDED);
+    };
+  }
+
+  /** Sends the unanswered message, if there is one, with the time that is left now. */
+  void resend(Duration now) {
+    FromWorker first = outbox.peek();
+    if (first == null) {
+      return;
+    }
+    long left = timeLeft(now).toMillis();
+    FromWorker.Builder message = FromWorker.newBuilder();
+    if (first.hasCommit()) {
+      message.setCommit(first.getCommit().toBuilder().setTimeLeftMs(left));
+    } else {
+      message.setFailure(first.getFailure().toBuilder().setTimeLeftMs(left));
+    }
+    link.send(message.build());
+  }
+
+  void stop(Action.How how) {
+    if (owesStop) {
+      owesStop = false;
+      actions.accept(new Action.Stop(token(), how));
+    }
+  }
+
+  void tick(Duration now) {
+    if (stage == Stage.CLOSING) {
+      return;
+    }
+    if (!retiring && Times.reached(now, handOffAt())) {
+      handOff(now);
+    }
+    if (Times.reached(now, lifetime.lastWordAt())) {
+      runOutOfTime(
+          "the last step and the checkpoint after it were not done "
+              + Times.describe(now.minus(askedAt))
+              + " after the hand-off began; "
+              + circumstances(),
+          now);
+    } else if (Times.reached(now, periodicAt())) {
+      periodicUnderWay = true;
+      saveWanted = false;
+      askedAt = now;
+      actions.accept(new Action.Save(token(), false));
+    } else if (stage == Stage.RESTORING && Times.reached(now, checkAt)) {
+      checkAt = now.plus(CHECK_PERIOD);
+      if (phase == Heartbeat.Phase.FETCHING && ++stalledChecks >= STALLED_CHECKS) {
+        String problem = "fetching the task made no progress for " + STALLED_CHECKS + " s";
+        fail(failure(Failure.Cause.STORAGE, problem), now);
+      }
+    }
+  }
+
+  Duration nextTick() {
+    if (stage == Stage.CLOSING) {
+      return Times.NEVER;
+    }
+    Duration next =
+        retiring ? lifetime.lastWordAt() : Times.min(handOffAt(), lifetime.lastWordAt());
+    return Times.min(next, stage == Stage.RESTORING ? checkAt : periodicAt());
+  }
+
+  private Duration periodicAt() {
+    if (stage != Stage.STEPPING || periodicUnderWay) {
+      return Times.NEVER;
+    }
+    if (saveWanted) {
+      return Duration.ZERO;
+    }
+    // One that would still be uploading at the hand-off would only slow that down.
+    return Times.reached(saveAt.plus(pacer.saveTime()), handOffAt()) ? Times.NEVER : saveAt;
+  }
+
+  private void handOff(Duration now) {
+    retire();
+    if (stage == Stage.RELEASING) {
+      return;
+    }
+    Duration restoring = Times.min(restoredAt, now).minus(grantedAt);
+    Duration working = now.minus(Times.min(restoredAt, now));
+    if (lifetime.isFresh(grantedAt) && working.multipliedBy(10).compareTo(restoring) < 0) {
+      // No successor would do better, and a step or two for each lifetime would never end.
+      String problem =
+          "restoring took " + Times.describe(restoring) + " and left no time to work; ";
+      runOutOfTime(problem + circumstances(), now);
+    } else if (stage == Stage.STEPPING) {
+      release(now);
+    } else {
+      retire(Failure.Cause.RETURNED, "the worker's life ended before the first step", now);
+    }
+  }
+
+  /**
+   * A task has few tries to fit into a lifetime, and storage that stands still must not use them.
+   */
+  private void runOutOfTime(String problem, Duration now) {
+    if (stalledKey != null) {
+      retire(
+          Failure.Cause.STORAGE, "storage did not answer for " + stalledKey + ": " + problem, now);
+    } else {
+      retire(Failure.Cause.OUT_OF_TIME, problem, now);
+    }
+  }
+
+  private void release(Duration now) {
+    stage = Stage.RELEASING;
+    askedAt = now;
+    actions.accept(new Action.Save(token(), true));
+  }
+
+  private void enqueue(FromWorker message, Duration now) {
+    outbox.add(message);
+    if (outbox.size() == 1) {
+      resend(now);
+    }
+  }
+
+  private Failure failure(Failure.Cause cause, String message) {
+    return Failure.newBuilder().setCause(cause).setMessage(message).setPosition(position).build();
+  }
+
+  private String circumstances() {
+    return "the state last held "
+        + pacer.bytes()
+        + " bytes, and a worker lives "
+        + Times.describe(lifetime.cap());
+  }
+}
