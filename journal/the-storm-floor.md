@@ -10,6 +10,12 @@ Two floors were considered:
 2. The same worker program, invoked directly to read the same objects and do nothing else. Built,
    as the fetch probe. It is the harder floor, and it showed the largest loss below.
 
+The probe was later removed, since it was a second job for the production worker that only a
+benchmark used, and it let anyone who could invoke the function make it read any key. The floor is now
+the first kind (`Dealer`). It includes the dial, the JAR and the checksum, so it is higher, and ratios
+against it can't be compared with those below. With 40 workers on a shared machine they were 1.28
+for one payload and 0.96 for a payload each, in one run.
+
 The first floor of a run is thrown away, since a platform that has not compiled its own code yet
 would raise it (20 s against 16 s, in one run of 1,000).
 

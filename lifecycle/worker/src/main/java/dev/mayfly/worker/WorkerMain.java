@@ -2,6 +2,7 @@ package dev.mayfly.worker;
 
 import dev.mayfly.worker.lambda.Exit;
 import dev.mayfly.worker.lambda.RuntimeLoop;
+import dev.mayfly.worker.lambda.Scratch;
 import dev.mayfly.worker.session.Worker;
 import dev.mayfly.worker.training.Training;
 import java.io.IOException;
@@ -44,6 +45,7 @@ public final class WorkerMain {
     RuntimeLoop runtime = new RuntimeLoop(environment.getOrDefault(RUNTIME_API, ""));
     Worker worker;
     try {
+      Scratch.clear();
       worker = Worker.ofProcess(environment);
     } catch (IOException | IllegalArgumentException e) {
       runtime.reportInitError(String.valueOf(e.getMessage()));

@@ -2,7 +2,6 @@ package dev.mayfly.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mayfly.proto.Commit;
 import dev.mayfly.worker.lambda.Handler;
 import dev.mayfly.worker.training.LoopbackRuntimeApi.Result;
 import dev.mayfly.worker.training.LoopbackScheduler.Peer;
@@ -29,9 +28,12 @@ class LambdaPackageIT {
   @Test
   void runsTasksUnderTheRuntimeInterfaceClient() throws Exception {
     Path root = unpack();
+    Path temporary = scratch.resolve("mayfly-scratch");
+    Files.createDirectories(temporary.resolve("left/over"));
     Map<String, String> environment =
         Map.of(
             "LAMBDA_TASK_ROOT", root.toString(),
+            "_JAVA_OPTIONS", "-XX:TieredStopAtLevel=4 -Djava.io.tmpdir=" + temporary,
             "AWS_REGION", "us-east-1",
             "AWS_LAMBDA_FUNCTION_NAME", "mayfly-worker",
             "AWS_LAMBDA_FUNCTION_VERSION", "$LATEST",
@@ -46,6 +48,7 @@ class LambdaPackageIT {
         new Stand(
             scratch,
             environment,
+            "-XX:TieredStopAtLevel=1",
             "--enable-native-access=ALL-UNNAMED",
             "--add-opens=java.base/java.util=ALL-UNNAMED",
             "-Duser.dir=" + root,
@@ -65,14 +68,7 @@ class LambdaPackageIT {
         assertThat(stand.api.result().body()).contains("\"ended\":\"dismissed\"");
       }
       try (Peer peer = stand.invoke(Duration.ofMinutes(1))) {
-        peer.grant(
-            stand
-                .grants
-                .of(Tasks.printsAndWrites("hello"), 0, 1)
-                .setJar(stand.grants.stored(JobJar.bytes())));
-        Commit commit = peer.commit();
-        assertThat(stand.store.get(commit.getCheckpoint().getSegments(0).getKey()))
-            .containsExactly(7);
+        assertThat(stand.describe(peer, "TieredStopAtLevel")).matches("4 .mayfly-job-\\d+.jar.");
         peer.dismiss();
         assertThat(stand.process.waitFor(Duration.ofSeconds(30))).isTrue();
       }

@@ -1,5 +1,7 @@
 package dev.mayfly.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.worker.training.Grants;
@@ -29,9 +31,10 @@ final class Stand implements AutoCloseable {
   private final Path printed;
 
   Stand(Path scratch, Map<String, String> environment, String... javaArguments) throws IOException {
-    List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(List.of(javaArguments));
+    this(scratch, environment, java(scratch, javaArguments));
+  }
+
+  Stand(Path scratch, Map<String, String> environment, List<String> command) throws IOException {
     printed = scratch.resolve("printed");
     ProcessBuilder builder =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(printed.toFile());
@@ -41,6 +44,20 @@ final class Stand implements AutoCloseable {
     builder.environment().put("TMPDIR", scratch.toString());
     builder.environment().putAll(environment);
     process = builder.start();
+  }
+
+  private static List<String> java(Path scratch, String... arguments) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("-Djava.io.tmpdir=" + scratch);
+    command.addAll(List.of(arguments));
+    return command;
+  }
+
+  /** Has a job's own code report one of the JVM's options, and the temporary files. */
+  String describe(Peer peer, String option) throws IOException {
+    peer.grant(grants.of(Tasks.describesItsJvm(option), 0, 1).setJar(grants.stored(JobJar.bytes())));
+    return new String(store.get(peer.commit().getCheckpoint().getSegments(0).getKey()), UTF_8);
   }
 
   /** Invokes the worker, and welcomes it when it dials. */

@@ -1,6 +1,11 @@
 package dev.mayfly.worker;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.mayfly.api.task.ObjectWriter;
+import java.io.File;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,6 +34,18 @@ final class Tasks {
         _ -> {
           System.err.print("x".repeat(3 << 20));
           throw new IllegalStateException("no such customer");
+        });
+  }
+
+  /** Writes the value of one of the JVM's options, and the names of the temporary files. */
+  static Scripted describesItsJvm(String option) {
+    return Scripted.once(
+        context -> {
+          var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+          String[] files = new File(System.getProperty("java.io.tmpdir")).list();
+          ObjectWriter out = context.createSegment("txt");
+          out.write((jvm.getVMOption(option).getValue() + " " + List.of(files)).getBytes(UTF_8));
+          out.finish(1);
         });
   }
 

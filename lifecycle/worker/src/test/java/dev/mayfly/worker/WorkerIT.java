@@ -16,8 +16,10 @@ import dev.mayfly.worker.training.LoopbackRuntimeApi.Result;
 import dev.mayfly.worker.training.LoopbackScheduler;
 import dev.mayfly.worker.training.LoopbackScheduler.Peer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -171,25 +173,26 @@ class WorkerIT {
   }
 
   @Test
-  void trainsACacheThatItCanStartFrom() throws Exception {
-    Path cache = scratch.resolve("worker.aot");
-    try (Stand training =
-        new Stand(
-            scratch, Map.of(), OPTIONS, "-XX:AOTCacheOutput=" + cache, "-jar", JAR, "--train")) {
+  void theImagesEntryPointTrainsACacheAndStartsFromItWithNoOldFiles() throws Exception {
+    Path task = Files.createDirectory(scratch.resolve("task"));
+    for (String name : List.of("bootstrap", "worker.args", System.getProperty("jar") + ".jar")) {
+      Files.copy(Stand.TARGET.resolve(name), task.resolve(name));
+    }
+    Files.createSymbolicLink(task.resolve("lib"), Stand.TARGET.resolve("lib"));
+    String bootstrap = task.resolve("bootstrap").toString();
+    Map<String, String> image =
+        new HashMap<>(Map.of("JAVA_HOME", System.getProperty("java.home"), "PATH", "/usr/bin:/bin"));
+    try (Stand training = new Stand(scratch, image, List.of("sh", bootstrap, "--train"))) {
       assertThat(training.process.waitFor(Duration.ofMinutes(3))).isTrue();
       assertThat(training.process.exitValue()).as("%s", training.printed()).isZero();
     }
-    try (Stand cached =
-            new Stand(
-                scratch,
-                Map.of(),
-                OPTIONS,
-                "-XX:AOTMode=on",
-                "-XX:AOTCache=" + cache,
-                "-jar",
-                JAR);
+    Files.createDirectories(scratch.resolve("mayfly-scratch/left/over"));
+    // With this, a JVM that cannot use its cache does not start.
+    image.put("JAVA_TOOL_OPTIONS", "-XX:AOTMode=on");
+    image.put("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", "1024");
+    try (Stand cached = new Stand(scratch, image, List.of("sh", bootstrap));
         Peer peer = cached.invoke(LIFE)) {
-      assertThat(peer.hello().getTicket()).isEqualTo("ticket");
+      assertThat(cached.describe(peer, "MaxRAM")).matches("1073741824 .mayfly-job-\\d+.jar.");
     }
   }
 }

@@ -16,6 +16,7 @@ public final class Handler implements RequestStreamHandler {
   private final Worker worker;
 
   public Handler() throws IOException {
+    Scratch.clear();
     worker = Worker.ofProcess(System.getenv());
   }
 

@@ -1,11 +1,9 @@
 package dev.mayfly.worker.lambda;
 
-import dev.mayfly.protocol.FetchProbe;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.worker.lease.Action.Reason;
 import dev.mayfly.worker.session.Outcome;
 import dev.mayfly.worker.session.Worker;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Locale;
@@ -23,12 +21,7 @@ record Reply(@Nullable String errorType, String text, boolean reusable) {
   static Reply to(String payload, Duration lifetime, Worker worker) throws InterruptedException {
     Invocation invocation;
     try {
-      if (FetchProbe.isOne(payload)) {
-        return new Reply(null, Integer.toString(worker.fetch(FetchProbe.parse(payload))), true);
-      }
       invocation = Invocation.parse(payload);
-    } catch (IOException e) {
-      return new Reply("Mayfly.FetchFailed", String.valueOf(e.getMessage()), true);
     } catch (IllegalArgumentException e) {
       return new Reply("Mayfly.BadPayload", String.valueOf(e.getMessage()), true);
     }

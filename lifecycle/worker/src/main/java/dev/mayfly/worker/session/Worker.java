@@ -1,7 +1,6 @@
 package dev.mayfly.worker.session;
 
 import com.google.protobuf.ByteString;
-import dev.mayfly.protocol.FetchProbe;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.protocol.WorkerIds;
 import dev.mayfly.storage.ObjectStore;
@@ -15,7 +14,6 @@ import dev.mayfly.worker.task.Sandbox;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -43,8 +41,7 @@ public final class Worker implements AutoCloseable {
             "MAYFLY_HOST", environment.getOrDefault("AWS_LAMBDA_LOG_STREAM_NAME", ""));
     memoryMb =
         Integer.parseInt(environment.getOrDefault("AWS_LAMBDA_FUNCTION_MEMORY_SIZE", "2048"));
-    Path scratch =
-        Path.of(environment.getOrDefault("TMPDIR", System.getProperty("java.io.tmpdir")));
+    Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
     sandbox =
         new Sandbox(
             store, Worker.class.getClassLoader(), scratch, Runtime.getRuntime().maxMemory());
@@ -76,19 +73,6 @@ public final class Worker implements AutoCloseable {
     Identity identity = new Identity(invocation, ByteString.copyFrom(secret), host, memoryMb);
     Session.Equipment equipment = new Session.Equipment(route, sandbox, taskThread, console);
     return new Session(identity, began, lifetime, new Random(secrets.nextLong()), equipment).run();
-  }
-
-  /** Reads what a probe names, announced as an attempt would be, and returns the bytes read. */
-  public int fetch(FetchProbe probe) throws IOException, InterruptedException {
-    console.announce("attempt-start probe 0 0 0");
-    try (InputStream in = sandbox.store().read(probe.key(), 0, probe.length(), null)) {
-      int read = in.readNBytes(new byte[probe.length()], 0, probe.length());
-      console.announce("attempt-running 0");
-      Thread.sleep(probe.hold());
-      return read;
-    } finally {
-      console.announce("attempt-end 0 finished");
-    }
   }
 
   @Override

@@ -6,9 +6,10 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.StorageSettings;
 import java.io.IOException;
-import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Serves a store with just the S3 requests that a small task makes: PUT and ranged GET. */
 public final class LoopbackBucket implements AutoCloseable {
@@ -17,13 +18,18 @@ public final class LoopbackBucket implements AutoCloseable {
   private final LoopbackHttp http;
 
   public LoopbackBucket(ObjectStore store) throws IOException {
-    http = new LoopbackHttp(exchange -> serve(store, exchange));
+    this(store, null);
+  }
+
+  /** Serves with TLS if there is a context. */
+  public LoopbackBucket(ObjectStore store, @Nullable SSLContext tls) throws IOException {
+    http = new LoopbackHttp(exchange -> serve(store, exchange), tls);
   }
 
   /** How to reach it. It checks no signature. */
   public StorageSettings settings() {
     return new StorageSettings(
-        List.of(URI.create("http://" + http.address())),
+        List.of(http.uri()),
         BUCKET,
         new Credentials("unused", "unused", null));
   }

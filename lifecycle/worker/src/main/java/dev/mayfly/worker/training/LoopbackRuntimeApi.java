@@ -29,7 +29,7 @@ public final class LoopbackRuntimeApi implements AutoCloseable {
   private final LoopbackHttp http;
 
   public LoopbackRuntimeApi() throws IOException {
-    http = new LoopbackHttp(this::serve);
+    http = new LoopbackHttp(this::serve, null);
   }
 
   /** The value for {@code AWS_LAMBDA_RUNTIME_API}. */

@@ -19,26 +19,52 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import javax.net.ServerSocketFactory;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** The scheduler's end of control connections, played step by step by the calling thread. */
 public final class LoopbackScheduler implements AutoCloseable {
   static final Duration WAIT_LIMIT = Duration.ofSeconds(60);
 
+  private static final int BACKLOG = 4096;
+
   private final ServerSocket server;
 
   public LoopbackScheduler() throws IOException {
-    server = new ServerSocket(0, 0, InetAddress.ofLiteral("127.0.0.1"));
+    this(null);
+  }
+
+  public LoopbackScheduler(@Nullable SSLContext tls) throws IOException {
+    this(InetAddress.ofLiteral("127.0.0.1"), tls);
+  }
+
+  /** Listens on a free port of one of this machine's addresses, with TLS if there is a context. */
+  public LoopbackScheduler(InetAddress address, @Nullable SSLContext tls) throws IOException {
+    ServerSocketFactory sockets =
+        tls == null ? ServerSocketFactory.getDefault() : tls.getServerSocketFactory();
+    server = sockets.createServerSocket(0, BACKLOG, address);
     server.setSoTimeout((int) WAIT_LIMIT.toMillis());
   }
 
   /** The address to dial. */
   public String address() {
-    return "127.0.0.1:" + server.getLocalPort();
+    return server.getInetAddress().getHostAddress() + ":" + server.getLocalPort();
+  }
+
+  /** Waits for a connection, which another thread may then welcome. */
+  public Socket accept() throws IOException {
+    return server.accept();
   }
 
   /** Waits for a worker's Hello, and welcomes it. */
   public Peer welcome(Duration heartbeat) throws IOException {
-    Peer peer = new Peer(server.accept());
+    return welcome(accept(), heartbeat);
+  }
+
+  /** Reads the Hello of an accepted connection, and welcomes it. */
+  public static Peer welcome(Socket socket, Duration heartbeat) throws IOException {
+    Peer peer = new Peer(socket);
     Welcome.Builder welcome =
         Welcome.newBuilder()
             .setHeartbeatMs(heartbeat.toMillis())

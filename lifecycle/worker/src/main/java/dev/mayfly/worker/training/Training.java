@@ -26,11 +26,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a worker through what its first seconds usually hold, so that the JVM can record it. */
 public final class Training {
@@ -39,6 +42,7 @@ public final class Training {
 
   private final MemoryStore store = new MemoryStore();
   private final Grants grants = new Grants(store, "training");
+  private final Console console = new Console(OutputStream.nullOutputStream());
 
   /** Numbered across all graphs, so that none finds another's shared values. */
   private int stages;
@@ -47,19 +51,26 @@ public final class Training {
 
   /** Runs the training. It takes over the process's standard streams. */
   public static void run() throws Exception {
-    new Training().serve();
+    Training training = new Training();
+    training.console.takeOverSystemStreams();
+    TrainingJob job = new TrainingJob(training.store);
+    training.serve(
+        null, List.of(job.plan(JoinStrategy.BROADCAST), job.plan(JoinStrategy.PARTITIONED)));
+    // S3's certificates are RSA, and a cluster's own are EC.
+    for (String algorithm : List.of("RSA", "EC")) {
+      try (TrainingKeys keys = new TrainingKeys(algorithm)) {
+        training.serve(keys, List.of());
+      }
+    }
   }
 
-  private void serve() throws Exception {
-    TrainingJob job = new TrainingJob(store);
-    List<TaskGraph> graphs =
-        List.of(job.plan(JoinStrategy.BROADCAST), job.plan(JoinStrategy.PARTITIONED));
-    Console console = new Console(OutputStream.nullOutputStream());
-    console.takeOverSystemStreams();
-    try (LoopbackBucket bucket = new LoopbackBucket(store);
+  private void serve(@Nullable TrainingKeys keys, List<TaskGraph> graphs) throws Exception {
+    SSLContext tls = keys == null ? null : keys.serverContext();
+    try (LoopbackBucket bucket = new LoopbackBucket(store, tls);
         LoopbackRuntimeApi api = new LoopbackRuntimeApi();
-        LoopbackScheduler scheduler = new LoopbackScheduler()) {
-      Map<String, String> environment = bucket.settings().toEnvironment();
+        LoopbackScheduler scheduler = new LoopbackScheduler(tls)) {
+      Map<String, String> environment = new HashMap<>(bucket.settings().toEnvironment());
+      environment.putAll(keys == null ? Map.of() : keys.environment());
       S3Store client = new S3Store(StorageSettings.fromEnvironment(environment));
       try (Worker worker = new Worker(environment, client, console)) {
         Invocation invocation = new Invocation("training", List.of(scheduler.address()));

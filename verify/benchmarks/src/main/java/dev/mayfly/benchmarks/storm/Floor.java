@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * What the platform and storage need by themselves. The same worker program is invoked directly,
- * reads its payload, and neither dials, loads job code nor checks a hash.
+ * and gets the same task from a {@link Dealer} as soon as it dials.
  *
  * @param platformAheadMs what to add to this machine's clock to get the platform's. It includes one
  *     request's way there, which the floor's times leave out as well.
@@ -26,17 +26,24 @@ record Floor(Arrivals arrivals, long platformAheadMs) {
 
   /** Leaves the platform with no sandboxes. */
   static Floor measure(Testbed bed, StormJob job) throws IOException, InterruptedException {
+    try (Dealer dealer = new Dealer(bed.profile().schedulers().getFirst(), job, LIMIT)) {
+      return measure(bed, job, dealer);
+    }
+  }
+
+  private static Floor measure(Testbed bed, StormJob job, Dealer dealer)
+      throws IOException, InterruptedException {
     PlatformClient platform = bed.platform();
     coolDown(bed);
     AtomicReference<IOException> problem = new AtomicReference<>();
     long startMs = System.currentTimeMillis();
     for (int task = 0; task < job.tasks(); task++) {
-      String payload = job.probe(task, LIMIT).toJson().replace("\"", "");
+      String payload = dealer.invocation(task).toJson().replace("\"", "");
       Thread.startVirtualThread(
           () -> {
             try {
               Object answer = platform.call("POST", INVOKE, payload, Object.class);
-              problem.compareAndSet(null, new IOException("a probe ended early: " + answer));
+              problem.compareAndSet(null, new IOException("a worker ended early: " + answer));
             } catch (PlatformClient.Refused e) {
               problem.compareAndSet(null, e);
             } catch (IOException e) {
@@ -65,7 +72,7 @@ record Floor(Arrivals arrivals, long platformAheadMs) {
   }
 
   private static List<InvocationView> awaitRunning(
-      PlatformClient platform, int probes, AtomicReference<IOException> problem)
+      PlatformClient platform, int workers, AtomicReference<IOException> problem)
       throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(LIMIT);
     while (problem.get() == null && Instant.now().isBefore(deadline)) {
@@ -75,12 +82,12 @@ record Floor(Arrivals arrivals, long platformAheadMs) {
               .flatMap(host -> host.running().stream())
               .filter(InvocationView::working)
               .toList();
-      if (running.size() >= probes) {
+      if (running.size() >= workers) {
         return running;
       }
     }
     throw new IOException(
         "the floor could not be measured: "
-            + Objects.requireNonNullElse(problem.get(), "not every probe started and fetched"));
+            + Objects.requireNonNullElse(problem.get(), "not every worker started and fetched"));
   }
 }

@@ -97,7 +97,7 @@ final class Storm {
     Map<String, InvocationView> firstRuns = new HashMap<>();
     for (InvocationView run : bed.platform().invocations()) {
       var attempt = run.firstAttempt();
-      if (attempt != null && attempt.job().equals(job.id()) && attempt.runningAt() != 0) {
+      if (attempt != null && job.owns(attempt) && attempt.runningAt() != 0) {
         firstRuns.merge(
             attempt.task(),
             run,

@@ -1,12 +1,17 @@
 package dev.mayfly.benchmarks.storm;
 
+import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.benchmarks.harness.Testbed;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.submit.StageCode;
 import dev.mayfly.cluster.Installation;
-import dev.mayfly.protocol.FetchProbe;
+import dev.mayfly.platform.admin.Attempt;
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.Slice;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
@@ -18,6 +23,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.stream.IntStream;
@@ -29,10 +35,14 @@ import java.util.stream.IntStream;
 final class StormJob {
   private record Payload(SubmitRequest.Stored stored, long checksum) {}
 
+  /** The job has no such stage. */
+  private static final int FLOOR_STAGE = 1;
+
   private final MayflyClient client;
   private final JobStatus reserved;
   private final int tasks;
   private final SubmitRequest.Stored jar;
+  private final byte[] code;
   private final List<Payload> payloads;
   private long steps;
 
@@ -49,6 +59,9 @@ final class StormJob {
                 new ReserveRequest(
                     key, key, System.currentTimeMillis(), "bench-out/" + key, false));
     jar = store(Files.readAllBytes(Installation.find().jar("benchmarks")));
+    code =
+        StageCode.serialize(
+            new TaskGraph.Stage("storm", new StormTask(), List.of(), List.of(), 0), _ -> {});
     payloads =
         Parallel.map(
             IntStream.range(0, distinct ? tasks : 1).boxed().toList(),
@@ -79,18 +92,35 @@ final class StormJob {
     return payloads.get(task % payloads.size());
   }
 
-  /** An invocation that moves the same bytes as a task does. */
-  FetchProbe probe(int task, Duration hold) {
-    SubmitRequest.Stored stored = payload(task).stored();
-    return new FetchProbe(Layout.jobFolder(id()) + stored.name(), (int) stored.length(), hold);
+  /** A grant that moves the same bytes as the job's own task does. */
+  Grant.Builder floorGrant(int task, Duration taskTime) {
+    return Grant.newBuilder()
+        .setLease(
+            LeaseRef.newBuilder().setJob(id()).setStage(FLOOR_STAGE).setTask(task).setToken(1))
+        .setJar(blob(jar))
+        .setCode(Blob.newBuilder().setInline(ByteString.copyFrom(code)))
+        .setPayload(blob(payload(task).stored()))
+        .setEnd(taskTime.toSeconds() * StormTask.STEPS_A_SECOND);
+  }
+
+  private static Blob.Builder blob(SubmitRequest.Stored stored) {
+    return Blob.newBuilder()
+        .setStored(
+            Slice.newBuilder()
+                .setName(stored.name())
+                .setLength(stored.length())
+                .setSha256(ByteString.fromHex(stored.sha256()))
+                .setCrc32C(Objects.requireNonNull(stored.crc32c()).intValue()));
+  }
+
+  /** Whether an attempt is one of the job's own, and not of its floor. */
+  boolean owns(Attempt attempt) {
+    return attempt.job().equals(id()) && Integer.parseInt(attempt.stage()) != FLOOR_STAGE;
   }
 
   /** Plans tasks that each take this long once they run. */
   SubmitRequest plan(Duration taskTime) throws IOException {
     steps = taskTime.toSeconds() * StormTask.STEPS_A_SECOND;
-    byte[] code =
-        StageCode.serialize(
-            new TaskGraph.Stage("storm", new StormTask(), List.of(), List.of(), 0), _ -> {});
     List<SubmitRequest.Task> planned =
         IntStream.range(0, tasks)
             .mapToObj(

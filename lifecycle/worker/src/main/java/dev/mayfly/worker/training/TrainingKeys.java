@@ -1,0 +1,59 @@
+package dev.mayfly.worker.training;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.storage.Tls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import javax.net.ssl.SSLContext;
+
+/** A key for loopback that lasts until it is closed. Its file is its own truststore too. */
+public final class TrainingKeys implements AutoCloseable {
+  private final Path folder;
+  private final Tls tls;
+
+  /** Has the JDK's keytool make a key, with {@code RSA} or {@code EC}. */
+  public TrainingKeys(String algorithm) throws IOException, InterruptedException {
+    folder = Files.createTempDirectory("mayfly-training-");
+    tls = new Tls(file().toString(), file().toString(), UUID.randomUUID().toString());
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
+    command.addAll(List.of("-genkeypair", "-keyalg", algorithm, "-dname", "CN=training"));
+    command.addAll(
+        algorithm.equals("EC") ? List.of("-groupname", "secp256r1") : List.of("-keysize", "2048"));
+    command.addAll(List.of("-ext", "san=ip:127.0.0.1,dns:localhost", "-startdate", "-1d"));
+    command.addAll(List.of("-keystore", file().toString(), "-storepass", tls.password()));
+    ProcessBuilder keytool = new ProcessBuilder(command).redirectErrorStream(true);
+    keytool.environment().clear();
+    Process process = keytool.start();
+    String said = new String(process.getInputStream().readAllBytes(), UTF_8);
+    if (process.waitFor() != 0) {
+      throw new IOException("keytool could not make a key to train with: " + said);
+    }
+  }
+
+  private Path file() {
+    return folder.resolve("keys.p12");
+  }
+
+  public SSLContext serverContext() throws IOException {
+    return Objects.requireNonNull(tls.serverContext());
+  }
+
+  /** The variables that make a worker trust the key. */
+  public Map<String, String> environment() {
+    return Map.of(Tls.TRUSTSTORE, file().toString(), Tls.PASSWORD, tls.password());
+  }
+
+  @Override
+  public void close() throws IOException {
+    Files.delete(file());
+    Files.delete(folder);
+  }
+}
