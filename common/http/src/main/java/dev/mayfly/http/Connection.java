@@ -200,6 +200,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private void refuseAsTooLarge(Exchange exchange) {
     exchange.respond(
         Response.text(413, "A request may hold at most " + options.maxBodyBytes() + " bytes.\n"));
+    handler.refusedAsTooLarge(exchange);
   }
 
   void send(Exchange exchange, Response response) {

@@ -23,4 +23,7 @@ public interface Handler {
   default @Nullable BodySink begin(Exchange exchange) throws IOException {
     return null;
   }
+
+  /** Hears of a request that has been answered with 413, because its body is over the limit. */
+  default void refusedAsTooLarge(Exchange exchange) {}
 }

@@ -22,6 +22,7 @@ import java.net.BindException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -35,7 +36,7 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_HEAD_BYTES = 16 << 10;
   private static final int MAX_READ_BYTES = 256 << 10;
 
-  private final EventLoopGroup threads;
+  private final Runnable closer;
   private final Channel listener;
   private final Options options;
 
@@ -82,8 +83,8 @@ public final class HttpServer implements AutoCloseable {
     }
   }
 
-  private HttpServer(EventLoopGroup threads, Channel listener, Options options) {
-    this.threads = threads;
+  private HttpServer(Runnable closer, Channel listener, Options options) {
+    this.closer = closer;
     this.listener = listener;
     this.options = options;
   }
@@ -97,25 +98,51 @@ public final class HttpServer implements AutoCloseable {
     EventLoopGroup threads =
         new MultiThreadIoEventLoopGroup(
             options.threads(), new DefaultThreadFactory(options.name()), NioIoHandler.newFactory());
-    ChannelFuture bound =
-        new ServerBootstrap()
-            .group(threads)
-            .channel(NioServerSocketChannel.class)
-            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childOption(ChannelOption.TCP_NODELAY, true)
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childOption(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new AdaptiveRecvByteBufAllocator(1024, 2048, MAX_READ_BYTES))
-            .childHandler(pipeline(options, handler))
-            .bind(new InetSocketAddress(options.bind(), options.port()))
-            .awaitUninterruptibly();
+    ChannelFuture bound = bind(threads, options, handler).awaitUninterruptibly();
     if (!bound.isSuccess()) {
       stop(threads);
       throw bindFailure(options, bound.cause());
     }
-    return new HttpServer(threads, bound.channel(), options);
+    return new HttpServer(() -> stop(threads), bound.channel(), options);
+  }
+
+  /**
+   * Starts listening on the caller's threads, without waiting. Closing such a server closes only
+   * its port, and any thread may do it.
+   */
+  public static CompletableFuture<HttpServer> startOn(
+      EventLoopGroup threads, Options options, Handler handler) {
+    CompletableFuture<HttpServer> started = new CompletableFuture<>();
+    ChannelFuture bound = bind(threads, options, handler);
+    Runnable closer =
+        () -> {
+          var _ = bound.channel().close();
+        };
+    var _ =
+        bound.addListener(
+            _ -> {
+              if (bound.isSuccess()) {
+                started.complete(new HttpServer(closer, bound.channel(), options));
+              } else {
+                started.completeExceptionally(bindFailure(options, bound.cause()));
+              }
+            });
+    return started;
+  }
+
+  private static ChannelFuture bind(EventLoopGroup threads, Options options, Handler handler) {
+    return new ServerBootstrap()
+        .group(threads)
+        .channel(NioServerSocketChannel.class)
+        .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .childOption(ChannelOption.TCP_NODELAY, true)
+        .childOption(ChannelOption.SO_KEEPALIVE, true)
+        .childOption(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new AdaptiveRecvByteBufAllocator(1024, 2048, MAX_READ_BYTES))
+        .childHandler(pipeline(options, handler))
+        .bind(new InetSocketAddress(options.bind(), options.port()));
   }
 
   public int port() {
@@ -131,7 +158,7 @@ public final class HttpServer implements AutoCloseable {
   /** Closes the port and every connection. Not for a network thread to call. */
   @Override
   public void close() {
-    stop(threads);
+    closer.run();
   }
 
   private static void stop(EventLoopGroup threads) {

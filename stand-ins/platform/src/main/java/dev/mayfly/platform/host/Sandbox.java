@@ -1,14 +1,12 @@
 package dev.mayfly.platform.host;
 
+import dev.mayfly.http.Exchange;
 import dev.mayfly.platform.admin.Ending;
 import dev.mayfly.platform.link.Loop;
 import dev.mayfly.platform.link.SandboxSpec;
 import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.link.ToPlatform;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,7 +50,7 @@ final class Sandbox {
   private @Nullable Invocation invocation;
 
   /** The worker's unanswered {@code invocation/next}. It is frozen for as long as this is set. */
-  private @Nullable Channel waiting;
+  private @Nullable Exchange waiting;
 
   /** Set when the host decides to end the process, to what its invocation's caller will be told. */
   private @Nullable Doom doom;
@@ -113,20 +111,18 @@ final class Sandbox {
 
   private void listen(Invocation first, Runnable leave) {
     leaveGate = leave;
-    ChannelFuture bound = RuntimeApi.listen(loop, this);
-    closers.add(
-        () -> {
-          var _ = bound.channel().close();
-        });
     var _ =
-        bound.addListener(
-            _ -> {
-              if (bound.isSuccess()) {
-                launch(first, ((InetSocketAddress) bound.channel().localAddress()).getPort());
-              } else {
-                loop.execute(() -> exited(bound.cause().toString()));
-              }
-            });
+        RuntimeApi.listen(loop, this)
+            .whenCompleteAsync(
+                (server, failure) -> {
+                  if (failure == null) {
+                    closers.add(server::close);
+                    launch(first, server.port());
+                  } else {
+                    exited(String.valueOf(failure.getMessage()));
+                  }
+                },
+                loop);
   }
 
   private void launch(Invocation first, int runtimePort) {
@@ -200,12 +196,12 @@ final class Sandbox {
   }
 
   /** A worker that asks again without having answered gets the same invocation. */
-  void askedForNext(Channel connection) {
+  void askedForNext(Exchange request) {
     leaveGate.run();
     if (waiting == null && process != null) {
       process.hold();
     }
-    waiting = connection;
+    waiting = request;
     if (invocation == null) {
       deadline.cancel();
     }
