@@ -20,6 +20,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-server</artifactId>
       <version>${ratis.version}</version>

@@ -155,7 +155,8 @@ class CommandLineIT {
     mayfly.ok("start", "platform");
     assertThat(sick.status()).isOne();
     assertThat(sick.out()).contains("mayfly start platform", "no worker dialled back");
-    assertThat(mayfly.ok("doctor")).contains("published a result");
+    assertThat(mayfly.ok("doctor"))
+        .contains("published a result", "deleted objects are not kept", "cache is in use");
   }
 
   @Test

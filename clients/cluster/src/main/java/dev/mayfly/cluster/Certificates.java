@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 
 /** One self-signed certificate that every server of a cluster presents. */
 final class Certificates {
@@ -40,14 +40,8 @@ final class Certificates {
       KeyStore trust = KeyStore.getInstance("PKCS12");
       trust.load(null, null);
       trust.setCertificateEntry(ALIAS, keys.getCertificate(ALIAS));
-      // A truststore replaces the JDK's authorities, which an external store is signed by.
-      var authorities = (X509TrustManager) Tls.NONE.trustManagers().getTrustManagers()[0];
-      int count = 0;
-      for (X509Certificate authority : authorities.getAcceptedIssuers()) {
-        trust.setCertificateEntry("authority-" + count++, authority);
-      }
       write(keys, folder.resolve(KEYSTORE), password);
-      write(trust, folder.resolve(TRUSTSTORE), password);
+      write(trust, folder.resolve(TRUSTSTORE), null);
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot store the cluster's certificate: " + e.getMessage(), e);
     }
@@ -75,7 +69,7 @@ final class Certificates {
       trust.setCertificateEntry("member-" + trust.size(), keys.getCertificate(ALIAS));
       Path file = folder.resolve(FOLDER).resolve("member-" + name + ".p12");
       write(keys, file, password);
-      write(trust, folder.resolve(TRUSTSTORE), password);
+      write(trust, folder.resolve(TRUSTSTORE), null);
       return Optional.of(file);
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot make a certificate for " + host + ": " + e.getMessage(), e);
@@ -124,10 +118,11 @@ final class Certificates {
     }
   }
 
-  private static void write(KeyStore store, Path file, String password)
+  /** A truststore holds no secret, and checking a password would slow every cold worker. */
+  private static void write(KeyStore store, Path file, @Nullable String password)
       throws IOException, GeneralSecurityException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    store.store(bytes, password.toCharArray());
+    store.store(bytes, password == null ? null : password.toCharArray());
     PrivateFiles.write(file, bytes.toByteArray());
   }
 

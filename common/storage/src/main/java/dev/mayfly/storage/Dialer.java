@@ -26,7 +26,7 @@ final class Dialer {
   /** Fails if the endpoint needs a truststore that can't be read, which no retry would cure. */
   synchronized void prepare(Endpoint endpoint) throws IOException {
     if (tls == null && endpoint.isSecure()) {
-      tls = settings.tls().clientContext();
+      tls = settings.tls().serviceContext();
     }
   }
 

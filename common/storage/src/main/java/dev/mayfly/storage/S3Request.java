@@ -19,6 +19,7 @@ final class S3Request {
   String query = "";
   byte[] body = new byte[0];
   int bodyLength;
+  boolean isSetting;
   String payloadHash = SigV4.UNSIGNED_PAYLOAD;
 
   /** The time that the store may need, beyond the stall deadline, before it starts to answer. */
@@ -36,6 +37,13 @@ final class S3Request {
 
   boolean isDelete() {
     return method.equals("DELETE") || query.equals("delete=");
+  }
+
+  /** Reads one of the bucket's settings, such as {@code lifecycle}. */
+  static S3Request setting(String name) {
+    S3Request request = new S3Request("GET", "").parameter(name, "");
+    request.isSetting = true;
+    return request;
   }
 
   S3Request parameter(String name, String value) {

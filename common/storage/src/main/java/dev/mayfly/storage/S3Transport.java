@@ -136,7 +136,7 @@ final class S3Transport {
             elsewhere ? what + ", whose bucket is in " + region + "," : what, reply.status, text);
       }
       // S3 may cut the XML of a 200 short, and half a listing would pass for a whole one.
-      boolean listing = request.method.equals("GET") && request.key.isEmpty();
+      boolean listing = request.method.equals("GET") && request.key.isEmpty() && !request.isSetting;
       if ((completion || listing) && !text.strip().endsWith("Result>")) {
         throw new IOException("the reply is not a whole result from an S3 server");
       }

@@ -6,12 +6,15 @@ import java.io.InputStream;
 import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.X509Certificate;
 import java.util.Map;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,14 +39,25 @@ public record Tls(@Nullable String keystore, @Nullable String truststore, String
   /** The context to serve with, or null if there is no keystore. */
   public @Nullable SSLContext serverContext() throws IOException {
     KeyManagerFactory keys = keyManagers();
-    return keys == null ? null : context(keys);
+    return keys == null ? null : context(keys, trustManagers());
   }
 
-  /**
-   * The context to dial with. The caller must turn on host name checks, as {@link #secure} does.
-   */
+  /** The context to dial the cluster with. It checks no host name, as {@link #secure} does. */
   public SSLContext clientContext() throws IOException {
-    return context(null);
+    return context(null, trustManagers());
+  }
+
+  /** The context to dial storage with. */
+  SSLContext serviceContext() throws IOException {
+    return context(null, serviceTrust());
+  }
+
+  /** An engine that dials a host, and verifies its name. */
+  public SSLEngine clientEngine(String host, int port) throws IOException {
+    SSLEngine engine = clientContext().createSSLEngine(host, port);
+    engine.setUseClientMode(true);
+    engine.setSSLParameters(checkingHost(engine.getSSLParameters()));
+    return engine;
   }
 
   /** The server's key, or null if there is no keystore. */
@@ -62,9 +76,35 @@ public record Tls(@Nullable String keystore, @Nullable String truststore, String
 
   /** Trusts the truststore's certificates, or the JDK's authorities if there is none. */
   public TrustManagerFactory trustManagers() throws IOException {
+    return trusting(truststore == null ? null : load(TRUSTSTORE, truststore));
+  }
+
+  /**
+   * Trusts the JDK's authorities as well as the truststore's. Storage and the platform may be the
+   * cluster's own, or AWS's.
+   */
+  public TrustManagerFactory serviceTrust() throws IOException {
+    TrustManagerFactory authorities = trusting(null);
+    if (truststore == null) {
+      return authorities;
+    }
+    KeyStore both = load(TRUSTSTORE, truststore);
+    X509Certificate[] roots =
+        ((X509TrustManager) authorities.getTrustManagers()[0]).getAcceptedIssuers();
+    try {
+      for (int i = 0; i < roots.length; i++) {
+        both.setCertificateEntry("jdk-authority-" + i, roots[i]);
+      }
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot add the JDK's authorities: " + e.getMessage(), e);
+    }
+    return trusting(both);
+  }
+
+  private static TrustManagerFactory trusting(@Nullable KeyStore certificates) throws IOException {
     try {
       var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(truststore == null ? null : load(TRUSTSTORE, truststore));
+      factory.init(certificates);
       return factory;
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot load trusted certificates: " + e.getMessage(), e);
@@ -75,18 +115,21 @@ public record Tls(@Nullable String keystore, @Nullable String truststore, String
   public static SSLSocket secure(SSLContext context, Socket socket, String host, int port)
       throws IOException {
     var secured = (SSLSocket) context.getSocketFactory().createSocket(socket, host, port, true);
-    SSLParameters parameters = secured.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    secured.setSSLParameters(parameters);
+    secured.setSSLParameters(checkingHost(secured.getSSLParameters()));
     secured.startHandshake();
     return secured;
   }
 
-  private SSLContext context(@Nullable KeyManagerFactory keys) throws IOException {
+  private static SSLParameters checkingHost(SSLParameters parameters) {
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    return parameters;
+  }
+
+  private static SSLContext context(@Nullable KeyManagerFactory keys, TrustManagerFactory trust) throws IOException {
     try {
       SSLContext context = SSLContext.getInstance("TLS");
       context.init(
-          keys == null ? null : keys.getKeyManagers(), trustManagers().getTrustManagers(), null);
+          keys == null ? null : keys.getKeyManagers(), trust.getTrustManagers(), null);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot set up TLS: " + e.getMessage(), e);

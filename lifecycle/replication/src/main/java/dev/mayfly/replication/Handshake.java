@@ -1,5 +1,6 @@
 package dev.mayfly.replication;
 
+import dev.mayfly.storage.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -12,8 +13,6 @@ import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +43,7 @@ final class Handshake {
 
   Wire dial(Socket socket, Member target) throws IOException {
     socket.connect(new InetSocketAddress(target.host(), target.port()));
-    Wire wire = new Wire(tls == null ? socket : asClient(tls, socket, target));
+    Wire wire = new Wire(tls == null ? socket : Tls.secure(tls, socket, target.host(), target.port()));
     byte[] myNonce = nonce();
     byte[] me = AddressBook.format(self).getBytes(StandardCharsets.UTF_8);
     wire.send(VERSION, myNonce);
@@ -101,15 +100,6 @@ final class Handshake {
     byte[] nonce = new byte[NONCE_BYTES];
     random.nextBytes(nonce);
     return nonce;
-  }
-
-  private static Socket asClient(SSLContext tls, Socket socket, Member target) throws IOException {
-    SSLSocket secured =
-        (SSLSocket) tls.getSocketFactory().createSocket(socket, target.host(), target.port(), true);
-    SSLParameters parameters = secured.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    secured.setSSLParameters(parameters);
-    return secured;
   }
 
   private static SSLContext context(LogTls stores) throws IOException {

@@ -9,8 +9,12 @@ import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.cluster.NodeStatus;
 import dev.mayfly.http.Durations;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.MemberStatus;
+import dev.mayfly.storage.Patience;
+import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.Versioning;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -56,9 +60,15 @@ public final class DoctorCommand extends ReportingCommand {
         check("api " + url.getAuthority(), () -> member(client.api().member(url)));
       }
       boolean storage = check("storage", () -> storage(client));
+      if (storage) {
+        check("bucket versions", () -> versions(profile));
+      }
       boolean leader = check("leader", () -> fleet(client.api().cluster()));
       if (storage && leader && check("log and bucket", () -> agreement(client))) {
-        check("probe job", () -> new Probe(client).run(limit));
+        Probe probe = new Probe(client);
+        if (check("probe job", () -> probe.run(limit))) {
+          check("worker JVM", probe::jvm);
+        }
       }
     }
     report(checks, List.of());
@@ -112,6 +122,20 @@ public final class DoctorCommand extends ReportingCommand {
   private static String agreement(MayflyClient client) throws IOException {
     client.api().requireCurrent();
     return "neither has lost any history";
+  }
+
+  private static String versions(Profile profile) throws IOException {
+    StorageSettings bucket = StorageSettings.fromEnvironment(profile.environment());
+    return switch (Versioning.of(bucket, Patience.DEFAULT, Layout.ROOT)) {
+      case OFF -> "deleted objects are not kept";
+      case EXPIRING -> "a lifecycle rule removes the old versions of deleted objects";
+      case UNKNOWN -> "not checked: it needs s3:GetBucketVersioning and s3:GetLifecycleConfiguration";
+      case KEEPING ->
+          throw new IOException(
+              "the bucket is versioned, so every checkpoint and intermediate that is swept stays,"
+                  + " and is billed; add a lifecycle rule with NoncurrentVersionExpiration for "
+                  + Layout.ROOT);
+    };
   }
 
   private static String fleet(ClusterStatus cluster) {

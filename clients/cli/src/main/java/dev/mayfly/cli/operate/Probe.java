@@ -1,5 +1,7 @@
 package dev.mayfly.cli.operate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.JobText;
 import dev.mayfly.client.MayflyClient;
@@ -17,11 +19,20 @@ import java.util.List;
 import java.util.UUID;
 
 /** Runs a one-task job, and works out where it got stuck if it does not finish. */
-record Probe(MayflyClient client) {
+final class Probe {
   private static final Duration POLL = Duration.ofSeconds(1);
 
   /** A problem that is still reported after this long is not left over from before the probe. */
   private static final Duration SETTLE = Duration.ofSeconds(8);
+
+  private final MayflyClient client;
+
+  /** What the task said of its JVM. */
+  private List<String> findings = List.of();
+
+  Probe(MayflyClient client) {
+    this.client = client;
+  }
 
   /** A name in storage that nothing else uses. */
   static String newPath() {
@@ -51,9 +62,24 @@ record Probe(MayflyClient client) {
       throw new IOException(failure == null ? JobText.heading(job) : failure.message());
     }
     Manifest manifest = Downloads.newest(client.store(), job.output());
+    byte[] written = client.store().get(manifest.files().getFirst().key());
+    findings = new String(written, UTF_8).lines().toList();
     client.store().delete(List.of(manifest.key().toString()));
     client.store().delete(manifest.files().stream().map(Manifest.DataFile::key).toList());
     return "a worker was invoked, dialled back and published a result in " + JobText.time(job);
+  }
+
+  /** Describes the JVM of the worker that {@link #run} reached, or throws what is wrong with it. */
+  String jvm() throws IOException {
+    if (!findings.contains(ProbeTask.OPTIMISING)) {
+      throw new IOException(
+          "the optimising compiler is off, which makes scans several times slower; add"
+              + " -XX:TieredStopAtLevel=4 to the function's _JAVA_OPTIONS, since the runtime's own"
+              + " flags beat JAVA_TOOL_OPTIONS");
+    }
+    return findings.contains(ProbeTask.CACHED)
+        ? "the optimising compiler is on, and the start-up cache is in use"
+        : "the optimising compiler is on; with no start-up cache, workers start slowly";
   }
 
   static String diagnose(JobStatus job, ClusterStatus before, ClusterStatus now) {

@@ -152,7 +152,7 @@ final class Scheduler implements AutoCloseable {
         options.functions,
         options.invocationType == SchedulerOptions.InvocationType.EVENT,
         platformKeys,
-        tls.trustManagers());
+        tls.serviceTrust());
   }
 
   private LogSettings logSettings() throws IOException {

@@ -22,8 +22,6 @@ import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
-import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,12 +105,7 @@ public final class Uplink {
   }
 
   private SslHandler tlsHandler(int port) throws IOException {
-    SSLEngine engine = tls.clientContext().createSSLEngine(platform.getHost(), port);
-    engine.setUseClientMode(true);
-    SSLParameters parameters = engine.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    engine.setSSLParameters(parameters);
-    return new SslHandler(engine);
+    return new SslHandler(tls.clientEngine(platform.getHost(), port));
   }
 
   private void join(Channel channel, LinkTicket ticket, CountDownLatch closed) {

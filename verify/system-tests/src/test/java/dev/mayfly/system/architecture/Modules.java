@@ -15,7 +15,7 @@ final class Modules {
           module("api"),
           module("protocol"),
           module("storage"),
-          module("replication"),
+          module("replication", "storage"),
           module("scheduler-api"),
           module("http", "storage"),
           module("storage-server", "storage", "http"),
