@@ -125,11 +125,11 @@ public record Tls(@Nullable String keystore, @Nullable String truststore, String
     return parameters;
   }
 
-  private static SSLContext context(@Nullable KeyManagerFactory keys, TrustManagerFactory trust) throws IOException {
+  private static SSLContext context(@Nullable KeyManagerFactory keys, TrustManagerFactory trust)
+      throws IOException {
     try {
       SSLContext context = SSLContext.getInstance("TLS");
-      context.init(
-          keys == null ? null : keys.getKeyManagers(), trust.getTrustManagers(), null);
+      context.init(keys == null ? null : keys.getKeyManagers(), trust.getTrustManagers(), null);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot set up TLS: " + e.getMessage(), e);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
@@ -22,13 +23,16 @@ class VersioningTest {
   }
 
   private static Versioning ask(Answer versioning, Answer lifecycle) throws IOException {
-    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext(
         "/",
         exchange -> {
           try (exchange) {
             Answer answer =
-                exchange.getRequestURI().getQuery().startsWith("versioning") ? versioning : lifecycle;
+                exchange.getRequestURI().getQuery().startsWith("versioning")
+                    ? versioning
+                    : lifecycle;
             exchange.sendResponseHeaders(answer.status(), answer.body().length());
             exchange.getResponseBody().write(answer.body().getBytes(UTF_8));
           }
@@ -36,7 +40,8 @@ class VersioningTest {
     server.start();
     try {
       URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-      var settings = new StorageSettings(List.of(endpoint), "bucket", new Credentials("a", "b", null));
+      var settings =
+          new StorageSettings(List.of(endpoint), "bucket", new Credentials("a", "b", null));
       return Versioning.of(settings, Patience.DEFAULT, "_mayfly/");
     } finally {
       server.stop(0);
@@ -66,7 +71,8 @@ class VersioningTest {
   void missingAndForbiddenSettingsAreToldApart() throws IOException {
     Answer noRules = Answer.error(404, "NoSuchLifecycleConfiguration");
     assertThat(ask(new Answer(200, ENABLED), noRules)).isEqualTo(Versioning.KEEPING);
-    assertThat(ask(new Answer(200, "<VersioningConfiguration/>"), noRules)).isEqualTo(Versioning.OFF);
+    assertThat(ask(new Answer(200, "<VersioningConfiguration/>"), noRules))
+        .isEqualTo(Versioning.OFF);
     assertThat(ask(Answer.error(501, "NotImplemented"), noRules)).isEqualTo(Versioning.OFF);
     assertThat(ask(Answer.error(403, "AccessDenied"), noRules)).isEqualTo(Versioning.UNKNOWN);
   }

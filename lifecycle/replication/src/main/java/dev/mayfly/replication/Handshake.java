@@ -43,7 +43,8 @@ final class Handshake {
 
   Wire dial(Socket socket, Member target) throws IOException {
     socket.connect(new InetSocketAddress(target.host(), target.port()));
-    Wire wire = new Wire(tls == null ? socket : Tls.secure(tls, socket, target.host(), target.port()));
+    Wire wire =
+        new Wire(tls == null ? socket : Tls.secure(tls, socket, target.host(), target.port()));
     byte[] myNonce = nonce();
     byte[] me = AddressBook.format(self).getBytes(StandardCharsets.UTF_8);
     wire.send(VERSION, myNonce);

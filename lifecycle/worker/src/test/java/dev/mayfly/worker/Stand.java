@@ -56,7 +56,8 @@ final class Stand implements AutoCloseable {
 
   /** Has a job's own code report one of the JVM's options, and the temporary files. */
   String describe(Peer peer, String option) throws IOException {
-    peer.grant(grants.of(Tasks.describesItsJvm(option), 0, 1).setJar(grants.stored(JobJar.bytes())));
+    peer.grant(
+        grants.of(Tasks.describesItsJvm(option), 0, 1).setJar(grants.stored(JobJar.bytes())));
     return new String(store.get(peer.commit().getCheckpoint().getSegments(0).getKey()), UTF_8);
   }
 

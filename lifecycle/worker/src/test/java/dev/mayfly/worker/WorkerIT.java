@@ -181,7 +181,8 @@ class WorkerIT {
     Files.createSymbolicLink(task.resolve("lib"), Stand.TARGET.resolve("lib"));
     String bootstrap = task.resolve("bootstrap").toString();
     Map<String, String> image =
-        new HashMap<>(Map.of("JAVA_HOME", System.getProperty("java.home"), "PATH", "/usr/bin:/bin"));
+        new HashMap<>(
+            Map.of("JAVA_HOME", System.getProperty("java.home"), "PATH", "/usr/bin:/bin"));
     try (Stand training = new Stand(scratch, image, List.of("sh", bootstrap, "--train"))) {
       assertThat(training.process.waitFor(Duration.ofMinutes(3))).isTrue();
       assertThat(training.process.exitValue()).as("%s", training.printed()).isZero();

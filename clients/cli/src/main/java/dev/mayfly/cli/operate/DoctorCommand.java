@@ -129,7 +129,8 @@ public final class DoctorCommand extends ReportingCommand {
     return switch (Versioning.of(bucket, Patience.DEFAULT, Layout.ROOT)) {
       case OFF -> "deleted objects are not kept";
       case EXPIRING -> "a lifecycle rule removes the old versions of deleted objects";
-      case UNKNOWN -> "not checked: it needs s3:GetBucketVersioning and s3:GetLifecycleConfiguration";
+      case UNKNOWN ->
+          "not checked: it needs s3:GetBucketVersioning and s3:GetLifecycleConfiguration";
       case KEEPING ->
           throw new IOException(
               "the bucket is versioned, so every checkpoint and intermediate that is swept stays,"

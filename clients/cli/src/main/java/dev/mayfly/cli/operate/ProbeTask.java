@@ -58,7 +58,8 @@ public final class ProbeTask implements ResumableTask, TaskJob {
     var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     String mode = System.getProperty("java.vm.info");
     boolean optimising =
-        !mode.contains("interpreted") && jvm.getVMOption("TieredStopAtLevel").getValue().equals("4");
+        !mode.contains("interpreted")
+            && jvm.getVMOption("TieredStopAtLevel").getValue().equals("4");
     // A JVM that rejects its cache shares no classes at all.
     boolean cached = mode.contains("sharing") && !jvm.getVMOption("AOTCache").getValue().isEmpty();
     return (optimising ? OPTIMISING : "quick") + "\n" + (cached ? CACHED : "uncached") + "\n";

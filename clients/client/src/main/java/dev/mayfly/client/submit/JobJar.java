@@ -108,9 +108,10 @@ final class JobJar implements AutoCloseable {
 
   private boolean isOnWorkers(Class<?> type) {
     ClassLoader from = type.getClassLoader();
+    String within = type.getPackageName() + ".";
     return from == null
         || from.equals(ClassLoader.getPlatformClassLoader())
-        || (!from.equals(loader) && WORKER_PACKAGES.stream().anyMatch(type.getName()::startsWith));
+        || (!from.equals(loader) && WORKER_PACKAGES.stream().anyMatch(within::startsWith));
   }
 
   @Override

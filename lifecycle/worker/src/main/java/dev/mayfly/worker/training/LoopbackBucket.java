@@ -29,9 +29,7 @@ public final class LoopbackBucket implements AutoCloseable {
   /** How to reach it. It checks no signature. */
   public StorageSettings settings() {
     return new StorageSettings(
-        List.of(http.uri()),
-        BUCKET,
-        new Credentials("unused", "unused", null));
+        List.of(http.uri()), BUCKET, new Credentials("unused", "unused", null));
   }
 
   private static void serve(ObjectStore store, HttpExchange exchange) throws IOException {

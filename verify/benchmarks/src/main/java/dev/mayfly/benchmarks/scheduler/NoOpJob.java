@@ -11,11 +11,11 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** A job of tasks that do nothing. */
-final class NoOpJob {
+public final class NoOpJob {
   private NoOpJob() {}
 
   /** A job whose task with index i covers position i. */
-  static Submission of(int tasks) throws IOException {
+  public static Submission of(int tasks) throws IOException {
     List<TaskGraph.Task> planned =
         IntStream.range(0, tasks).mapToObj(task -> new TaskGraph.Task(task, task + 1L)).toList();
     var stage = new TaskGraph.Stage("no-op", new NoOpTask(), List.of(), planned, 0);
@@ -27,7 +27,7 @@ final class NoOpJob {
   }
 
   /** Fails unless the job published, with every task finished. */
-  static JobStatus requireDone(JobStatus status, int tasks) throws IOException {
+  public static JobStatus requireDone(JobStatus status, int tasks) throws IOException {
     if (status.state() != JobState.SUCCEEDED || status.stages().getFirst().finished() != tasks) {
       throw new IOException("a job of " + tasks + " tasks did not finish them all: " + status);
     }

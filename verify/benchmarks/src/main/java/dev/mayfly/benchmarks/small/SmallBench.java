@@ -11,6 +11,7 @@ import dev.mayfly.api.plan.Output;
 import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Testbed;
+import dev.mayfly.benchmarks.scheduler.NoOpJob;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.operators.planner.Planner;
@@ -56,6 +57,13 @@ public final class SmallBench implements Callable<Integer> {
           "seconds from submit to manifest on a warm sandbox, worst",
           0.3,
           Report.percentile(seconds, 1));
+      seconds.clear();
+      for (int i = 0; i < JOBS; i++) {
+        bed.awaitIdle();
+        seconds.add(ownCodeJob(bed));
+      }
+      report.figure("seconds for a job with its own code, median", Report.percentile(seconds, 0.5));
+      report.atMost("seconds for a job with its own code, worst", 1, Report.percentile(seconds, 1));
     }
     try (CommandTimes commands = new CommandTimes(options.seed())) {
       commands
@@ -64,6 +72,13 @@ public final class SmallBench implements Callable<Integer> {
     }
     report.print();
     return 0;
+  }
+
+  /** Each ends its worker's process, so the next waits for a cold start. */
+  private static double ownCodeJob(Testbed bed) throws IOException {
+    long start = System.nanoTime();
+    NoOpJob.requireDone(bed.client().await(bed.client().submit(NoOpJob.of(1)).id()), 1);
+    return (double) (System.nanoTime() - start) / 1e9;
   }
 
   /** Planning and the reservation are in the time too. */

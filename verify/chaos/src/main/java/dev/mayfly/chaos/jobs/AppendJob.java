@@ -50,7 +50,7 @@ public final class AppendJob {
     private final String[] entries;
 
     Rewrite(List<String> entries) {
-      super("csv");
+      super("csv", entries.getLast());
       this.entries = entries.toArray(String[]::new);
     }
 

@@ -32,7 +32,7 @@ public final class ChainJob {
     private transient int padding;
 
     Chain(Work work) {
-      super("csv");
+      super("csv", Long.toString(work.seed()));
       this.work = work;
     }
 

@@ -15,14 +15,24 @@ abstract class PacedTask implements ResumableTask {
   private static final long serialVersionUID = 1;
   private static final int IDS_PER_STEP = 20;
 
+  private static final String MARK = "chaos.job";
+
   private final String extension;
+  private final String job;
   private transient @Nullable TaskContext context;
   private transient @Nullable ObjectWriter segment;
   private transient long lines;
   private transient long position;
 
-  PacedTask(String extension) {
+  /** Creates the code of a job that {@code job} tells from every other. */
+  PacedTask(String extension, String job) {
     this.extension = extension;
+    this.job = job;
+  }
+
+  /** Leaves the job's mark on the process, and returns whether another job has left one. */
+  private boolean sharesProcess() {
+    return !job.equals(System.getProperties().computeIfAbsent(MARK, _ -> job));
   }
 
   /** Applies one id, and returns its line of output. */
@@ -41,7 +51,9 @@ abstract class PacedTask implements ResumableTask {
       if (segment == null) {
         segment = task.createSegment(extension);
       }
-      segment.write((apply(position++) + "\n").getBytes(UTF_8));
+      // As with a changed time zone, the rows are then wrong and nothing is thrown.
+      segment.write((apply(sharesProcess() ? 0 : position) + "\n").getBytes(UTF_8));
+      position++;
     }
     Thread.sleep(IDS_PER_STEP);
     if (position == task.end()) {

@@ -52,7 +52,7 @@ public final class ShuffleJob {
     private final Work work;
 
     Route(Work work) {
-      super(INTERMEDIATE);
+      super(INTERMEDIATE, Long.toString(work.seed()));
       this.work = work;
     }
 

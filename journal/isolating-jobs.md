@@ -1,0 +1,52 @@
+# Keeping one job's code from the next
+
+## The problem
+
+Each job had a class loader of its own, but not a process. One job's `TimeZone.setDefault` changed
+another's published rows, with no error. Static fields, threads, temporary files, JDBC drivers and
+native libraries stayed too. Resetting them one by one can never be complete, so the boundary has to
+be the process. The question was which process ends.
+
+## The options
+
+`isolation.IsolationComparison` times a one-task job with a JAR, from its invocation to its commit.
+Each figure is the median of 11 jobs on a shared 32-core machine, with the start-up cache.
+
+| | Plain, ms | TLS, ms | Resident, MiB (plain) |
+|---|---|---|---|
+| **The worker exits, and the platform starts another** | 118 | 368 | 64 |
+| A parent that stays starts a child for each job | 124 | 370 | 122 |
+| The parent keeps a spare child ready | 33 | 234 | 122 |
+
+A child gains nothing unless it is started ahead, and then 0.1 s. It costs a second JVM in every
+sandbox, a relay for invocations, and a second kind of death to report. The spare would also have to
+start between invocations, when Lambda freezes the sandbox or bills for it. So the worker exits.
+`bench small` then took 0.21 s at the median and 0.28 s at worst from submit to manifest, against a
+limit of one second. The table leaves out what Lambda itself needs to start a runtime again, which
+was not measured, and which is the best argument left for a child.
+
+## What the scheduler had to learn
+
+- **A slot no longer moves for free.** The fair queue gives each free worker to the neediest job. Two
+  equal jobs with short tasks would end each other's workers all the time. A dedicated worker
+  therefore stays with its job up to the job's share, and is dismissed only when another job is short
+  of slots.
+- **Preemption for a head start counted only the slots in hand.** A dedicated worker that yields is
+  not in hand: it leaves. Each tick would then have taken one more while the small job's worker was
+  starting. Jobs with their own code are now measured against the whole capacity.
+- **An interrupt can spoil the same job.** One that lands in a static initializer leaves the class
+  unusable, so a worker that interrupts a job's code ends too. At first only the worker knew that. The
+  simulator found a roll-back that granted it a new task as it left, and charged that task for a
+  death (seed 1916 at the time).
+
+## Keeping most jobs warm
+
+A new process also has to compile the operators again, which costs more than its start. Most Java
+dataflows use their JAR only to plan. The client already hears of every class that a stage's code
+holds, so it leaves the JAR out when all of them are the JDK's or the engine's, and such a job shares
+workers as SQL does. The first version went by the class's name, and so took an array of the engine's
+types for the job's own. `IsolationTest` counts cold starts, and caught it.
+
+Ending the process does not empty Lambda's `/tmp`. The worker empties its temporary folder when it
+starts, but only under a name that shows it to be the worker's alone. Files that a job writes to a
+fixed path elsewhere in `/tmp` do stay.

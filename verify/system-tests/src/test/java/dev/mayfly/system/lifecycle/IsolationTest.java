@@ -1,0 +1,65 @@
+package dev.mayfly.system.lifecycle;
+
+import static dev.mayfly.api.dataflow.Measure.count;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.dataflow.Dataflow;
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.system.fixture.Counting;
+import dev.mayfly.system.fixture.Eventually;
+import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.system.fixture.TestJar;
+import dev.mayfly.system.jobs.UntidyTask;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A job's result does not depend on what its worker ran before. */
+class IsolationTest {
+  @TempDir Path folder;
+
+  @Test
+  void jobsShareAProcessOnlyUntilOneRunsItsOwnCode() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.workers(1))) {
+      cluster.store().put("in/n.csv", "n\n1\n2\n".getBytes(UTF_8));
+      Output rows =
+          Dataflow.read("in/", Schema.parse("n BIGINT")).aggregate(count().as("n")).write("csv");
+      TaskGraph builtIn = Planner.plan(rows, cluster.client().catalog());
+      for (String output : List.of("a", "b")) {
+        assertThat(run(cluster, Submission.of("count", TestJar.path(), builtIn, output)))
+            .containsExactly("n", "2");
+      }
+      List<String> first = run(cluster, untidy("c"));
+      assertThat(cluster.platform().meter().coldStarts()).isOne();
+
+      List<String> second = run(cluster, untidy("d"));
+
+      assertThat(second.getFirst()).isEqualTo(first.getFirst()).startsWith("runs=0");
+      for (String pid : List.of(first.get(1), first.get(2), second.get(1), second.get(2))) {
+        Eventually.until("process " + pid + " ends", () -> isRunning(pid), running -> !running);
+      }
+    }
+  }
+
+  private static Submission untidy(String output) throws IOException {
+    return Counting.oneStage(new UntidyTask(), List.of(new TaskGraph.Task(0, 1)), output);
+  }
+
+  private static List<String> run(TestCluster cluster, Submission job) throws IOException {
+    cluster.client().await(cluster.submit(job).id());
+    return cluster.lines(job.output());
+  }
+
+  /** An orphan that was killed may never be reaped, but it has no program any more. */
+  private static boolean isRunning(String pid) {
+    return Files.exists(Path.of("/proc", pid, "exe"));
+  }
+}
