@@ -17,6 +17,12 @@ public final class PartialAggregation implements Sink {
   /** The table's real size may be this many times a part's share, which allows for growth again. */
   private static final double PEAK_SHARES = 2.5;
 
+  /** A full table with fewer rows than this for each group was not worth its cache misses. */
+  private static final double WORTHWHILE_ROWS = 1.5;
+
+  /** After that, the table holds this many groups, which still catches the hot keys. */
+  private static final int CACHED_GROUPS = 1 << 15;
+
   /** Sends partial states to {@code next}. */
   public record Spec(Grouping grouping, Sink.Spec next) implements Sink.Spec {
     @Override
@@ -29,6 +35,9 @@ public final class PartialAggregation implements Sink {
   private final Sink next;
   private final long memory;
   private final Selection chosen = new Selection();
+
+  private long rows;
+  private int mostGroups = Integer.MAX_VALUE;
 
   /** Whether groups are being passed on, and how many have been. */
   private boolean draining;
@@ -49,7 +58,13 @@ public final class PartialAggregation implements Sink {
   @Override
   public void add(Batch batch) throws IOException {
     table.add(batch);
-    draining = table.groups().peakBytes() > memory;
+    rows += batch.size();
+    int groups = table.groups().size();
+    draining = groups > mostGroups || table.groups().peakBytes() > memory;
+    // A table that was reloaded has groups from rows that were not counted.
+    if (draining && rows >= groups && (double) rows < WORTHWHILE_ROWS * groups) {
+      mostGroups = CACHED_GROUPS;
+    }
   }
 
   /** Passes groups on for a slice of time, and returns whether they are all gone. */
@@ -67,6 +82,7 @@ public final class PartialAggregation implements Sink {
     table.clear();
     draining = false;
     passed = 0;
+    rows = 0;
     return true;
   }
 

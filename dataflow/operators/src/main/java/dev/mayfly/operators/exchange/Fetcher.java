@@ -77,6 +77,7 @@ public final class Fetcher implements Closeable {
     this.chunkBytes = Math.clamp(setup.memory() / 4, LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES);
     this.delivered = from;
     this.requested = from;
+    request();
   }
 
   public Cursor cursor() {

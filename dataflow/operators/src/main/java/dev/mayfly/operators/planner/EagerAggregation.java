@@ -40,6 +40,18 @@ final class EagerAggregation {
     return new EagerAggregation(join.left().schema().size()).tryRewrite(aggregate, join);
   }
 
+  /**
+   * Whether grouping first has a group for each pair of two unrelated keys, where neither the join
+   * nor the result does. That is often nearly a group for each row.
+   */
+  static boolean crossesKeys(Plan.Aggregate aggregate, Plan.Join join) {
+    int leftWidth = join.left().schema().size();
+    List<Expr> joinKeys = join.keys().stream().map(Plan.JoinKey::left).toList();
+    List<Expr> groupKeys =
+        aggregate.keys().stream().filter(key -> Plans.readsOnly(key, 0, leftWidth)).toList();
+    return !joinKeys.containsAll(groupKeys) && !groupKeys.containsAll(joinKeys);
+  }
+
   private Optional<Plan> tryRewrite(Plan.Aggregate aggregate, Plan.Join join) {
     List<Plan.JoinKey> joinKeys =
         join.keys().stream()

@@ -58,7 +58,8 @@ final class JoinRewrites {
       Plan rewritten = groupFirst(inlined);
       return rewritten.equals(inlined) ? aggregate : rewritten;
     }
-    return aggregate.input() instanceof Plan.Join join && sizes.isWorthGroupingFirst(join)
+    return aggregate.input() instanceof Plan.Join join
+            && sizes.isWorthGroupingFirst(join, EagerAggregation.crossesKeys(aggregate, join))
         ? EagerAggregation.rewrite(aggregate, join).orElse(aggregate)
         : aggregate;
   }

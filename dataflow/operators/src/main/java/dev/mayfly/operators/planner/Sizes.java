@@ -93,11 +93,15 @@ final class Sizes {
         || (right <= MOST_BROADCAST_BYTES && right * loaders <= 2 * (left + right));
   }
 
-  /** Whether the right side is too large to ignore, and the left likely has many rows for a key. */
-  boolean isWorthGroupingFirst(Plan.Join join) {
+  /**
+   * Whether the right side is too large to ignore, and the left likely has many rows for a key. If
+   * grouping would cross two keys, the right side must also be too large for a broadcast.
+   */
+  boolean isWorthGroupingFirst(Plan.Join join, boolean crossesKeys) {
     long right = bytes(join.right());
+    long ignorable = crossesKeys ? MOST_BROADCAST_BYTES : TRIVIAL_BYTES;
     return join.strategy() != Plan.JoinStrategy.BROADCAST
-        && (right > TRIVIAL_BYTES || join.strategy() == Plan.JoinStrategy.PARTITIONED)
+        && (right > ignorable || join.strategy() == Plan.JoinStrategy.PARTITIONED)
         && bytes(join.left()) > 8 * right;
   }
 }
