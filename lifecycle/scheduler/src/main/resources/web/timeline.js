@@ -13,10 +13,10 @@ const MAX_LANE = 20;
 const GROUPS = {
   finished: ['FINISHED'],
   running: [null],
-  stopped: ['ROLLED_BACK', 'JOB_ENDED'],
-  yielded: ['YIELDED'],
+  stopped: ['ROLLED_BACK', 'JOB_ENDED', 'WITHDRAWN'],
+  yielded: ['YIELDED', 'EVICTED'],
   'handed-off': ['HANDED_OFF'],
-  lost: ['EXPIRED', 'DISCONNECTED', 'DIED', 'STUCK'],
+  lost: ['EXPIRED', 'DISCONNECTED', 'DIED', 'STUCK', 'OVERTAKEN'],
   failed: ['FAILED', 'INVALID'],
 };
 const groupOf = ({ ending }) =>

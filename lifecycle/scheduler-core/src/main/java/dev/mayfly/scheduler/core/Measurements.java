@@ -28,15 +28,20 @@ final class Measurements {
     for (Change change : changes) {
       switch (change) {
         case Change.Granted(Lease lease) ->
-            out.accept(
-                new Effect.Measured(
-                    Metric.GRANTS, lease.task().head() == null ? "fresh" : "resumed", 1));
+            out.accept(new Effect.Measured(Metric.GRANTS, startOf(lease), 1));
         case Change.Checkpointed checkpoint -> out.accept(one(Metric.COMMITS, checkpoint.kind()));
         case Change.LeaseEnded end -> out.accept(one(Metric.LEASES_ENDED, end.ending()));
         case Change.JobEnded(Job job) -> out.accept(one(Metric.JOBS_ENDED, job.state()));
         default -> {}
       }
     }
+  }
+
+  private static String startOf(Lease lease) {
+    if (lease.isBackup()) {
+      return "backup";
+    }
+    return lease.task().head() == null ? "fresh" : "resumed";
   }
 
   private static Effect one(Metric metric, Enum<?> label) {

@@ -7,6 +7,8 @@ import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.leader.Leader;
+import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
+import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import dev.mayfly.scheduler.core.report.LiveView;
 import dev.mayfly.scheduler.core.report.Reports;
 import dev.mayfly.scheduler.core.report.Timeline;
@@ -38,6 +40,7 @@ public final class SchedulerCore {
   private static final int JOBS_NAMED = 5;
 
   private final Settings settings;
+  private final StragglerPolicy policy;
   private final String cluster;
   private final RandomGenerator random;
   private final Consumer<Effect> effects;
@@ -56,6 +59,17 @@ public final class SchedulerCore {
    */
   public SchedulerCore(
       Settings settings, String cluster, RandomGenerator random, Consumer<Effect> effects) {
+    this(settings, new Remedies(), cluster, random, effects);
+  }
+
+  /** As above, with another way to deal with stragglers, to compare it with the product's. */
+  public SchedulerCore(
+      Settings settings,
+      StragglerPolicy policy,
+      String cluster,
+      RandomGenerator random,
+      Consumer<Effect> effects) {
+    this.policy = policy;
     this.cluster = cluster;
     this.settings = settings;
     this.random = random;
@@ -111,7 +125,7 @@ public final class SchedulerCore {
 
   /** Starts to lead. Every entry of earlier terms must have been applied. */
   public void lead(Instant now) {
-    leader = new Leader(state, timeline, settings, cluster, random, effects, now);
+    leader = new Leader(state, timeline, settings, policy, cluster, random, effects, now);
   }
 
   /** Stops leading. The driver closes workers' connections, and fails requests that still wait. */

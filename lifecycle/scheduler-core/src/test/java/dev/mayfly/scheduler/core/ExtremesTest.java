@@ -107,7 +107,10 @@ class ExtremesTest {
     leaving.timeLeftMs = 0;
     leaving.finish();
     for (int round = 0; round < 30; round++) {
-      staying.stream()
+      while (!rig.invocations.isEmpty()) {
+        rig.dial("staying");
+      }
+      List.copyOf(rig.workers).stream()
           .filter(each -> each.working)
           .forEach(each -> each.fail(Failure.Cause.JOB_CODE, ""));
       rig.passSeconds(31);

@@ -157,6 +157,20 @@ final class Rig {
     return worker;
   }
 
+  /** Dials in workers that each cover so many positions in a second. */
+  List<ScriptedWorker> dial(int count, int positionsPerBeat) {
+    List<ScriptedWorker> dialled = Stream.generate(this::dial).limit(count).toList();
+    dialled.forEach(worker -> worker.positionsPerBeat = positionsPerBeat);
+    return dialled;
+  }
+
+  /** How each attempt of a job has ended, in the order of their grants. */
+  List<String> endings(String job) {
+    return core.attempts(job).orElseThrow().stream()
+        .map(each -> String.valueOf(each.ending()))
+        .toList();
+  }
+
   /** Lets a short pause after a failure pass, and returns the worker that has the task then. */
   ScriptedWorker nextAttempt(String host) {
     passSeconds(1);

@@ -28,6 +28,7 @@ final class ScriptedWorker {
   boolean awaitsStorage;
   long position;
   long positionsPerBeat;
+  long bytesPerBeat = 1;
   long timeLeftMs = 500_000;
 
   private final Rig rig;
@@ -67,6 +68,7 @@ final class ScriptedWorker {
       grant = message.getGrant();
       head = grant.getHead().getId();
       position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
+      progress = 0;
       working = true;
     } else if (working && message.hasLeaseLost() && message.getLeaseLost().getToken() == token()) {
       working = false;
@@ -87,8 +89,10 @@ final class ScriptedWorker {
     }
     Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setTimeLeftMs(timeLeftMs);
     if (working) {
-      position = Math.min(grant.getEnd(), position + (awaitsStorage ? 0 : positionsPerBeat));
-      progress += stuck || awaitsStorage ? 0 : 1;
+      if (!stuck && !awaitsStorage) {
+        position = Math.min(grant.getEnd(), position + positionsPerBeat);
+        progress += Math.max(positionsPerBeat, bytesPerBeat);
+      }
       heartbeat
           .setToken(token())
           .setPhase(Heartbeat.Phase.RUNNING)

@@ -148,7 +148,8 @@ final class HeldLease {
       stage = Stage.STEPPING;
       restoredAt = now;
       pacer.timedRestore(now.minus(grantedAt));
-      saveAt = pacer.restored(now, handOffAt());
+      Duration firstSave = pacer.restored(now, handOffAt());
+      saveAt = grant.getBackup() ? Times.NEVER : firstSave;
     }
   }
 

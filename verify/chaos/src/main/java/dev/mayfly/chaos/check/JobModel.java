@@ -56,6 +56,9 @@ final class JobModel {
     long token;
     String worker = "";
 
+    /** The grant of the backup that runs beside its holder. */
+    @Nullable Line backup;
+
     /** The workers whose checkpoints lead up to the head. */
     final Set<String> contributors = new HashSet<>();
 
@@ -73,6 +76,7 @@ final class JobModel {
       finished = false;
       planned = false;
       token = 0;
+      backup = null;
     }
   }
 

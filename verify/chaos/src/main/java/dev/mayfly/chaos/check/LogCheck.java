@@ -122,6 +122,7 @@ final class LogCheck {
         "%s: committed work runs again for %s, which no fault damaged",
         line,
         lost);
+    job.tasks().forEach(task -> task.backup = null);
     Set<Integer> reopened = new HashSet<>();
     for (int stage = 0; stage < job.stages.size(); stage++) {
       boolean downstream = job.inputs.get(stage).stream().anyMatch(reopened::contains);

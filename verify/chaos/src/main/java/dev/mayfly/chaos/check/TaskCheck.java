@@ -20,7 +20,8 @@ import java.util.TreeSet;
 
 /** Replays the log's records about leases, checkpoints and splits. */
 final class TaskCheck {
-  private static final Set<String> LOSSES = Set.of("EXPIRED", "DISCONNECTED", "DIED", "STUCK");
+  private static final Set<String> LOSSES =
+      Set.of("EXPIRED", "DISCONNECTED", "DIED", "STUCK", "OVERTAKEN");
 
   /** An idle worker gives up after 15 s, counted from a reply that may precede the last record. */
   private static final Duration LONG_OUTAGE = Duration.ofSeconds(12);
@@ -68,7 +69,12 @@ final class TaskCheck {
   }
 
   private void grant(JobModel job, Task task, Line line) {
-    findings.require(FENCING, task.token == 0, "%s: lease %d is still live", line, task.token);
+    findings.require(
+        FENCING,
+        task.token == line.number("backsUp"),
+        "%s: lease %d is still live",
+        line,
+        task.token);
     findings.require(FENCING, job.phase == Phase.RUNNING, "%s: the job is %s", line, job.phase);
     findings.require(DURABLE_JOBS, !task.finished, "%s: a committed task runs again", line);
     findings.require(
@@ -76,14 +82,24 @@ final class TaskCheck {
         job.inputsFinished((int) line.number("stage")),
         "%s: the stages that it reads are not committed",
         line);
-    task.token = line.number("token");
-    task.tokens.add(task.token);
-    unused.add(task.token);
-    task.worker = line.text("worker");
+    if (task.token == 0) {
+      hold(task, line);
+    } else {
+      task.backup = line;
+      findings.count("backups");
+    }
+    task.tokens.add(line.number("token"));
+    unused.add(line.number("token"));
     if (line.text("host").startsWith(ScriptedWorker.HOST)) {
-      scripted.add(task.worker);
+      scripted.add(line.text("worker"));
     }
     findings.count("grants");
+  }
+
+  private static void hold(Task task, Line grant) {
+    task.token = grant.number("token");
+    task.worker = grant.text("worker");
+    task.backup = null;
   }
 
   private void commit(JobModel job, Task task, Line line) {
@@ -153,6 +169,7 @@ final class TaskCheck {
       findings.count("resumes");
     }
     job.committed.add(line.text("checkpoint"));
+    task.backup = null;
     task.head = line.text("checkpoint");
     task.position = line.number("position");
     task.segments.addAll(line.texts("segments"));
@@ -175,8 +192,17 @@ final class TaskCheck {
   }
 
   private void endLease(Task task, Line line) {
+    Line backup = task.backup;
+    task.backup = null;
+    if (backup != null && backup.number("token") == line.number("token")) {
+      return;
+    }
     findings.require(FENCING, holds(task, line), "%s: that lease was not live", line);
     task.token = 0;
+    if (backup != null) {
+      hold(task, backup);
+      findings.count("backups promoted");
+    }
     if (!isScripted(line)) {
       findings.count("leases ended: " + line.text("ending").toLowerCase(Locale.ROOT));
       if (LOSSES.contains(line.text("ending"))) {

@@ -76,7 +76,9 @@ public final class AttemptChecks {
 
   void granted(GrantLease grant, long token, long term) {
     TaskAccount task = accounts.task(grant.getJob(), grant.getStage(), grant.getTask());
-    Invariant.FENCING.require(task.holder == 0, () -> task + " got a second live lease");
+    Invariant.FENCING.require(
+        task.holder == grant.getBacksUp() && task.backup == 0,
+        () -> task + " got a second live lease");
     Invariant.FENCING.require(!attempts.containsKey(token), () -> "token " + token + " repeats");
     Invariant.DURABLE_JOBS.require(
         !task.finished && task.job.state == JobState.RUNNING, () -> task + " ran again");
@@ -85,7 +87,12 @@ public final class AttemptChecks {
         () -> task + " started before its inputs had finished");
     String yielder = yieldedFor.remove(grant.getWorker());
     world.reachIf(yielder != null && !yielder.equals(task.job.plan.analyst()), Branch.PREEMPTED);
-    task.holder = token;
+    if (task.holder == 0) {
+      task.holder = token;
+    } else {
+      task.backup = token;
+      world.reach(Branch.BACKED_UP);
+    }
     if (task.fruitlessGrants++ == 0) {
       task.fruitlessInStorm = !world.isHealthy();
     }
@@ -127,6 +134,8 @@ public final class AttemptChecks {
     Checkpoint checkpoint = commit.getCheckpoint();
     TaskAccount task = requireHeld(commit.getLease(), record.getWorker());
     Attempt attempt = attempt(task.holder);
+    world.reachIf(task.backup != 0, Branch.BACKUP_ENDED_BY_CHECKPOINT);
+    task.backup = 0;
     Save next = attempt.saves.get(attempt.accepted++);
     Invariant.SAFE_RESUME.require(
         next.from() == task.position()
@@ -176,8 +185,16 @@ public final class AttemptChecks {
   }
 
   void ended(EndLease end) {
-    requireHeld(end.getLease(), end.getWorker()).holder = 0;
     long token = end.getLease().getToken();
+    TaskAccount task = accounts.task(end.getLease());
+    if (task.backup == token) {
+      task.backup = 0;
+      world.reach(Branch.BACKUP_WITHDRAWN);
+      return;
+    }
+    requireHeld(end.getLease(), end.getWorker()).holder = task.backup;
+    world.reachIf(task.backup != 0, Branch.BACKUP_PROMOTED);
+    task.backup = 0;
     Failure failure = end.getFailure();
     // Damage done in the storm can be found at any time after it.
     boolean findsDamage =
@@ -191,6 +208,8 @@ public final class AttemptChecks {
       case DISCONNECTED -> world.reach(Branch.LEASE_DISCONNECTED);
       case DIED -> world.reach(Branch.LEASE_DIED);
       case STUCK -> world.reach(Branch.LEASE_STUCK);
+      case OVERTAKEN -> world.reach(Branch.LEASE_OVERTAKEN);
+      case EVICTED -> world.reach(Branch.LEASE_EVICTED);
       case RETURNED -> world.reach(Branch.LEASE_RETURNED);
       default -> {}
     }
@@ -224,6 +243,7 @@ public final class AttemptChecks {
     }
     world.reach(job.isFinished() ? Branch.ROLLED_BACK_BEFORE_SEAL : Branch.ROLLED_BACK);
     job.rollBacks++;
+    job.tasks().forEach(task -> task.backup = 0);
     Set<Integer> reopened = new HashSet<>();
     for (int stage = 0; stage < job.stages.size(); stage++) {
       boolean downstream = job.inputsOf(stage).stream().anyMatch(reopened::contains);

@@ -69,7 +69,12 @@ final class JobAccount {
   void end(JobState how, LogRecord record) {
     state = how;
     endedAtMs = record.getAtMs() - World.EPOCH_MS;
-    tasks().forEach(task -> task.holder = 0);
+    tasks()
+        .forEach(
+            task -> {
+              task.holder = 0;
+              task.backup = 0;
+            });
   }
 
   Stream<TaskAccount> tasks() {

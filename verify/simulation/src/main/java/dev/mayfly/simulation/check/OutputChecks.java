@@ -136,7 +136,8 @@ public final class OutputChecks implements Bucket.Watcher {
 
   private static boolean isOfEndedAttempt(JobAccount job, String key) {
     long token = Layout.attemptOf(key.substring(Layout.jobFolder(job.id).length())).orElse(0);
-    return token != 0 && job.tasks().noneMatch(task -> task.holder == token);
+    return token != 0
+        && job.tasks().noneMatch(task -> task.holder == token || task.backup == token);
   }
 
   /** A reader has just listed a path. */

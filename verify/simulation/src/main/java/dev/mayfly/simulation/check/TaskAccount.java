@@ -23,6 +23,9 @@ final class TaskAccount {
   /** The token of its live lease, or zero. */
   long holder;
 
+  /** The token of the backup that runs beside the holder, or zero. */
+  long backup;
+
   /** The grants since it last moved, and whether a fault may have hurt the first of them. */
   int fruitlessGrants;
 
@@ -61,6 +64,7 @@ final class TaskAccount {
     finished = false;
     planned = false;
     holder = 0;
+    backup = 0;
     segments.clear();
   }
 

@@ -90,7 +90,7 @@ class DurableJobsTest {
       counting.release();
 
       job.awaitExact(counting);
-      assertThat(job.audit().endings()).containsExactly("EXPIRED");
+      assertThat(job.audit().endings()).singleElement().isIn("EXPIRED", "OVERTAKEN");
       assertThat(counting.starts(1)).hasSize(1);
     }
   }

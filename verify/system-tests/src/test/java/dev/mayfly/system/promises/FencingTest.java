@@ -60,7 +60,9 @@ class FencingTest {
       // Warned in time, the zombie would give up instead of sending its message again.
       proxy.toWorkers((_, message) -> !message.hasLeaseLost());
       RunningJob job = cluster.submit(counting);
-      Eventually.until("a successor holds the task", () -> counting.gates().reached(0));
+      Eventually.until(
+          "a successor holds the task",
+          () -> counting.gates().reached(0) && job.audit().endings().contains("EXPIRED"));
 
       thawed.countDown();
       cluster.signalWorker(counting.starts(0).getFirst().pid(), "CONT");

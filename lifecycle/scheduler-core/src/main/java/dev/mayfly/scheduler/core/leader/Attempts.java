@@ -33,9 +33,7 @@ final class Attempts {
   /** Also for a lease inherited from another leader, which so gets a full term. */
   void granted(Lease lease) {
     ExecutorProxy proxy = workforce.executors.holder(lease);
-    proxy.serve(lease.task().job());
-    proxy.attempt = new LiveAttempt(lease, context.nowMs(), proxy.connected() && proxy.fresh());
-    sendGrant(proxy, proxy.attempt);
+    sendGrant(proxy, proxy.begin(lease));
     workforce.update(proxy);
   }
 
@@ -43,7 +41,7 @@ final class Attempts {
     if (!proxy.connected()) {
       return;
     }
-    attempt.grantSentAtMs = context.nowMs();
+
     Task task = attempt.lease.task();
     Grant.Builder grant =
         Grant.newBuilder()
@@ -56,12 +54,13 @@ final class Attempts {
             .setStart(task.start())
             .setEnd(task.end())
             .setIntermediate(!task.stage().equals(task.job().stages().getLast()))
+            .setBackup(attempt.lease.isBackup())
             .setHasSlack(waiting(task.stage()) >= context.settings.slots())
             .setMeanTimeToLossMs(workforce.budgets.meanTimeToLossMs());
     if (task.head() != null) {
       grant.setHead(task.head());
     }
-    proxy.send(ToWorker.newBuilder().setGrant(grant));
+    proxy.sendGrant(grant);
   }
 
   private static int waiting(Stage stage) {
@@ -70,13 +69,8 @@ final class Attempts {
 
   void grantDecided(GrantLease grant) {
     ExecutorProxy proxy = workforce.executors.byWorker(grant.getWorker());
-    Task task = proxy == null ? null : proxy.launching;
-    if (proxy != null
-        && task != null
-        && task.index() == grant.getTask()
-        && task.stage().index() == grant.getStage()
-        && task.job().id().equals(grant.getJob())) {
-      proxy.launching = null;
+    Task task = proxy == null ? null : proxy.launched(grant);
+    if (proxy != null && task != null) {
       workforce.placement.settle(task);
       workforce.update(proxy);
     }
@@ -90,11 +84,9 @@ final class Attempts {
     }
     Commit commit = record.getCommit();
     long token = commit.getLease().getToken();
-    LiveAttempt attempt =
-        proxy.attempt != null && proxy.attempt.lease.token() == token ? proxy.attempt : null;
+    LiveAttempt attempt = proxy.attempt(token);
     if (attempt != null) {
-      attempt.commitsInLog = Math.max(0, attempt.commitsInLog - 1);
-      attempt.progressedAtMs = context.nowMs();
+      attempt.commitDecided();
     }
     switch (verdict.outcome()) {
       case DONE, REPEAT ->
@@ -115,9 +107,9 @@ final class Attempts {
   void checkpointed(Lease lease) {
     workforce.hosts.succeeded(lease);
     workforce.setbacks.progressed(lease.task());
-    LiveAttempt attempt = workforce.executors.holder(lease).attempt;
+    LiveAttempt attempt = workforce.executors.holder(lease).attempt();
     if (attempt != null) {
-      attempt.savedAtMs = context.nowMs();
+      attempt.saved(context.nowMs());
     }
     Task task = lease.task();
     Duration limit =
@@ -140,22 +132,22 @@ final class Attempts {
   void ended(Change.LeaseEnded end) {
     Lease lease = end.lease();
     ExecutorProxy proxy = workforce.executors.holder(lease);
-    LiveAttempt attempt = proxy.attempt;
-    proxy.attempt = null;
+    LiveAttempt attempt = proxy.attempt();
+    proxy.end();
     switch (end.ending()) {
-      case FINISHED, HANDED_OFF, YIELDED -> proxy.releasedToken = lease.token();
+      case FINISHED, HANDED_OFF, YIELDED -> proxy.released(lease.token());
       default -> proxy.tellLeaseLost(lease.token(), end.detail());
     }
-    if (attempt != null && attempt.released) {
-      proxy.releasedToken = lease.token();
-    }
-    if (end.ending() == Ending.EXPIRED) {
+
+    if (end.ending() == Ending.EXPIRED || !proxy.responsive()) {
       // Its connection may look open, but a task sent down it would wait for another lease.
       workforce.executors.hangUp(proxy);
     }
     // A worker that has to interrupt a job's own code ends its process.
-    boolean interrupted = proxy.dedicatedTo != null && attempt != null && !attempt.released;
-    proxy.retiring |= interrupted || end.ending() == Ending.STUCK;
+    boolean interrupted = proxy.dedicatedTo() != null && !proxy.hasReleased(lease.token());
+    if (interrupted || end.ending() == Ending.STUCK || end.ending() == Ending.OVERTAKEN) {
+      proxy.enter(ExecutorProxy.State.RETIRING);
+    }
     workforce.update(proxy);
     if (attempt != null) {
       workforce.stragglers.attemptEnded(attempt, end.ending(), workforce.spare());

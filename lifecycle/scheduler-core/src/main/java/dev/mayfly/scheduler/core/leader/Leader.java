@@ -13,6 +13,7 @@ import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import dev.mayfly.scheduler.core.report.Reports;
 import dev.mayfly.scheduler.core.report.Timeline;
 import dev.mayfly.scheduler.core.state.Change;
@@ -49,6 +50,7 @@ public final class Leader {
       State state,
       Timeline timeline,
       Settings settings,
+      StragglerPolicy policy,
       String cluster,
       RandomGenerator random,
       Consumer<Effect> effects,
@@ -57,7 +59,7 @@ public final class Leader {
     billing = new Billing(context);
     limits = new LimitWatch(context);
     chores = new Chores(context);
-    workforce = new Workforce(context, chores);
+    workforce = new Workforce(context, chores, policy);
     attempts = new Attempts(context, workforce);
     recovery = new Recovery(context, workforce.stages, chores);
     reception = new Reception(context, workforce, attempts, recovery, timeline);
@@ -151,6 +153,7 @@ public final class Leader {
     switch (change) {
       case Change.Submitted(Job job) -> begin(job);
       case Change.Granted(Lease lease) -> attempts.granted(lease);
+      case Change.Promoted(Lease lease) -> workforce.stragglers.promoted(lease);
       case Change.Checkpointed checkpoint -> attempts.checkpointed(checkpoint.lease());
       case Change.LeaseEnded end -> attempts.ended(end);
       case Change.TaskAdded(Task task) -> workforce.placement.requeue(task);

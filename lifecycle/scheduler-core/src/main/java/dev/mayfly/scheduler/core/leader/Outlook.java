@@ -30,13 +30,14 @@ final class Outlook implements LiveView {
     double unsaved = 0;
     double speed = 0;
     for (Lease lease : stage.leases()) {
-      LiveAttempt attempt = workforce.executors.holder(lease).attempt;
+      LiveAttempt attempt = workforce.executors.holder(lease).attempt();
       if (attempt != null) {
         Task task = lease.task();
         unsaved +=
             task.weightOf(
-                Math.clamp(attempt.position(), task.position(), task.end()) - task.position());
-        speed += attempt.weightedSpeed();
+                Math.clamp(attempt.headway.position(), task.position(), task.end())
+                    - task.position());
+        speed += attempt.headway.speed();
       }
     }
     return new Progress(unsaved, speed);

@@ -1,14 +1,12 @@
 package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.proto.Commit;
-import dev.mayfly.proto.CommitCheckpoint;
 import dev.mayfly.proto.Dismiss;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.LeaseRef;
-import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Welcome;
 import dev.mayfly.protocol.Limits;
@@ -60,14 +58,14 @@ final class Reception {
     context.count(Metric.DIAL_BACKS, known ? "redial" : "first");
     ExecutorProxy proxy = executors.obtain(dial.worker(), hello.getHost(), hello.getMemoryMb());
     // It is dialling, so a reported end was that of another run of its invocation.
-    proxy.reportedEnd = null;
+    proxy.reportEnd(null);
     workforce.expiry.endIfOverdue(proxy);
     workforce.expiry.forget(proxy);
     executors.attach(proxy, dial.connection(), dial.invocation());
-    proxy.heardAtMs = context.nowMs();
+    proxy.heard();
     proxy.reportTimeLeft(hello.getTimeLeftMs());
     if (!hello.getDedicatedTo().isEmpty()) {
-      proxy.dedicatedTo = hello.getDedicatedTo();
+      proxy.dedicateTo(hello.getDedicatedTo());
     }
     workforce.hosts.seen(proxy.host());
     if (!known) {
@@ -97,24 +95,24 @@ final class Reception {
   /** Repeats whatever the worker may have missed while it was away. */
   private void reconcile(ExecutorProxy proxy, Hello hello) {
     long claimed = hello.getLease().getToken();
-    LiveAttempt attempt = proxy.attempt;
-    if (claimed != 0 && (attempt == null || attempt.lease.token() != claimed)) {
+    LiveAttempt attempt = proxy.attempt();
+    if (claimed != 0 && proxy.attempt(claimed) == null) {
       if (endedByHolder(hello.getLease())) {
         // It will repeat its last commit, and get the same answer.
-        proxy.releasedToken = claimed;
+        proxy.released(claimed);
       } else {
         fenced(claimed, "hello");
         proxy.tellLeaseLost(claimed, "the lease has ended");
       }
     }
-    if (attempt == null || attempt.revoked || attempt.released) {
+    if (attempt == null || !attempt.running()) {
       return;
     }
-    attempt.progressedAtMs = context.nowMs();
+
     if (attempt.lease.token() != claimed) {
       attempts.sendGrant(proxy, attempt);
     }
-    if (attempt.yielding) {
+    if (attempt.state() == LiveAttempt.State.YIELDING) {
       proxy.requestYield();
     }
   }
@@ -130,12 +128,12 @@ final class Reception {
       return;
     }
     workforce.expiry.endIfOverdue(proxy);
-    proxy.heardAtMs = context.nowMs();
+    proxy.heard();
     switch (message.getMessageCase()) {
       case HEARTBEAT -> heartbeat(proxy, message.getHeartbeat());
       case COMMIT -> commit(proxy, message.getCommit());
       case FAILURE -> failure(proxy, message.getFailure());
-      case GOODBYE -> proxy.gone = true;
+      case GOODBYE -> proxy.enter(ExecutorProxy.State.GONE);
       case HELLO, MESSAGE_NOT_SET -> executors.hangUp(proxy);
     }
     workforce.update(proxy);
@@ -143,53 +141,47 @@ final class Reception {
 
   private void heartbeat(ExecutorProxy proxy, Heartbeat heartbeat) {
     proxy.reportTimeLeft(heartbeat.getTimeLeftMs());
-    LiveAttempt attempt = proxy.attempt;
+    LiveAttempt attempt = proxy.attempt();
     long token = heartbeat.getToken();
     if (attempt != null && attempt.lease.token() == token) {
-      boolean wasRunning = attempt.phase == Heartbeat.Phase.RUNNING;
-      long pauseMs = attempt.observe(heartbeat, context.nowMs());
-      if (wasRunning) {
-        workforce.stragglers.pace(attempt.lease.task().stage()).paused(pauseMs);
-      }
+      attempt.observe(
+          heartbeat, context.nowMs(), workforce.stragglers.usualPace(attempt.lease.task().stage()));
       return;
     }
-    if (token > proxy.releasedToken) {
+    if (!proxy.hasReleased(token)) {
       fenced(token, "heartbeat");
       proxy.tellLeaseLost(token, "the lease has ended");
     }
-    if (attempt != null
-        && attempt.settled()
-        && context.since(attempt.grantSentAtMs) > 3 * context.settings.heartbeat().toMillis()) {
+    if (attempt != null && attempt.state() == LiveAttempt.State.WORKING && proxy.grantIsOverdue()) {
       attempts.sendGrant(proxy, attempt);
     }
   }
 
   /** A result frees the worker at once, so that its next grant shares the result's log write. */
   private void commit(ExecutorProxy proxy, Commit commit) {
-    context.propose(
-        LogRecord.newBuilder()
-            .setCommit(CommitCheckpoint.newBuilder().setWorker(proxy.id()).setCommit(commit)));
+    LiveAttempt attempt = proxy.attempt(commit.getLease().getToken());
+    if (attempt != null && attempt.lease.isBackup() && attempt.running()) {
+      workforce.stragglers.overtake(attempt.lease);
+    }
+    proxy.commit(commit);
     proxy.reportTimeLeft(commit.getTimeLeftMs());
-    proxy.retiring |= commit.getKind() == Commit.Kind.HANDOFF;
-    LiveAttempt attempt = proxy.attempt;
-    if (attempt != null && attempt.lease.token() == commit.getLease().getToken()) {
-      attempt.commitsInLog++;
-      attempt.released |= commit.getKind() != Commit.Kind.PERIODIC;
+    if (commit.getKind() == Commit.Kind.HANDOFF) {
+      proxy.enter(ExecutorProxy.State.RETIRING);
     }
   }
 
   private void failure(ExecutorProxy proxy, Failure failure) {
     proxy.reportTimeLeft(failure.getTimeLeftMs());
-    LiveAttempt attempt = proxy.attempt;
     long token = failure.getLease().getToken();
-    if (attempt == null || attempt.lease.token() != token) {
+    LiveAttempt attempt = proxy.attempt(token);
+    if (attempt == null) {
       proxy.tellLeaseLost(token, "the lease has ended");
       return;
     }
-    if (attempt.revoked) {
+    if (attempt.state() == LiveAttempt.State.REVOKED) {
       return;
     }
-    attempt.released = true;
+    proxy.released(token);
     if (failure.getCause() == Failure.Cause.LOST_OBJECT) {
       recovery.reported(attempt.lease, failure.getLostKey());
     }
@@ -217,7 +209,7 @@ final class Reception {
       return;
     }
     executors.detach(proxy);
-    if (proxy.engaged() && !proxy.gone) {
+    if (proxy.engaged() && proxy.state() != ExecutorProxy.State.GONE) {
       workforce.expiry.reset(proxy);
       workforce.expiry.endIfOverdue(proxy);
     }
@@ -231,11 +223,8 @@ final class Reception {
       return;
     }
     for (ExecutorProxy proxy : executors.byInvocation(end.invocation())) {
-      // With a duplicate, the report does not say which run it is about.
-      if (!proxy.duplicated) {
-        proxy.reportedEnd = cut(end.detail());
-        workforce.expiry.endIfOverdue(proxy);
-      }
+      proxy.reportEnd(cut(end.detail()));
+      workforce.expiry.endIfOverdue(proxy);
     }
   }
 }

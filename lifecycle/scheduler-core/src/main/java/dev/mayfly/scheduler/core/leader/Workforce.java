@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.failures.Budgets;
@@ -13,12 +14,13 @@ import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.placement.Stages;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.Preemption;
-import dev.mayfly.scheduler.core.leader.stragglers.StorageOutage;
+import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import dev.mayfly.scheduler.core.leader.stragglers.Stragglers;
 import dev.mayfly.scheduler.core.state.Job;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /** The parts that deal with workers, wired together, and the round that they make on each tick. */
 final class Workforce {
@@ -43,7 +45,7 @@ final class Workforce {
 
   private long reviewedAtMs;
 
-  Workforce(LeaderContext context, Chores chores) {
+  Workforce(LeaderContext context, Chores chores, StragglerPolicy policy) {
     this.context = context;
     executors = new Executors(context);
     queue = new FairQueue(context);
@@ -55,19 +57,23 @@ final class Workforce {
     budgets = new Budgets(hosts, setbacks);
     fleet = new Fleet(context);
     expiry = new Expiry(context, budgets);
-    stragglers = new Stragglers(context, executors, placement);
+    stragglers = new Stragglers(context, executors, placement, policy);
     preemption = new Preemption(context, queue, executors);
   }
 
   /** Call after anything about a proxy has changed. Drops it once it has no further use. */
   void update(ExecutorProxy proxy) {
-    if (proxy.connected() && !proxy.gone && !proxy.engaged() && !proxy.hasTimeForTask()) {
+    if (proxy.connected()
+        && proxy.state() != ExecutorProxy.State.GONE
+        && !proxy.engaged()
+        && !proxy.hasTimeForTask()) {
       proxy.drain("its turn is over");
     }
     placement.update(proxy);
-    if (!proxy.engaged() && (proxy.gone || !proxy.connected())) {
-      if (proxy.gone && proxy.reportedEnd == null) {
-        fleet.left(proxy.invocation);
+    boolean gone = proxy.state() == ExecutorProxy.State.GONE;
+    if (!proxy.engaged() && (gone || !proxy.connected())) {
+      if (gone && proxy.reportedEnd() == null) {
+        fleet.left(proxy.invocation());
       }
       expiry.forget(proxy);
       executors.remove(proxy);
@@ -78,12 +84,18 @@ final class Workforce {
   void dispatch() {
     placement.place();
     int vacant = fleet.capacity(alive()) - alive();
-    for (ExecutorProxy proxy : placement.inTheWay(queue.waiting() - vacant)) {
-      proxy.drain("it has run a job's own code, and may run no other job");
-      update(proxy);
-    }
+    dismiss(
+        placement.inTheWay(queue.waiting() - vacant),
+        "it has run a job's own code, and may run no other job");
     // An executor that is still idle can take none of the tasks that still wait.
     fleet.supply(queue.waiting() + Math.max(0, reserve() - placement.idle()), alive());
+  }
+
+  private void dismiss(List<Executor> unneeded, String reason) {
+    for (Executor executor : unneeded) {
+      executor.drain(reason);
+      update(Objects.requireNonNull(executors.byWorker(executor.id())));
+    }
   }
 
   /** Slots that no task is waiting for. Negative when tasks queue. */
@@ -107,16 +119,13 @@ final class Workforce {
     fleet.tick();
     setbacks.tick();
     inspectProxies();
-    for (ExecutorProxy proxy : placement.surplus(reserve())) {
-      proxy.drain("there is no work");
-      update(proxy);
-    }
+    dismiss(placement.surplus(reserve()), "there is no work");
     queue.tick();
     preemption.rebalance(fleet.capacity(alive()));
     if (context.since(reviewedAtMs) >= REVIEW_MS) {
       budgets.worked(queue.held() * context.since(reviewedAtMs));
       reviewedAtMs = context.nowMs();
-      StorageOutage.review(executors, context.nowMs());
+
       stragglers.review(spare());
     }
   }
@@ -128,8 +137,12 @@ final class Workforce {
     List<ExecutorProxy> spent = new ArrayList<>();
     for (ExecutorProxy proxy : executors.all()) {
       expiry.check(proxy);
-      if (proxy.attempt != null && !proxy.free() && proxy.connected()) {
-        retiringSoon += proxy.retiring || proxy.timeLeft().compareTo(leadTime) < 0 ? 1 : 0;
+      if (proxy.attempt() != null && proxy.worksFor() != null && proxy.connected()) {
+        retiringSoon +=
+            proxy.state() == ExecutorProxy.State.RETIRING
+                    || proxy.timeLeft().compareTo(leadTime) < 0
+                ? 1
+                : 0;
       } else if (!proxy.engaged() && !proxy.hasTimeForTask()) {
         spent.add(proxy);
       }

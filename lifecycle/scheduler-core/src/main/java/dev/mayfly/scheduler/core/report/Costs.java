@@ -24,7 +24,7 @@ public final class Costs {
     long millis = tally.applyAsLong(Tally.WORKER_MILLIS);
     long megabyteMillis = tally.applyAsLong(Tally.MEGABYTE_MILLIS);
     for (Stage stage : stages) {
-      for (Lease lease : stage.leases()) {
+      for (Lease lease : stage.attempts().toList()) {
         long heldMs = Math.max(0, nowMs - lease.grantedAtMs());
         millis += heldMs;
         megabyteMillis += heldMs * lease.memoryMb();

@@ -9,8 +9,11 @@ public sealed interface Change {
   /** A job began to run. */
   record Submitted(Job job) implements Change {}
 
-  /** A lease began. */
+  /** A lease or a backup began. */
   record Granted(Lease lease) implements Change {}
+
+  /** A backup became its task's lease. */
+  record Promoted(Lease lease) implements Change {}
 
   /** A checkpoint became its task's head. */
   record Checkpointed(Lease lease, Commit.Kind kind) implements Change {}

@@ -17,7 +17,33 @@ final class Endings {
     this.changes = changes;
   }
 
+  /** Ends a lease together with its backup, or ends a backup alone. */
   void endLease(Lease lease, Ending ending, String detail, long at) {
+    if (!lease.backup) {
+      endBackup(lease.task(), at);
+    }
+    end(lease, ending, detail, at);
+  }
+
+  /** Ends a lease that leaves the head as it was, so that a backup can take its place. */
+  void replaceLease(Lease lease, Ending ending, String detail, long at) {
+    end(lease, ending, detail, at);
+    Lease backup = lease.task().backup;
+    if (backup != null) {
+      state.remove(backup);
+      backup.backup = false;
+      state.add(backup);
+      changes.accept(new Change.Promoted(backup));
+    }
+  }
+
+  void endBackup(Task task, long at) {
+    if (task.backup != null) {
+      end(task.backup, Ending.WITHDRAWN, "the task went on without this backup", at);
+    }
+  }
+
+  private void end(Lease lease, Ending ending, String detail, long at) {
     state.remove(lease);
     Job job = lease.task().job();
     // Two leaders' clocks may disagree.
@@ -27,11 +53,11 @@ final class Endings {
     stage.count(Tally.WORKER_MILLIS, heldMs);
     stage.count(Tally.MEGABYTE_MILLIS, heldMs * lease.memoryMb());
     switch (ending) {
-      case EXPIRED, DISCONNECTED, DIED, STUCK -> job.count(Tally.LOST, 1);
+      case EXPIRED, DISCONNECTED, DIED, STUCK, OVERTAKEN -> job.count(Tally.LOST, 1);
       case HANDED_OFF -> job.count(Tally.HANDOFFS, 1);
-      case YIELDED -> job.count(Tally.YIELDS, 1);
+      case YIELDED, EVICTED -> job.count(Tally.YIELDS, 1);
       case FAILED, INVALID -> job.count(Tally.FAILURES, 1);
-      case FINISHED, RETURNED, ROLLED_BACK, JOB_ENDED, UNRECOGNIZED -> {}
+      case FINISHED, RETURNED, WITHDRAWN, ROLLED_BACK, JOB_ENDED, UNRECOGNIZED -> {}
     }
     changes.accept(new Change.LeaseEnded(lease, ending, detail));
   }

@@ -179,7 +179,7 @@ public final class Job {
     Set<Long> live = new HashSet<>();
     for (Stage stage : stages) {
       stage.tasks.forEach(task -> task.objects().forEach(named::add));
-      stage.leases.forEach(lease -> live.add(lease.token()));
+      stage.attempts().forEach(lease -> live.add(lease.token()));
     }
     return found
         .filter(key -> !named.contains(key))

@@ -2,7 +2,10 @@ package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.LeaseRef;
 
-/** The right of one worker to commit for one task. Once it has ended it never comes back. */
+/**
+ * The right of one worker to commit for one task, or for a backup, to be next in line for it. Once
+ * it has ended it never comes back.
+ */
 public final class Lease {
   private final Task task;
   private final long token;
@@ -17,6 +20,9 @@ public final class Lease {
   /** The task's position at the grant. */
   long startPosition;
 
+  /** Whether it only runs beside the holder. It then may not commit. */
+  boolean backup;
+
   Lease(Task task, long token, String worker, String host, int memoryMb, long grantedAtMs) {
     this.task = task;
     this.token = token;
@@ -30,6 +36,10 @@ public final class Lease {
 
   public Task task() {
     return task;
+  }
+
+  public boolean isBackup() {
+    return backup;
   }
 
   public long token() {

@@ -32,7 +32,7 @@ final class LeaseRules {
   Verdict grant(GrantLease grant, long at) {
     Task task = state.task(grant.getJob(), grant.getStage(), grant.getTask());
     if (task == null
-        || !task.runnable()
+        || !(grant.getBacksUp() == 0 ? task.runnable() : task.canBackUp(grant.getBacksUp()))
         || task.job().epoch != grant.getEpoch()
         || state.leaseOf(grant.getWorker()) != null) {
       return Verdict.REFUSED;
@@ -40,10 +40,12 @@ final class LeaseRules {
     Lease lease =
         new Lease(
             task, ++state.lastToken, grant.getWorker(), grant.getHost(), grant.getMemoryMb(), at);
+    lease.backup = grant.getBacksUp() != 0;
     state.add(lease);
     if (task.stage().startedAtMs == 0) {
       task.stage().startedAtMs = at;
     }
+
     task.job().count(Tally.GRANTS, 1);
     task.job().count(Tally.RESUMES, task.head == null ? 0 : 1);
     changes.accept(new Change.Granted(lease));
@@ -82,6 +84,7 @@ final class LeaseRules {
       task.stalledMs += Math.max(0, at - lease.savedAtMs);
     }
     lease.savedAtMs = at;
+    endings.endBackup(task, at);
     task.advance(commit.getCheckpoint(), commit.getKind());
     task.stage().count(commit.getUsage());
     task.job().count(Tally.CHECKPOINTS, task.finished ? 0 : 1);
@@ -103,14 +106,19 @@ final class LeaseRules {
   }
 
   Verdict end(EndLease record, long at) {
-    Lease lease = heldBy(record.getWorker(), record.getLease());
-    if (lease == null) {
+    Lease lease = state.leaseOf(record.getWorker());
+    if (lease == null || !lease.ref().equals(record.getLease())) {
       return Verdict.FENCED;
     }
     Task task = lease.task();
     Failure failure = record.getFailure();
     task.stage().count(failure.getUsage());
-    endings.endLease(lease, record.getEnding(), failure.getMessage(), at);
+    if (lease.backup) {
+      endings.endLease(lease, record.getEnding(), failure.getMessage(), at);
+      return Verdict.DONE;
+    }
+    endings.replaceLease(lease, record.getEnding(), failure.getMessage(), at);
+
     task.charge += record.getCharge();
     if (task.charge >= WHOLE_BUDGET) {
       String again =

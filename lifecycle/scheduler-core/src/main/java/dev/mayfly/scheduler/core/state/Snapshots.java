@@ -175,19 +175,25 @@ public final class Snapshots {
     if (task.head != null) {
       saved.setHead(task.head);
     }
-    Lease lease = task.lease;
-    if (lease != null) {
-      saved.setLease(
-          SavedLease.newBuilder()
-              .setToken(lease.token())
-              .setWorker(lease.worker())
-              .setHost(lease.host())
-              .setMemoryMb(lease.memoryMb())
-              .setGrantedAtMs(lease.grantedAtMs())
-              .setSavedAtMs(lease.savedAtMs)
-              .setStartPosition(lease.startPosition));
+    if (task.lease != null) {
+      saved.setLease(save(task.lease));
+    }
+    if (task.backup != null) {
+      saved.setBackup(save(task.backup));
     }
     return saved.build();
+  }
+
+  private static SavedLease save(Lease lease) {
+    return SavedLease.newBuilder()
+        .setToken(lease.token())
+        .setWorker(lease.worker())
+        .setHost(lease.host())
+        .setMemoryMb(lease.memoryMb())
+        .setGrantedAtMs(lease.grantedAtMs())
+        .setSavedAtMs(lease.savedAtMs)
+        .setStartPosition(lease.startPosition)
+        .build();
   }
 
   private static void load(SavedTask saved, Stage stage, State state) {
@@ -206,18 +212,26 @@ public final class Snapshots {
     task.rollbacks = saved.getRollbacks();
     task.stalledMs = saved.getStalledMs();
     if (saved.hasLease()) {
-      SavedLease held = saved.getLease();
-      Lease lease =
-          new Lease(
-              task,
-              held.getToken(),
-              held.getWorker(),
-              held.getHost(),
-              held.getMemoryMb(),
-              held.getGrantedAtMs());
-      lease.savedAtMs = held.getSavedAtMs();
-      lease.startPosition = held.getStartPosition();
-      state.add(lease);
+      state.add(load(saved.getLease(), task));
     }
+    if (saved.hasBackup()) {
+      Lease backup = load(saved.getBackup(), task);
+      backup.backup = true;
+      state.add(backup);
+    }
+  }
+
+  private static Lease load(SavedLease held, Task task) {
+    Lease lease =
+        new Lease(
+            task,
+            held.getToken(),
+            held.getWorker(),
+            held.getHost(),
+            held.getMemoryMb(),
+            held.getGrantedAtMs());
+    lease.savedAtMs = held.getSavedAtMs();
+    lease.startPosition = held.getStartPosition();
+    return lease;
   }
 }

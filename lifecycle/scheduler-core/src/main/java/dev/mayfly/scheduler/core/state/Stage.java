@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Tasks that run the same code, and may start once the stages that they read have finished. */
 public final class Stage {
@@ -25,6 +26,7 @@ public final class Stage {
   StageSpec spec;
   List<Task> tasks = new ArrayList<>();
   final Set<Lease> leases = new LinkedHashSet<>();
+  final Set<Lease> backups = new LinkedHashSet<>();
 
   // These outlive the tasks, as the summary of an ended job.
   int taskCount;
@@ -60,6 +62,12 @@ public final class Stage {
     return Collections.unmodifiableList(tasks);
   }
 
+  /** The live leases and their backups. */
+  public Stream<Lease> attempts() {
+    return Stream.concat(leases.stream(), backups.stream());
+  }
+
+  /** The live leases, without backups. */
   public Collection<Lease> leases() {
     return Collections.unmodifiableCollection(leases);
   }

@@ -61,6 +61,7 @@ public final class State {
     return leaseByWorker.get(worker);
   }
 
+  /** Every live lease, and every backup. */
   public Collection<Lease> leases() {
     return Collections.unmodifiableCollection(leaseByWorker.values());
   }
@@ -97,14 +98,26 @@ public final class State {
   }
 
   void add(Lease lease) {
-    lease.task().lease = lease;
-    lease.task().stage().leases.add(lease);
+    Task task = lease.task();
+    if (lease.backup) {
+      task.backup = lease;
+      task.stage().backups.add(lease);
+    } else {
+      task.lease = lease;
+      task.stage().leases.add(lease);
+    }
     leaseByWorker.put(lease.worker(), lease);
   }
 
   void remove(Lease lease) {
-    lease.task().lease = null;
-    lease.task().stage().leases.remove(lease);
+    Task task = lease.task();
+    if (lease.backup) {
+      task.backup = null;
+      task.stage().backups.remove(lease);
+    } else {
+      task.lease = null;
+      task.stage().leases.remove(lease);
+    }
     leaseByWorker.remove(lease.worker());
   }
 }

@@ -29,6 +29,7 @@ public final class Task {
   final List<CommitMark> marks = new ArrayList<>(0);
   boolean finished;
   @Nullable Lease lease;
+  @Nullable Lease backup;
   int charge;
   int rollbacks;
   long stalledMs;
@@ -89,6 +90,11 @@ public final class Task {
     return lease;
   }
 
+  /** The attempt that runs from the head beside the holder. There is none without a holder. */
+  public @Nullable Lease backup() {
+    return backup;
+  }
+
   /** The thousandths of its failure budget that the task has used since it last made progress. */
   public int charge() {
     return charge;
@@ -106,6 +112,11 @@ public final class Task {
         && job().state == JobState.RUNNING
         && !stage.dropped()
         && stage.ready();
+  }
+
+  /** Whether a grant for a backup of the lease with this token would apply now. */
+  public boolean canBackUp(long token) {
+    return lease != null && lease.token() == token && backup == null;
   }
 
   /** The weight of this many of the task's positions. */

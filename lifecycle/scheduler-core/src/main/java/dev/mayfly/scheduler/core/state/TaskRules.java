@@ -98,6 +98,9 @@ final class TaskRules {
       }
     }
     job.stages.subList(standing, job.stages.size()).clear();
+    job.stages.forEach(
+        stage ->
+            List.copyOf(stage.backups).forEach(backup -> endings.endBackup(backup.task(), at)));
     job.epoch++;
     job.count(Tally.ROLLBACKS, writers.size());
     changes.accept(new Change.RolledBack(job, List.copyOf(reopened)));

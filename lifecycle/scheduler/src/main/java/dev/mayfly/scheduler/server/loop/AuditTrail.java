@@ -96,7 +96,8 @@ public final class AuditTrail implements AutoCloseable {
               .put("task", record.getGrant().getTask())
               .put("token", token)
               .put("worker", record.getGrant().getWorker())
-              .put("host", record.getGrant().getHost());
+              .put("host", record.getGrant().getHost())
+              .put("backsUp", record.getGrant().getBacksUp());
       case COMMIT -> describe(record.getCommit(), line);
       case END_LEASE ->
           describe(record.getEndLease().getLease(), line)

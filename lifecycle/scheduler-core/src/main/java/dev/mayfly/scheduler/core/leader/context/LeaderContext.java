@@ -14,6 +14,9 @@ import java.util.random.RandomGenerator;
 
 /** What the parts of one leadership share: the state, the settings, the clocks and the way out. */
 public final class LeaderContext {
+  /** A time on the listening clock that is long past. */
+  public static final long NEVER = Long.MIN_VALUE / 2;
+
   /** The most that one tick adds to the listening clock. The rest of a gap was a pause. */
   private static final long LONGEST_TICK_MS = 250;
 

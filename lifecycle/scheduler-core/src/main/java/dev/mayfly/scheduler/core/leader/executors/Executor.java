@@ -1,28 +1,32 @@
 package dev.mayfly.scheduler.core.leader.executors;
 
-import dev.mayfly.proto.Ending;
-import dev.mayfly.proto.Failure;
+import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Task;
-import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
-/** A worker as placement sees it: somewhere to run a task for a limited time. */
-interface Executor {
+/** A worker as placement sees it: somewhere to run one task at a time, for a limited time. */
+public interface Executor {
+  String id();
+
   String host();
 
-  /** How long until it must hand off. */
-  Duration timeLeft();
+  /** The id of the only job that it may run, once it has been granted that job's own code. */
+  @Nullable String dedicatedTo();
 
-  /** Asks the log for a lease on the task, and sends the task once the lease is durable. */
+  /** The job whose task it runs or is about to run. */
+  @Nullable Job worksFor();
+
+  /** Whether it could take a task now. */
+  boolean available();
+
+  /** Whether the log shows, or may be about to show, a lease for it. */
+  boolean engaged();
+
+  /**
+   * Asks the log for a lease on the task, or for a backup if the task is held, and sends the task
+   * once that is durable.
+   */
   void launch(Task task);
-
-  /** Asks for a checkpoint, after which the task goes on. */
-  void requestCheckpoint();
-
-  /** Asks for a checkpoint, after which the task is given back. */
-  void requestYield();
-
-  /** Asks the log to end the lease, without a checkpoint. */
-  void revoke(Ending ending, Failure failure, int charge);
 
   /** Lets an executor with no task go. */
   void drain(String reason);

@@ -1,9 +1,12 @@
 package dev.mayfly.scheduler.core.leader.executors;
 
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.CommitCheckpoint;
 import dev.mayfly.proto.Dismiss;
 import dev.mayfly.proto.EndLease;
 import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.GrantLease;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.LeaseLost;
@@ -14,8 +17,8 @@ import dev.mayfly.proto.Yield;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.leader.sharing.JobQueue;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Task;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -25,19 +28,33 @@ import org.jspecify.annotations.Nullable;
  * proxy back, and a lease inherited from another leader has a proxy before it has a connection.
  */
 public final class ExecutorProxy implements Executor {
-  public static final long NEVER = Long.MIN_VALUE / 2;
-
   /** A task is not worth starting with less time than this, or a tenth of a short life. */
   private static final long SHORTEST_ATTEMPT_MS = 1000;
+
+  /** A grant that the worker's heartbeats ignore for this many of them is sent again. */
+  private static final int GRANT_PATIENCE = 3;
+
+  /** How near the worker is to its end. It only moves down this list. */
+  public enum State {
+    SERVING,
+    /** It must not be given another task. */
+    RETIRING,
+    /** It said goodbye, was dismissed or is known to be dead. */
+    GONE
+  }
 
   private final LeaderContext context;
   private final String id;
   private final String host;
   private final int memoryMb;
 
+  private State state = State.SERVING;
   private long connection;
+  private long heardAtMs;
+  private long disconnectedAtMs = LeaderContext.NEVER;
   private long retiresAtMs;
   private long lifeMs;
+  private @Nullable String dedicatedTo;
 
   /** The invocation that brought it, or zero if it has not dialled this leader. */
   public long invocation;
@@ -45,33 +62,19 @@ public final class ExecutorProxy implements Executor {
   /** Another run of its invocation has dialled in too. */
   public boolean duplicated;
 
-  public long heardAtMs;
-  public long disconnectedAtMs = NEVER;
-  public long idleSinceMs;
-
-  /** It said goodbye, was dismissed or is known to be dead. */
-  public boolean gone;
-
-  /** It must not be given another task. */
-  public boolean retiring;
-
   /** The platform has reported the end of a run of its invocation, in these words. */
-  public @Nullable String reportedEnd;
+  private @Nullable String reportedEnd;
 
   /** The task whose grant is in the log's queue. */
-  public @Nullable Task launching;
+  private @Nullable Task launching;
 
   /** The attempt under the lease that the applied state shows. */
-  public @Nullable LiveAttempt attempt;
+  private @Nullable LiveAttempt attempt;
 
-  /** The job whose share this worker counts against. */
-  public @Nullable JobQueue charged;
-
-  /** The id of the only job that it may run, once it has been granted that job's own code. */
-  public @Nullable String dedicatedTo;
+  private long grantSentAtMs;
 
   /** The last lease that the worker gave up itself. Heartbeats for it may still be on their way. */
-  public long releasedToken;
+  private long releasedToken;
 
   ExecutorProxy(LeaderContext context, String id, String host, int memoryMb) {
     this.context = context;
@@ -81,6 +84,7 @@ public final class ExecutorProxy implements Executor {
     heardAtMs = context.nowMs();
   }
 
+  @Override
   public String id() {
     return id;
   }
@@ -88,6 +92,19 @@ public final class ExecutorProxy implements Executor {
   @Override
   public String host() {
     return host;
+  }
+
+  public long invocation() {
+    return invocation;
+  }
+
+  public State state() {
+    return state;
+  }
+
+  /** Does nothing if the worker has already got so far. */
+  public void enter(State next) {
+    state = next.compareTo(state) > 0 ? next : state;
   }
 
   public long connection() {
@@ -98,14 +115,9 @@ public final class ExecutorProxy implements Executor {
     return connection != 0;
   }
 
-  /** Whether it can be expected to answer. */
-  public boolean responsive() {
-    return connected() && context.since(heardAtMs) <= 2 * context.settings.heartbeat().toMillis();
-  }
-
   void connect(long newConnection) {
     connection = newConnection;
-    disconnectedAtMs = NEVER;
+    disconnectedAtMs = LeaderContext.NEVER;
   }
 
   void disconnect() {
@@ -113,32 +125,90 @@ public final class ExecutorProxy implements Executor {
     disconnectedAtMs = context.nowMs();
   }
 
+  public long disconnectedAtMs() {
+    return disconnectedAtMs;
+  }
+
+  public void heard() {
+    heardAtMs = context.nowMs();
+  }
+
+  public long heardAtMs() {
+    return heardAtMs;
+  }
+
+  /** By how much word from it is overdue. Zero or less while it is not. */
+  public long silenceMs() {
+    long heartbeatMs = context.settings.heartbeat().toMillis();
+    if (invocation == 0) {
+      // It has yet to notice that the leader has changed.
+      return context.since(heardAtMs) - GRANT_PATIENCE * heartbeatMs;
+    }
+    return Math.max(
+        context.since(heardAtMs) - heartbeatMs, connected() ? 0 : context.since(disconnectedAtMs));
+  }
+
+  /** Whether it can be expected to answer. */
+  public boolean responsive() {
+    return connected() && silenceMs() <= context.settings.heartbeat().toMillis();
+  }
+
+  /** Takes the platform's word that its invocation has ended, or with null, takes it back. */
+  public void reportEnd(@Nullable String detail) {
+    // With a duplicate, the report does not say which run it is about.
+    reportedEnd = duplicated ? null : detail;
+  }
+
+  public @Nullable String reportedEnd() {
+    return reportedEnd;
+  }
+
   public void reportTimeLeft(long timeLeftMs) {
     retiresAtMs = context.nowMs() + timeLeftMs;
     lifeMs = Math.max(lifeMs, timeLeftMs);
   }
 
-  @Override
+  /** How long until it must hand off. */
   public Duration timeLeft() {
     return Duration.ofMillis(Math.max(0, retiresAtMs - context.nowMs()));
   }
 
-  /** Whether a task would have about as long here as any worker could give it. */
-  public boolean fresh() {
-    // A successor spends some of its life waiting for the hand-off.
-    return timeLeft().toMillis() * 10 >= lifeMs * (releasedToken == 0 ? 5 : 9);
-  }
-
   public boolean hasTimeForTask() {
-    return !retiring && retiresAtMs - context.nowMs() > Math.min(SHORTEST_ATTEMPT_MS, lifeMs / 10);
+    return state == State.SERVING
+        && retiresAtMs - context.nowMs() > Math.min(SHORTEST_ATTEMPT_MS, lifeMs / 10);
   }
 
-  /** Whether it has no task, or one that it has already given up. */
-  public boolean free() {
-    return launching == null && (attempt == null || attempt.released);
+  @Override
+  public @Nullable String dedicatedTo() {
+    return dedicatedTo;
   }
 
-  /** Whether the log shows, or may be about to show, a lease for it. */
+  public void dedicateTo(String job) {
+    dedicatedTo = job;
+  }
+
+  private void serve(Job job) {
+    if (OwnCode.isIn(job.spec().getJar())) {
+      dedicateTo(job.id());
+    }
+  }
+
+  @Override
+  public @Nullable Job worksFor() {
+    if (launching != null) {
+      return launching.job();
+    }
+    return attempt == null || hasReleased(attempt.lease.token())
+        ? null
+        : attempt.lease.task().job();
+  }
+
+  @Override
+  public boolean available() {
+    return worksFor() == null && connected() && hasTimeForTask();
+  }
+
+  @Override
   public boolean engaged() {
     return launching != null || attempt != null;
   }
@@ -149,17 +219,11 @@ public final class ExecutorProxy implements Executor {
     }
   }
 
-  /** Notes that the worker runs, or is about to run, a task of the job. */
-  public void serve(Job job) {
-    if (OwnCode.isIn(job.spec().getJar())) {
-      dedicatedTo = job.id();
-    }
-  }
-
   @Override
   public void launch(Task task) {
     launching = task;
     serve(task.job());
+    Lease holder = task.lease();
     context.propose(
         LogRecord.newBuilder()
             .setGrant(
@@ -170,31 +234,112 @@ public final class ExecutorProxy implements Executor {
                     .setWorker(id)
                     .setHost(host)
                     .setMemoryMb(memoryMb)
-                    .setEpoch(task.job().epoch())));
+                    .setEpoch(task.job().epoch())
+                    .setBacksUp(holder == null ? 0 : holder.token())));
   }
 
-  @Override
+  /** The log has decided on a grant. Returns its task, if that was the one being launched. */
+  public @Nullable Task launched(GrantLease grant) {
+    Task task = launching;
+    if (task == null
+        || task.index() != grant.getTask()
+        || task.stage().index() != grant.getStage()
+        || !task.job().id().equals(grant.getJob())) {
+      return null;
+    }
+    launching = null;
+    return task;
+  }
+
+  /** The log shows a lease for it. */
+  public LiveAttempt begin(Lease lease) {
+    serve(lease.task().job());
+    // A successor spends some of its life waiting for the hand-off.
+    boolean fresh =
+        connected() && timeLeft().toMillis() * 10 >= lifeMs * (releasedToken == 0 ? 5 : 9);
+    Headway headway =
+        new Headway(
+            lease.task(),
+            context.nowMs(),
+            context.settings.heartbeat().toMillis(),
+            invocation == 0);
+    attempt = new LiveAttempt(lease, context.nowMs(), headway, fresh);
+    return attempt;
+  }
+
+  /** The log shows that its lease has ended. */
+  public void end() {
+    attempt = null;
+  }
+
+  public @Nullable LiveAttempt attempt() {
+    return attempt;
+  }
+
+  /** Its attempt, if that has this token. */
+  public @Nullable LiveAttempt attempt(long token) {
+    return attempt != null && attempt.lease.token() == token ? attempt : null;
+  }
+
+  public void sendGrant(Grant.Builder grant) {
+    grantSentAtMs = context.nowMs();
+    send(ToWorker.newBuilder().setGrant(grant));
+  }
+
+  public boolean grantIsOverdue() {
+    return context.since(grantSentAtMs) > GRANT_PATIENCE * context.settings.heartbeat().toMillis();
+  }
+
+  /** The worker has said its last word about a lease, and so is free for another task. */
+  public void released(long token) {
+    releasedToken = Math.max(releasedToken, token);
+  }
+
+  public boolean hasReleased(long token) {
+    return token <= releasedToken;
+  }
+
+  /** Passes its checkpoint to the log. */
+  public void commit(Commit commit) {
+    context.propose(
+        LogRecord.newBuilder()
+            .setCommit(CommitCheckpoint.newBuilder().setWorker(id).setCommit(commit)));
+    LiveAttempt committing = attempt(commit.getLease().getToken());
+    if (committing != null) {
+      committing.commitProposed();
+      if (commit.getKind() != Commit.Kind.PERIODIC) {
+        committing.enter(LiveAttempt.State.RELEASED, context.nowMs());
+        released(committing.lease.token());
+      }
+    }
+  }
+
+  /** Asks for a checkpoint, after which the task goes on. */
   public void requestCheckpoint() {
-    if (attempt != null) {
-      attempt.savedAtMs = context.nowMs();
+    if (attempt != null && attempt.running()) {
+      attempt.saved(context.nowMs());
       send(ToWorker.newBuilder().setSaveNow(SaveNow.newBuilder().setToken(attempt.lease.token())));
     }
   }
 
-  @Override
+  /** Asks for a checkpoint, after which the task is given back. */
   public void requestYield() {
     if (attempt != null) {
-      attempt.yielding = true;
+      attempt.enter(LiveAttempt.State.YIELDING, context.nowMs());
       send(ToWorker.newBuilder().setYield(Yield.newBuilder().setToken(attempt.lease.token())));
     }
   }
 
-  @Override
+  /** Asks the log to end the lease without a checkpoint, at no cost to the task's budget. */
+  public void revoke(Ending ending, String reason) {
+    revoke(ending, Failure.newBuilder().setMessage(reason).build(), 0);
+  }
+
+  /** Asks the log to end the lease without a checkpoint. */
   public void revoke(Ending ending, Failure failure, int charge) {
-    if (attempt == null || attempt.revoked) {
+    if (attempt == null || !attempt.enter(LiveAttempt.State.REVOKED, context.nowMs())) {
       return;
     }
-    attempt.revoked = true;
     context.propose(
         LogRecord.newBuilder()
             .setEndLease(
@@ -208,7 +353,7 @@ public final class ExecutorProxy implements Executor {
 
   @Override
   public void drain(String reason) {
-    gone = true;
+    enter(State.GONE);
     send(ToWorker.newBuilder().setDismiss(Dismiss.newBuilder().setReason(reason)));
   }
 
@@ -224,7 +369,7 @@ public final class ExecutorProxy implements Executor {
         id,
         host,
         connected(),
-        (attempt == null ? Heartbeat.Phase.IDLE : attempt.phase).name(),
+        (attempt == null ? Heartbeat.Phase.IDLE : attempt.phase()).name(),
         timeLeft().toMillis(),
         task == null ? null : task.job().id(),
         task == null ? 0 : task.stage().index(),

@@ -90,7 +90,7 @@ public final class Executors {
     if (runs != null && runs.remove(proxy) && runs.isEmpty()) {
       byInvocation.remove(proxy.invocation);
     }
-    if (!proxy.gone) {
+    if (proxy.state() != ExecutorProxy.State.GONE) {
       missing.put(proxy.id(), context.nowMs());
     }
     long lifetimeMs = context.settings.workerLifetime().toMillis();

@@ -62,8 +62,8 @@ public final class Budgets {
 
   /** Ends an attempt on the leader's own judgement. */
   public void judged(ExecutorProxy proxy, Ending ending, String message) {
-    LiveAttempt attempt = proxy.attempt;
-    if (attempt == null || attempt.revoked) {
+    LiveAttempt attempt = proxy.attempt();
+    if (attempt == null || attempt.state() == LiveAttempt.State.REVOKED) {
       return;
     }
     int charge =
@@ -76,7 +76,7 @@ public final class Budgets {
     losses++;
     proxy.revoke(
         ending,
-        Failure.newBuilder().setMessage(message).setPosition(attempt.position()).build(),
+        Failure.newBuilder().setMessage(message).setPosition(attempt.headway.position()).build(),
         blame(attempt.lease, charge));
   }
 

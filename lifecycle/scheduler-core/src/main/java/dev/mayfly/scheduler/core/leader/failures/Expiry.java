@@ -1,7 +1,6 @@
 package dev.mayfly.scheduler.core.leader.failures;
 
 import dev.mayfly.proto.Ending;
-import dev.mayfly.proto.Failure;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
@@ -23,7 +22,7 @@ public final class Expiry {
   private final LeaderContext context;
   private final Budgets budgets;
   private int recentResets;
-  private long lastResetAtMs = ExecutorProxy.NEVER;
+  private long lastResetAtMs = LeaderContext.NEVER;
   private int endsLeft;
 
   /** Disconnected holders, with the crowd that each was last seen in. */
@@ -52,7 +51,7 @@ public final class Expiry {
     // The first resets of a crowd get the same grace as its last.
     crowds.replaceAll(
         (proxy, crowd) ->
-            Math.abs(lastResetAtMs - proxy.disconnectedAtMs) < GRACE_MS / 3
+            Math.abs(lastResetAtMs - proxy.disconnectedAtMs()) < GRACE_MS / 3
                 ? Math.max(crowd, recentResets)
                 : crowd);
   }
@@ -66,40 +65,34 @@ public final class Expiry {
 
   /** Also called before anything is taken from a worker, so that an overdue lease cannot revive. */
   public boolean endIfOverdue(ExecutorProxy proxy) {
-    LiveAttempt attempt = proxy.attempt;
-    if (attempt == null || attempt.revoked || (attempt.released && attempt.commitsInLog > 0)) {
+    LiveAttempt attempt = proxy.attempt();
+    if (attempt == null
+        || attempt.state() == LiveAttempt.State.REVOKED
+        || (!attempt.running() && attempt.awaitsLog())) {
       return false;
     }
     long leaseMs = context.settings.lease().toMillis();
-    if (!proxy.connected() && proxy.reportedEnd != null) {
-      proxy.gone = true;
-      budgets.judged(proxy, Ending.DIED, "the worker died: " + proxy.reportedEnd);
-    } else if (proxy.gone) {
-      proxy.revoke(
-          Ending.RETURNED, Failure.newBuilder().setMessage("the worker had left").build(), 0);
-    } else if (context.since(proxy.heardAtMs) > leaseMs) {
+    if (!proxy.connected() && proxy.reportedEnd() != null) {
+      proxy.enter(ExecutorProxy.State.GONE);
+      budgets.judged(proxy, Ending.DIED, "the worker died: " + proxy.reportedEnd());
+    } else if (proxy.state() == ExecutorProxy.State.GONE) {
+      proxy.revoke(Ending.RETURNED, "the worker had left");
+    } else if (context.since(proxy.heardAtMs()) > leaseMs) {
       budgets.judged(proxy, Ending.EXPIRED, "the worker sent no heartbeat for " + seconds(leaseMs));
     } else if (graceIsOver(proxy)) {
       budgets.judged(
           proxy, Ending.DISCONNECTED, "the worker's connection closed and it did not redial");
-    } else if (stuck(proxy, attempt)) {
+    } else if (attempt.blockedMs() > context.settings.stuckAfter().toMillis()) {
       budgets.judged(
-          proxy,
-          Ending.STUCK,
-          "the task made no progress for " + seconds(context.since(attempt.progressedAtMs)));
+          proxy, Ending.STUCK, "the task made no progress for " + seconds(attempt.blockedMs()));
     }
-    return attempt.revoked;
+    return attempt.state() == LiveAttempt.State.REVOKED;
   }
 
   private boolean graceIsOver(ExecutorProxy proxy) {
     Integer crowd = proxy.connected() ? null : crowds.get(proxy);
     return crowd != null
-        && context.since(proxy.disconnectedAtMs) > GRACE_MS + (crowd - 1) * GRACE_PER_RESET_MS;
-  }
-
-  private boolean stuck(ExecutorProxy proxy, LiveAttempt attempt) {
-    long limitMs = context.settings.stuckAfter().toMillis();
-    return attempt.commitsInLog == 0 && attempt.stillMs(proxy.heardAtMs) > limitMs;
+        && context.since(proxy.disconnectedAtMs()) > GRACE_MS + (crowd - 1) * GRACE_PER_RESET_MS;
   }
 
   private static String seconds(long millis) {

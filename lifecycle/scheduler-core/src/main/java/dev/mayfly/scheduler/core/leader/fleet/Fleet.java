@@ -5,7 +5,6 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -43,7 +42,7 @@ public final class Fleet {
   /** Follows the slowest recent dial-back: it rises at once and falls gradually. */
   private long slowDialMs;
 
-  private long newestDialledSentAtMs = ExecutorProxy.NEVER;
+  private long newestDialledSentAtMs = LeaderContext.NEVER;
   private int failuresInARow;
   private long invokedAtMs;
   private long invoked;

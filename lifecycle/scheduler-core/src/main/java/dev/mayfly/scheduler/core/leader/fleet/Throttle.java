@@ -1,7 +1,6 @@
 package dev.mayfly.scheduler.core.leader.fleet;
 
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 
 /**
  * How many invocations may be sent. There is no limit until the platform refuses one. Then a probe
@@ -19,7 +18,7 @@ final class Throttle {
   private int probe;
   private long pauseMs;
   private long nextRoundAtMs;
-  private long refusedAtMs = ExecutorProxy.NEVER;
+  private long refusedAtMs = LeaderContext.NEVER;
 
   Throttle(LeaderContext context) {
     this.context = context;

@@ -1,6 +1,6 @@
 package dev.mayfly.scheduler.core.leader.placement;
 
-import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.Executor;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,27 +12,29 @@ import java.util.stream.Stream;
  * The executors that could take a task now, by which jobs they may run. Each set is oldest first.
  */
 final class IdleExecutors {
-  private final SequencedSet<ExecutorProxy> all = new LinkedHashSet<>();
-  private final SequencedSet<ExecutorProxy> shared = new LinkedHashSet<>();
-  private final Map<String, SequencedSet<ExecutorProxy>> dedicated = new LinkedHashMap<>();
+  /** With when each became idle. */
+  private final Map<Executor, Long> all = new LinkedHashMap<>();
 
-  /** Returns whether it was not idle before. */
-  boolean add(ExecutorProxy proxy) {
-    if (proxy.dedicatedTo == null) {
-      shared.add(proxy);
+  private final SequencedSet<Executor> shared = new LinkedHashSet<>();
+  private final Map<String, SequencedSet<Executor>> dedicated = new LinkedHashMap<>();
+
+  void add(Executor executor, long nowMs) {
+    String job = executor.dedicatedTo();
+    if (job == null) {
+      shared.add(executor);
     } else {
-      shared.remove(proxy);
-      dedicated.computeIfAbsent(proxy.dedicatedTo, _ -> new LinkedHashSet<>()).add(proxy);
+      shared.remove(executor);
+      dedicated.computeIfAbsent(job, _ -> new LinkedHashSet<>()).add(executor);
     }
-    return all.add(proxy);
+    all.putIfAbsent(executor, nowMs);
   }
 
-  void remove(ExecutorProxy proxy) {
-    all.remove(proxy);
-    shared.remove(proxy);
-    SequencedSet<ExecutorProxy> own = dedicated.get(proxy.dedicatedTo);
-    if (own != null && own.remove(proxy) && own.isEmpty()) {
-      dedicated.remove(proxy.dedicatedTo);
+  void remove(Executor executor) {
+    all.remove(executor);
+    shared.remove(executor);
+    SequencedSet<Executor> own = dedicated.get(executor.dedicatedTo());
+    if (own != null && own.remove(executor) && own.isEmpty()) {
+      dedicated.remove(executor.dedicatedTo());
     }
   }
 
@@ -40,17 +42,20 @@ final class IdleExecutors {
     return all.size();
   }
 
-  Stream<ExecutorProxy> stream() {
-    return all.stream();
+  /** Those that were idle by a time. */
+  Stream<Executor> idleBy(long timeMs) {
+    return all.entrySet().stream()
+        .takeWhile(each -> each.getValue() <= timeMs)
+        .map(Map.Entry::getKey);
   }
 
   /** Those that may run any job. A live view. */
-  SequencedSet<ExecutorProxy> shared() {
+  SequencedSet<Executor> shared() {
     return shared;
   }
 
   /** For each job that has idle executors to itself, a live view of them. */
-  List<Map.Entry<String, SequencedSet<ExecutorProxy>>> dedicated() {
+  List<Map.Entry<String, SequencedSet<Executor>>> dedicated() {
     return dedicated.entrySet().stream().map(Map.Entry::copyOf).toList();
   }
 }

@@ -3,10 +3,11 @@ package dev.mayfly.scheduler.core.leader.placement;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.JobQueue;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,10 +34,13 @@ public final class Placement {
   /**
    * Idle on a bad host. They are kept so that the platform does not offer their sandboxes again.
    */
-  private final Set<ExecutorProxy> parked = new LinkedHashSet<>();
+  private final Set<Executor> parked = new LinkedHashSet<>();
 
   /** Tasks that a record in the log's queue is about. */
   private final Set<Task> pending = new HashSet<>();
+
+  /** The leases for which a backup waits in the queue. */
+  private final Set<Lease> toBackUp = new HashSet<>();
 
   public Placement(LeaderContext context, FairQueue queue, Stages stages, Hosts hosts) {
     this.context = context;
@@ -53,23 +57,18 @@ public final class Placement {
     return parked.size();
   }
 
-  /** Brings the proxy's place here, and its job's share, in line with what it is doing. */
-  public void update(ExecutorProxy proxy) {
-    if (proxy.launching != null) {
-      queue.charge(proxy, proxy.launching.job());
+  /** Brings the executor's place here, and its job's share, in line with what it is doing. */
+  public void update(Executor executor) {
+    queue.charge(executor, executor.worksFor());
+    if (!executor.available()) {
+      idle.remove(executor);
+      parked.remove(executor);
+    } else if (hosts.bad(executor.host())) {
+      idle.remove(executor);
+      parked.add(executor);
     } else {
-      queue.charge(
-          proxy, proxy.attempt == null || proxy.free() ? null : proxy.attempt.lease.task().job());
-    }
-    if (!proxy.free() || !proxy.connected() || proxy.gone || !proxy.hasTimeForTask()) {
-      idle.remove(proxy);
-      parked.remove(proxy);
-    } else if (hosts.bad(proxy.host())) {
-      idle.remove(proxy);
-      parked.add(proxy);
-    } else if (idle.add(proxy)) {
-      parked.remove(proxy);
-      proxy.idleSinceMs = context.nowMs();
+      parked.remove(executor);
+      idle.add(executor, context.nowMs());
     }
   }
 
@@ -88,6 +87,26 @@ public final class Placement {
     if (!pending.contains(task) && stages.placeable(task)) {
       queue.add(task, true);
     }
+  }
+
+  /** Queues a backup of a lease, and returns whether it did. */
+  public boolean requestBackup(Lease lease) {
+    Task task = lease.task();
+    boolean queued =
+        task.canBackUp(lease.token()) && !pending.contains(task) && toBackUp.add(lease);
+    if (queued) {
+      queue.add(task, true);
+    }
+    return queued;
+  }
+
+  /** Takes a backup of the lease out of the queue, and returns whether one was there. */
+  public boolean cancelBackup(Lease lease) {
+    boolean queued = toBackUp.remove(lease);
+    if (queued) {
+      queue.remove(lease.task());
+    }
+    return queued;
   }
 
   /**
@@ -111,18 +130,18 @@ public final class Placement {
     return job == null ? null : queue.of(job);
   }
 
-  private boolean canUse(SequencedSet<ExecutorProxy> candidates) {
+  private boolean canUse(SequencedSet<Executor> candidates) {
     return !candidates.isEmpty() && queue.held() < context.settings.slots();
   }
 
-  private void launch(JobQueue.Waiting next, SequencedSet<ExecutorProxy> candidates) {
+  private void launch(JobQueue.Waiting next, SequencedSet<Executor> candidates) {
     Task task = next.task();
-    if (!stages.placeable(task) || !hold(task)) {
+    if (!(stages.placeable(task) || toBackUp.remove(task.lease())) || !hold(task)) {
       return;
     }
-    ExecutorProxy proxy = executorFor(task, candidates);
-    proxy.launch(task);
-    update(proxy);
+    Executor executor = executorFor(task, candidates);
+    executor.launch(task);
+    update(executor);
     context.emit(
         new Effect.Measured(
             Metric.QUEUE_WAIT,
@@ -130,14 +149,15 @@ public final class Placement {
             (double) Math.max(0, context.wallMs() - next.sinceWallMs()) / 1000));
   }
 
-  private ExecutorProxy executorFor(Task task, SequencedSet<ExecutorProxy> candidates) {
-    String suspect = hosts.lastFailedOn(task);
+  private Executor executorFor(Task task, SequencedSet<Executor> candidates) {
+    Lease holder = task.lease();
+    String suspect = holder == null ? hosts.lastFailedOn(task) : holder.host();
     if (suspect == null) {
       return candidates.getLast();
     }
     return candidates.reversed().stream()
         .limit(HOST_SEARCH)
-        .filter(proxy -> !proxy.host().equals(suspect))
+        .filter(executor -> !executor.host().equals(suspect))
         .findFirst()
         .orElse(candidates.getLast());
   }
@@ -146,13 +166,13 @@ public final class Placement {
    * Returns the idle dedicated executors that are in the way: all those of jobs that have ended,
    * and enough others to free {@code wanted} slots. As in {@link #surplus}, an engaged one stays.
    */
-  public List<ExecutorProxy> inTheWay(int wanted) {
-    List<ExecutorProxy> found = new ArrayList<>();
+  public List<Executor> inTheWay(int wanted) {
+    List<Executor> found = new ArrayList<>();
     for (var own : idle.dedicated()) {
       own.getValue().stream()
           .limit(
               running(own.getKey()) == null ? Long.MAX_VALUE : Math.max(0, wanted - found.size()))
-          .filter(proxy -> !proxy.engaged())
+          .filter(executor -> !executor.engaged())
           .forEach(found::add);
     }
     return found;
@@ -162,16 +182,14 @@ public final class Placement {
    * Returns the executors that have been idle for too long, beyond those to be kept in reserve. One
    * whose last commit is not yet durable stays: it may have to repeat it to the next leader.
    */
-  public List<ExecutorProxy> surplus(int reserve) {
+  public List<Executor> surplus(int reserve) {
     List.copyOf(parked).forEach(this::update);
     long timeoutMs = context.settings.idleTimeout().toMillis();
-    Stream<ExecutorProxy> unneeded =
-        idle.stream()
-            .limit(Math.max(0, idle.size() - reserve))
-            .takeWhile(proxy -> context.since(proxy.idleSinceMs) >= timeoutMs);
+    Stream<Executor> unneeded =
+        idle.idleBy(context.nowMs() - timeoutMs).limit(Math.max(0, idle.size() - reserve));
     return Stream.concat(
             unneeded, queue.waiting() + queue.held() == 0 ? parked.stream() : Stream.empty())
-        .filter(proxy -> !proxy.engaged())
+        .filter(executor -> !executor.engaged())
         .toList();
   }
 

@@ -1,13 +1,14 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class FairQueue {
   private final HeadStarts headStarts;
   private final Map<String, Analyst> analysts = new LinkedHashMap<>();
   private final Map<Job, JobQueue> jobs = new LinkedHashMap<>();
+  private final Map<Executor, JobQueue> charged = new HashMap<>();
   private final Set<Analyst> waitingAnalysts = new LinkedHashSet<>();
   private int waiting;
   private int held;
@@ -107,6 +109,13 @@ public final class FairQueue {
     }
   }
 
+  public void remove(Task task) {
+    JobQueue queue = jobs.get(task.job());
+    if (queue != null && queue.remove(task)) {
+      countWaiting(queue.analyst, -1);
+    }
+  }
+
   /** Removes the next task. There must be one. */
   public JobQueue.Waiting take() {
     return take(headStarts.firstWaiting().orElseGet(this::neediest));
@@ -131,10 +140,10 @@ public final class FairQueue {
   }
 
   /** Counts the worker against a job, or against none. */
-  public void charge(ExecutorProxy proxy, @Nullable Job job) {
-    countHeld(proxy.charged, -1);
-    proxy.charged = job == null ? null : jobs.get(job);
-    countHeld(proxy.charged, 1);
+  public void charge(Executor executor, @Nullable Job job) {
+    JobQueue queue = job == null ? null : jobs.get(job);
+    countHeld(queue == null ? charged.remove(executor) : charged.put(executor, queue), -1);
+    countHeld(queue, 1);
   }
 
   private void countHeld(@Nullable JobQueue queue, int change) {

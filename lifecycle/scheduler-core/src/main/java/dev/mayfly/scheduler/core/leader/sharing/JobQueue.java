@@ -61,7 +61,11 @@ public final class JobQueue {
     return next;
   }
 
-  public void clear() {
+  public boolean remove(Task task) {
+    return queued.remove(task) && queue.removeIf(waiting -> waiting.task().equals(task));
+  }
+
+  void clear() {
     queue.clear();
     queued.clear();
   }

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
 import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
@@ -9,22 +10,31 @@ import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Takes slots back, at a checkpoint, from jobs that hold more than their share. */
+/**
+ * Takes slots back from jobs that hold more than their share: at a checkpoint, or without one from
+ * an attempt that is blocked in a call and so cannot save.
+ */
 public final class Preemption {
   /** An attempt runs at least this long, so that short tasks give up their slots by finishing. */
   private static final long SHORTEST_TURN_MS = 500;
 
   /** The same while a job with a head start waits. In a burst, most attempts are young. */
   private static final long URGENT_TURN_MS = 100;
+
+  /** Those that can save go first, by the size of their state, and then the youngest. */
+  private static final Comparator<LiveAttempt> CHEAPEST_FIRST =
+      Comparator.comparing((LiveAttempt each) -> each.blockedMs() >= SHORTEST_TURN_MS)
+          .thenComparingLong(each -> stateBytes(each.lease))
+          .thenComparingLong(each -> -each.lease.token());
 
   private final LeaderContext context;
   private final FairQueue queue;
@@ -52,7 +62,7 @@ public final class Preemption {
           // A dedicated worker that yields can only be replaced, which is a cold start too.
           int kept = OwnCode.isIn(job.job.spec().getJar()) ? share : inHand.getOrDefault(job, 0);
           if (job.held > kept) {
-            shrink(job, job.held - kept, urgent ? URGENT_TURN_MS : SHORTEST_TURN_MS);
+            shrink(job, job.held - kept, urgent);
           }
         });
   }
@@ -86,27 +96,47 @@ public final class Preemption {
         .values();
   }
 
-  private void shrink(JobQueue job, int excess, long turnMs) {
-    List<Lease> candidates = new ArrayList<>();
-    int wanted = excess;
-    for (Stage stage : job.job.stages()) {
-      for (Lease lease : stage.leases()) {
-        ExecutorProxy holder = executors.holder(lease);
-        LiveAttempt attempt = holder.attempt;
-        if (attempt == null || attempt.released || !holder.responsive()) {
-          continue;
-        }
-        if (!attempt.settled()) {
-          wanted--;
-        } else if (context.since(attempt.startedAtMs) >= turnMs) {
-          candidates.add(lease);
-        }
-      }
-    }
-    candidates.stream()
-        .sorted(Comparator.comparingLong(Preemption::stateBytes))
-        .limit(Math.max(0, wanted))
-        .forEach(lease -> executors.holder(lease).requestYield());
+  private void shrink(JobQueue job, int excess, boolean urgent) {
+    List<LiveAttempt> attempts =
+        job.job.stages().stream()
+            .flatMap(Stage::attempts)
+            .map(executors::holder)
+            .filter(holder -> holder.responsive() && holder.worksFor() != null)
+            .map(ExecutorProxy::attempt)
+            .filter(Objects::nonNull)
+            .toList();
+    long leaving =
+        attempts.stream().filter(each -> each.state() != LiveAttempt.State.WORKING).count();
+    // The oldest is never evicted, so that a job of long calls always gets on.
+    long oldest = attempts.stream().mapToLong(each -> each.lease.token()).min().orElse(0);
+    attempts.stream()
+        .filter(each -> each.state() == LiveAttempt.State.WORKING)
+        .filter(
+            each -> context.since(each.startedAtMs) >= (urgent ? URGENT_TURN_MS : SHORTEST_TURN_MS))
+        .sorted(CHEAPEST_FIRST)
+        .limit(Math.max(0, excess - leaving))
+        .forEach(each -> executors.holder(each.lease).requestYield());
+    attempts.stream()
+        .filter(each -> each.lease.token() != oldest && outstays(each, urgent))
+        .limit(Math.max(0, excess - attempts.stream().filter(each -> !each.running()).count()))
+        .forEach(
+            each ->
+                executors
+                    .holder(each.lease)
+                    .revoke(
+                        Ending.EVICTED, "another job needed its slot while it was in a long call"));
+  }
+
+  /**
+   * Whether a blocked attempt has been waited for long enough. A small job waits only for a moment,
+   * and another for as long as the work that would be lost, up to a lease.
+   */
+  private boolean outstays(LiveAttempt attempt, boolean urgent) {
+    long unsavedMs = attempt.enteredAtMs() - attempt.savedAtMs();
+    return attempt.state() == LiveAttempt.State.YIELDING
+        && attempt.blockedMs() >= SHORTEST_TURN_MS
+        && context.since(attempt.enteredAtMs())
+            >= (urgent ? URGENT_TURN_MS : Math.min(unsavedMs, context.settings.lease().toMillis()));
   }
 
   /** A guide to what it costs to move a task. */

@@ -3,138 +3,135 @@ package dev.mayfly.scheduler.core.leader.stragglers;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.SplitTask;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
-import dev.mayfly.scheduler.core.leader.executors.Running;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
-import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
-import java.util.Comparator;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.Map;
+import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
 
 /**
- * Shares the unread input of the tasks that would end a stage between the slots that would idle.
+ * Has a stage's slots finish together. Just before the first of them would idle, it cuts from each
+ * late task what lies beyond the even finish, into pieces that wait for the slots that end early.
  */
 final class Splitter {
-  /** No piece of a split is shorter than this, or than a few restores. */
-  private static final double SHORTEST_PIECE_SECONDS = 1.5;
+  /** No piece is shorter than this many moves. */
+  private static final double SHORTEST_PIECE = 1.5;
 
-  private static final int RESTORES_PER_PIECE = 3;
+  /** The cuts are made this many moves before a slot comes free, so that the pieces are ready. */
+  private static final int LEAD = 2;
 
-  /** A task is split only if it would end this much later than an even share of the stage. */
-  private static final double LATE = 1.25;
+  /** A task that would end less than this share later than the even finish is left alone. */
+  private static final double MARGIN = 0.15;
 
   private final LeaderContext context;
+  private final Executors executors;
   private final Placement placement;
 
-  /** Workers that splits in the making will need. */
+  /** The cuts to make once each attempt has given its task back. */
+  private final Map<LiveAttempt, List<Long>> planned = new HashMap<>();
+
   private int promised;
 
-  Splitter(LeaderContext context, Placement placement) {
+  Splitter(LeaderContext context, Executors executors, Placement placement) {
     this.context = context;
+    this.executors = executors;
     this.placement = placement;
   }
 
+  /** Workers that splits in the making will need. */
   int promised() {
     return promised;
   }
 
-  /** Gives each spare slot to the running task with the longest pieces, and asks it to yield. */
-  void splitRunning(List<Running> running, int spare) {
-    long now = context.nowMs();
-    double evenSeconds = secondsLeft(running) / (running.size() + spare);
-    PriorityQueue<Running> longest =
-        new PriorityQueue<>(
-            Comparator.comparingDouble(
-                    (Running each) -> -each.attempt().secondsLeft(now) / each.attempt().pieces)
-                .thenComparingLong(each -> each.attempt().lease.token()));
-    running.stream()
-        .filter(each -> each.attempt().settled() && each.proxy().responsive())
-        .filter(each -> each.attempt().secondsLeft(now) > LATE * evenSeconds)
-        .forEach(longest::add);
-    for (int left = spare; left > 0 && !longest.isEmpty(); ) {
-      Running next = longest.remove();
-      LiveAttempt attempt = next.attempt();
-      if (attempt.pieces < mostPieces(attempt, attempt.secondsLeft(now))) {
-        if (attempt.pieces++ == 1) {
-          next.proxy().requestYield();
+  void review(StageForecast stage) {
+    double move = stage.pace().moveSeconds();
+    double even = stage.evenSeconds();
+    double[] left = stage.running().stream().mapToDouble(stage::secondsLeft).sorted().toArray();
+    boolean slotsComeFree =
+        stage.slots() > left.length || (left.length > 0 && left[0] <= LEAD * move);
+    if (!slotsComeFree || Double.isInfinite(even)) {
+      return;
+    }
+    double late = even + Math.max(SHORTEST_PIECE * move, MARGIN * even);
+    double piece = Math.max(SHORTEST_PIECE * move, pieceSeconds(stage, even, left));
+    double kept = Math.max(piece, even - move);
+    for (Task task : stage.waiting()) {
+      if (stage.secondsLeft(task) > late) {
+        split(task, cuts(task, task.position(), stage.secondsLeft(task), kept, piece));
+      }
+    }
+    for (LiveAttempt attempt : stage.running()) {
+      ExecutorProxy holder = executors.holder(attempt.lease);
+      double seconds = stage.secondsLeft(attempt);
+      if (seconds > late
+          && holder.responsive()
+          && attempt.headway.speed() > 0
+          && attempt.headway.stillMs() == 0
+          && !planned.containsKey(attempt)) {
+        List<Long> cuts =
+            cuts(attempt.lease.task(), attempt.headway.position(), seconds, kept, piece);
+        if (!cuts.isEmpty()) {
+          planned.put(attempt, cuts);
+          promised += cuts.size();
+          holder.requestYield();
         }
-        left--;
-        promised++;
-        longest.add(next);
       }
     }
   }
 
-  /** Cuts up the last few tasks in the queue, which would otherwise make a wave of their own. */
-  void splitWaiting(Stage stage, StagePace pace, List<Running> running) {
-    double speed = pace.medianSpeed();
-    List<Task> waiting =
-        speed == 0 ? List.of() : stage.tasks().stream().filter(Task::runnable).toList();
-    double waitingSeconds = waiting.stream().mapToDouble(task -> task.weightLeft() / speed).sum();
-    double evenSeconds = (secondsLeft(running) + waitingSeconds) / running.size();
-    for (Task task : waiting) {
-      double seconds = task.weightLeft() / speed;
-      if (seconds > LATE * evenSeconds) {
-        split(
-            task,
-            (int)
-                Math.min(
-                    Math.ceil(seconds / evenSeconds), seconds / shortestPiece(pace.restoreMs())));
-      }
-    }
+  /** Fits most of the gaps that early slots leave, without making more pieces than slots. */
+  private static double pieceSeconds(StageForecast stage, double even, double[] left) {
+    double[] gaps =
+        DoubleStream.concat(
+                Arrays.stream(left), Arrays.stream(new double[stage.slots() - left.length]))
+            .map(seconds -> even - seconds)
+            .filter(gap -> gap > 0)
+            .sorted()
+            .toArray();
+    return gaps.length == 0
+        ? 0
+        : Math.max(gaps[gaps.length / 4], Arrays.stream(gaps).sum() / stage.slots());
+  }
+
+  /** Cuts a range that would take {@code seconds}: first after {@code kept}, and then evenly. */
+  private static List<Long> cuts(Task task, long from, double seconds, double kept, double piece) {
+    long minSplit = task.stage().spec().getMinSplit();
+    long first =
+        from
+            + Math.max(
+                minSplit, (long) ((double) (task.end() - from) * Math.min(1, kept / seconds)));
+    long pieces = Math.min(Math.round((seconds - kept) / piece), (task.end() - first) / minSplit);
+    return LongStream.range(0, pieces)
+        .mapToObj(i -> first + (task.end() - first) / pieces * i)
+        .toList();
   }
 
   /** Carries out the split, if any, for which the attempt was asked to yield. */
   void attemptEnded(LiveAttempt attempt) {
-    promised -= attempt.pieces - 1;
-    split(attempt.lease.task(), attempt.pieces);
-  }
-
-  /** Shares what a lost attempt left between spare slots. */
-  void splitLost(LiveAttempt attempt, int spare) {
-    Task task = attempt.lease.task();
-    if (attempt.speed() > 0) {
-      double seconds = (double) (task.end() - task.position()) / attempt.speed();
-      split(task, Math.min(spare - promised, mostPieces(attempt, seconds)));
+    List<Long> cuts = planned.remove(attempt);
+    if (cuts != null) {
+      promised -= cuts.size();
+      Task task = attempt.lease.task();
+      split(task, cuts.stream().filter(cut -> cut > task.position()).toList());
     }
   }
 
-  private double secondsLeft(List<Running> running) {
-    return running.stream().mapToDouble(each -> each.attempt().secondsLeft(context.nowMs())).sum();
-  }
-
-  private int mostPieces(LiveAttempt attempt, double seconds) {
-    long restoreMs = attempt.restoreMs(context.settings.heartbeat().toMillis());
-    return (int)
-        Math.min(
-            seconds / shortestPiece(restoreMs),
-            (double) widest(attempt.lease.task(), attempt.position()));
-  }
-
-  private static double shortestPiece(long restoreMs) {
-    return Math.max(SHORTEST_PIECE_SECONDS, (double) (RESTORES_PER_PIECE * restoreMs) / 1000);
-  }
-
-  /** The most pieces that the stage allows of the range after a position. */
-  private static long widest(Task task, long position) {
-    long minSplit = task.stage().spec().getMinSplit();
-    return minSplit == 0 ? 1 : (task.end() - position) / minSplit;
-  }
-
-  private void split(Task task, int wanted) {
-    long pieces = Math.min(wanted, widest(task, task.position()));
-    if (pieces < 2 || !task.runnable() || !placement.hold(task)) {
-      return;
+  private void split(Task task, List<Long> cuts) {
+    if (!cuts.isEmpty() && task.runnable() && placement.hold(task)) {
+      context.propose(
+          LogRecord.newBuilder()
+              .setSplit(
+                  SplitTask.newBuilder()
+                      .setJob(task.job().id())
+                      .setStage(task.stage().index())
+                      .setTask(task.index())
+                      .addAllCuts(cuts)));
     }
-    SplitTask.Builder split =
-        SplitTask.newBuilder()
-            .setJob(task.job().id())
-            .setStage(task.stage().index())
-            .setTask(task.index());
-    for (int i = 1; i < pieces; i++) {
-      split.addCuts(task.position() + (task.end() - task.position()) / pieces * i);
-    }
-    context.propose(LogRecord.newBuilder().setSplit(split));
   }
 }

@@ -1,60 +1,102 @@
 package dev.mayfly.scheduler.core.leader.stragglers;
 
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.Headway;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.DoubleStream;
 
-/** How fast a stage's attempts usually go, to judge each of them by. */
+/** What is usual for the attempts of one stage, to judge each of them by. */
 public final class StagePace {
   /** Finished attempts are remembered, or the last stragglers would be compared with each other. */
   private static final int REMEMBERED = 32;
 
-  private static final int FEWEST_SAMPLES = 3;
+  /** A lag or a silence is usual if a quarter of the attempts have had it. */
+  private static final double USUAL = 0.75;
 
-  private final Deque<Double> finished = new ArrayDeque<>();
-  private double medianSpeed;
-  private long longestPauseMs;
+  /** Or an attempt with no peers, which sets the standard itself, could stand still for ever. */
+  private static final long LONGEST_USUAL_LAG_MS = 30_000;
+
+  private record Sample(Headway.Pace pace, long worstLagMs, long worstSilenceMs, long restoreMs) {
+    Sample(LiveAttempt attempt, Headway.Pace pace) {
+      this(
+          pace,
+          attempt.headway.worstLagMs(),
+          attempt.worstSilenceMs(),
+          attempt.headway.restoreMs());
+    }
+  }
+
+  private final Deque<Sample> finished = new ArrayDeque<>();
+  private Headway.Pace pace = new Headway.Pace(0, 0);
+  private long lagMs;
+  private long silenceMs;
   private long restoreMs;
 
-  public void paused(long pauseMs) {
-    longestPauseMs = Math.max(longestPauseMs, pauseMs);
-  }
-
-  public void finished(LiveAttempt attempt, long heartbeatMs) {
-    if (attempt.weightedSpeed() > 0) {
-      restoreMs = attempt.restoreMs(heartbeatMs);
-      finished.addLast(attempt.weightedSpeed());
-      if (finished.size() > REMEMBERED) {
-        finished.removeFirst();
-      }
+  public void finished(LiveAttempt attempt, long nowMs) {
+    finished.addLast(new Sample(attempt, attempt.headway.finalPace(nowMs)));
+    if (finished.size() > REMEMBERED) {
+      finished.removeFirst();
     }
   }
 
-  public void update(Stream<LiveAttempt> running) {
-    List<Double> speeds =
-        Stream.concat(finished.stream(), running.map(LiveAttempt::weightedSpeed))
-            .filter(speed -> speed > 0)
-            .sorted()
-            .toList();
-    if (speeds.size() >= FEWEST_SAMPLES) {
-      medianSpeed = speeds.get(speeds.size() / 2);
-    }
+  public void update(List<LiveAttempt> running) {
+    List<Sample> all = new ArrayList<>(finished);
+    running.forEach(each -> all.add(new Sample(each, each.headway.pace())));
+    pace =
+        new Headway.Pace(
+            quantile(
+                all.stream().mapToDouble(each -> each.pace().weight()).filter(each -> each > 0),
+                0.5),
+            quantile(
+                all.stream().mapToDouble(each -> each.pace().progress()).filter(each -> each > 0),
+                0.5));
+    lagMs = (long) quantile(all.stream().mapToDouble(each -> (double) each.worstLagMs()), USUAL);
+    // Silence is never the task's doing, so it takes a few workers to make it usual.
+    silenceMs =
+        (long)
+            quantile(
+                DoubleStream.concat(
+                    DoubleStream.of(0, 0, 0, 0),
+                    all.stream().mapToDouble(each -> (double) each.worstSilenceMs())),
+                USUAL);
+    restoreMs = (long) quantile(all.stream().mapToDouble(each -> (double) each.restoreMs()), 0.5);
   }
 
-  /** In weight a second, or zero if too few attempts have been seen. */
-  double medianSpeed() {
-    return medianSpeed;
+  private static double quantile(DoubleStream values, double share) {
+    double[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(int) (share * (sorted.length - 1))];
   }
 
-  /** The longest that an attempt has stood still and then gone on. */
-  long longestPauseMs() {
-    return longestPauseMs;
+  Headway.Pace pace() {
+    return pace;
   }
 
-  /** How long the last attempt to finish took to start. */
-  long restoreMs() {
-    return restoreMs;
+  /** By how much an attempt's lag is more than twice the usual. */
+  long unusualLagMs(Headway attempt) {
+    return attempt.lagMs() - 2 * Math.min(lagMs, LONGEST_USUAL_LAG_MS);
+  }
+
+  /** By how much a worker's silence is more than twice the usual. */
+  long unusualSilenceMs(ExecutorProxy worker) {
+    return worker.silenceMs() - 2 * silenceMs;
+  }
+
+  /** The usual weight a second, or zero if that is unknown. */
+  public double speed() {
+    return 1000 * pace.weight();
+  }
+
+  /** An attempt's own speed, or else the usual one. */
+  double speedOf(Headway attempt) {
+    return attempt.speed() > 0 ? attempt.speed() : speed();
+  }
+
+  /** What it costs to stop a task on one worker and go on with it on another. */
+  double moveSeconds() {
+    return 1 + (double) restoreMs / 1000;
   }
 }

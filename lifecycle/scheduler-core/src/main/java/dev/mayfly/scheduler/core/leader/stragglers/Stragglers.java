@@ -1,49 +1,53 @@
 package dev.mayfly.scheduler.core.leader.stragglers;
 
 import dev.mayfly.proto.Ending;
-import dev.mayfly.proto.Failure;
-import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
+import dev.mayfly.scheduler.core.leader.executors.Headway;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
-import dev.mayfly.scheduler.core.leader.executors.Running;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
- * Keeps slow attempts from setting a stage's end. A task on a crawling, stalled or silent worker
- * moves to another, and the {@link Splitter} shares out the tasks that would finish last.
+ * Keeps slow, still and silent attempts from setting a stage's end. It makes an {@link Estimate} of
+ * each that has fallen behind, and carries out the remedy that the {@link StragglerPolicy} chooses.
  */
 public final class Stragglers {
-  /** A worker crawls at under this share of the stage's median speed. */
-  private static final double CRAWL = 0.3;
-
-  private static final long WATCH_MS = 4000;
-
   /** If a task is slow on this many workers, it is the task that is slow. */
   private static final int MOST_MOVES = 2;
 
   /** Work on the critical path is saved at least this often if it cannot be shared out. */
   private static final long CRITICAL_SAVE_MS = 10_000;
 
+  /** Slow tasks must not use up the bets that a silent worker will need. */
+  private record Watch(StagePace pace, Bets onSlowness, Bets onSilence) {}
+
   private final LeaderContext context;
   private final Executors executors;
+  private final Placement placement;
+  private final StragglerPolicy policy;
   private final Splitter splitter;
-  private final Map<Task, Integer> moves = new HashMap<>();
-  private final Map<Stage, StagePace> paces = new HashMap<>();
+  private final Map<Stage, Watch> watches = new HashMap<>();
 
-  public Stragglers(LeaderContext context, Executors executors, Placement placement) {
+  /** For each task that a backup was asked for, the bets that it counts against. */
+  private final Map<Task, Bets> backedUp = new HashMap<>();
+
+  public Stragglers(
+      LeaderContext context, Executors executors, Placement placement, StragglerPolicy policy) {
     this.context = context;
     this.executors = executors;
-    splitter = new Splitter(context, placement);
+    this.placement = placement;
+    this.policy = policy;
+    splitter = new Splitter(context, executors, placement);
   }
 
   /** Workers that splits in the making will need. */
@@ -51,8 +55,13 @@ public final class Stragglers {
     return splitter.promised();
   }
 
-  public StagePace pace(Stage stage) {
-    return paces.computeIfAbsent(stage, _ -> new StagePace());
+  public Headway.Pace usualPace(Stage stage) {
+    return watch(stage).pace().pace();
+  }
+
+  private Watch watch(Stage stage) {
+    return watches.computeIfAbsent(
+        stage, _ -> new Watch(new StagePace(), new Bets(context), new Bets(context)));
   }
 
   /**
@@ -62,127 +71,196 @@ public final class Stragglers {
     for (Job job : context.state.activeJobs()) {
       for (Stage stage : job.stages()) {
         if (!stage.leases().isEmpty()) {
-          review(stage, spare - splitter.promised());
+          review(stage, forecast(stage, spare));
         }
       }
     }
   }
 
-  private void review(Stage stage, int spare) {
-    List<Running> running = new ArrayList<>();
-    for (Lease lease : stage.leases()) {
-      ExecutorProxy proxy = executors.holder(lease);
-      if (proxy.attempt != null && !proxy.attempt.released && !proxy.attempt.revoked) {
-        running.add(new Running(proxy, proxy.attempt));
-      }
-    }
-    StagePace pace = pace(stage);
-    pace.update(running.stream().map(Running::attempt));
-    boolean fewAreSlow = slow(running, pace) <= Math.max(spare, Math.ceilDiv(running.size(), 4));
-    running.forEach(each -> moveIfSlow(each, pace, spare > 0, fewAreSlow));
-    boolean splittable = stage.spec().getMinSplit() > 0;
-    if (splittable && spare > 0) {
-      splitter.splitRunning(running, spare);
-    } else if (splittable && spare < 0 && -2 * spare <= running.size()) {
-      splitter.splitWaiting(stage, pace, running);
-    } else if (spare > 0 && stage.finishedCount() * 2 >= stage.taskCount()) {
-      running.stream()
-          .filter(each -> context.since(each.attempt().savedAtMs) > CRITICAL_SAVE_MS)
-          .forEach(each -> each.proxy().requestCheckpoint());
+  private StageForecast forecast(Stage stage, int spare) {
+    List<LiveAttempt> running =
+        stage.leases().stream()
+            .map(lease -> executors.holder(lease).attempt())
+            .filter(Objects::nonNull)
+            .filter(LiveAttempt::running)
+            .toList();
+    int unheld = stage.taskCount() - stage.finishedCount() - stage.leases().size();
+    List<Task> waiting =
+        unheld > 0 && isLastWave(stage, spare)
+            ? stage.tasks().stream().filter(Task::runnable).toList()
+            : List.of();
+    return new StageForecast(watch(stage).pace(), running, waiting, spare, context.nowMs());
+  }
+
+  /** Whether too few of the stage's tasks wait to keep its slots busy for another round. */
+  private static boolean isLastWave(Stage stage, int spare) {
+    int held = stage.leases().size();
+    return spare >= 0 || 2 * (stage.taskCount() - stage.finishedCount() - held) <= held;
+  }
+
+  private void review(Stage stage, StageForecast forecast) {
+    forecast.running().forEach(each -> each.noteSilence(executors.holder(each.lease).silenceMs()));
+    forecast.pace().update(forecast.running());
+    double even = forecast.evenSeconds();
+    forecast.running().forEach(attempt -> tend(attempt, forecast, even));
+    stage.attempts().filter(Lease::isBackup).toList().forEach(this::referee);
+    if (stage.spec().getMinSplit() > 0) {
+      split(stage, forecast);
+    } else if (forecast.spare() > 0 && stage.finishedCount() * 2 >= stage.taskCount()) {
+      forecast.running().stream()
+          .filter(each -> context.since(each.savedAtMs()) > CRITICAL_SAVE_MS)
+          .forEach(each -> executors.holder(each.lease).requestCheckpoint());
     }
   }
 
-  /**
-   * How many attempts crawl or have yet to move. If many do, the fleet is short of something, and
-   * replacing their workers would only add cold starts.
-   */
-  private long slow(List<Running> running, StagePace pace) {
-    return running.stream()
-        .map(Running::attempt)
-        .filter(each -> context.since(each.startedAtMs) >= WATCH_MS)
-        .filter(each -> each.weightedSpeed() < CRAWL * pace.medianSpeed())
-        .count();
+  private void split(Stage stage, StageForecast forecast) {
+    // While other jobs queue, the slots that come free are theirs.
+    if (isLastWave(stage, forecast.spare())
+        && forecast.spare() + forecast.waiting().size() >= -forecast.running().size() / 2) {
+      splitter.review(forecast);
+    }
   }
 
-  private void moveIfSlow(
-      Running running, StagePace pace, boolean slotsAreSpare, boolean fewAreSlow) {
-    LiveAttempt attempt = running.attempt();
+  /** The time that an attempt has lost beyond what is usual. Zero or less if it is healthy. */
+  private long doubtMs(ExecutorProxy holder, LiveAttempt attempt) {
+    StagePace pace = watch(attempt.lease.task().stage()).pace();
+    return Math.max(
+        pace.unusualSilenceMs(holder),
+        pace.unusualLagMs(attempt.headway) - context.settings.heartbeat().toMillis());
+  }
+
+  private Estimate estimate(
+      ExecutorProxy holder, LiveAttempt attempt, StageForecast forecast, double even) {
     Task task = attempt.lease.task();
-    if (moves.getOrDefault(task, 0) >= MOST_MOVES) {
+    long doubtMs = doubtMs(holder, attempt);
+    Estimate.Sign heard = attempt.headway.stillMs() > 0 ? Estimate.Sign.STILL : Estimate.Sign.SLOW;
+    boolean lastWave = isLastWave(task.stage(), forecast.spare());
+    double move = forecast.pace().moveSeconds();
+    double redo = forecast.secondsLeft(task);
+    // A lease that this leader inherited may only be slow to find it.
+    boolean shares = task.stage().spec().getMinSplit() > 0 && lastWave && holder.invocation() != 0;
+    return new Estimate(
+        doubtMs == forecast.pace().unusualSilenceMs(holder) ? Estimate.Sign.SILENT : heard,
+        (double) doubtMs / 1000,
+        attempt.headway.speed() > 0 ? forecast.secondsLeft(attempt) : Double.POSITIVE_INFINITY,
+        redo,
+        shares ? move + even + redo / forecast.slots() : redo,
+        move,
+        attempt.state() == LiveAttempt.State.YIELDING,
+        lastWave || doubtMs > context.settings.lease().toMillis());
+  }
+
+  private void tend(LiveAttempt attempt, StageForecast forecast, double even) {
+    Lease lease = attempt.lease;
+    Task task = lease.task();
+    ExecutorProxy holder = executors.holder(lease);
+    if (doubtMs(holder, attempt) <= 0) {
+      cancelBackup(lease);
       return;
     }
-    if (slotsAreSpare && stalled(running, pace)) {
-      moves.put(task, MOST_MOVES);
-      revoke(running, Ending.STUCK, "it stalled while others moved");
-    } else if (slotsAreSpare && holdsUpTheEnd(running)) {
-      revoke(running, Ending.EXPIRED, "the worker was silent at the end of its stage");
-    } else if (fewAreSlow && attempt.settled() && crawling(attempt, pace)) {
-      moves.merge(task, 1, Integer::sum);
-      running.proxy().retiring = true;
-      running.proxy().requestYield();
+    Estimate estimate = estimate(holder, attempt, forecast, even);
+    Watch watch = watch(task.stage());
+    Bets bets = estimate.sign() == Estimate.Sign.SILENT ? watch.onSilence() : watch.onSlowness();
+    StragglerPolicy.Remedy remedy = policy.choose(estimate);
+    if (remedy == StragglerPolicy.Remedy.WAIT
+        || (estimate.sign() == Estimate.Sign.SLOW && bets.on(task) >= MOST_MOVES)
+        || !bets.allow(task.stage())) {
+      return;
+    }
+    if (remedy == StragglerPolicy.Remedy.BACK_UP) {
+      if (placement.requestBackup(lease)) {
+        bets.place(task);
+        backedUp.put(task, bets);
+      }
+    } else if (remedy == StragglerPolicy.Remedy.MOVE) {
+      bets.place(task);
+      holder.enter(ExecutorProxy.State.RETIRING);
+      holder.requestYield();
+    } else {
+      bets.place(task);
+      holder.revoke(
+          estimate.sign() == Estimate.Sign.SILENT ? Ending.EXPIRED : Ending.STUCK,
+          "the end of its stage was waiting for it");
     }
   }
 
-  /** A guess, so it costs the task nothing. */
-  private static void revoke(Running running, Ending ending, String reason) {
-    running.proxy().revoke(ending, Failure.newBuilder().setMessage(reason).build(), 0);
+  /** Ends the race between a backup and its task's holder, once one of them has won it. */
+  private void referee(Lease backup) {
+    ExecutorProxy runner = executors.holder(backup);
+    ExecutorProxy holder = executors.holder(Objects.requireNonNull(backup.task().lease()));
+    LiveAttempt second = runner.attempt();
+    LiveAttempt first = holder.attempt();
+    if (first == null || second == null || !first.running() || !second.running()) {
+      return;
+    }
+    if (second.headway.position() > first.headway.position() && doubtMs(holder, first) > 0) {
+      overtake(backup);
+    } else if (first.headway.lagMs() == 0
+        && first.headway.pace().progress() > 0
+        && holder.silenceMs() <= 0) {
+      // The holder has recovered, so the race is only a waste. Where positions are mute, bytes
+      // tell.
+      if (second.headway.position() >= first.headway.position()
+          && second.headway.progress() > first.headway.progress()) {
+        overtake(backup);
+      } else {
+        runner.revoke(Ending.WITHDRAWN, "the task's holder has recovered");
+      }
+    } else if (runner.connected() && !runner.responsive()) {
+      runner.revoke(Ending.WITHDRAWN, "the backup went silent too");
+    }
   }
 
-  /** Whether it has stood still for far longer than any attempt of its stage ever did. */
-  private boolean stalled(Running running, StagePace pace) {
-    LiveAttempt attempt = running.attempt();
-    long usualMs = Math.max(context.settings.heartbeat().toMillis(), pace.longestPauseMs());
-    return attempt.lease.task().stage().finishedCount() >= 3
-        && attempt.commitsInLog == 0
-        && attempt.phase == Heartbeat.Phase.RUNNING
-        && attempt.stillMs(running.proxy().heardAtMs) > Math.max(WATCH_MS, 4 * usualMs);
+  /** Asks the log to end the lease that a backup runs beside, which gives the backup its place. */
+  public void overtake(Lease backup) {
+    executors
+        .holder(Objects.requireNonNull(backup.task().lease()))
+        .revoke(Ending.OVERTAKEN, "its backup got further");
   }
 
-  /**
-   * Whether a whole stage has waited for a silent worker for as long as it would take to redo that
-   * worker's unsaved work. The wait is at most half a lease, which leaves time to redial, and at
-   * least half of that. A lease that this leader inherited always gets its full term.
-   */
-  private boolean holdsUpTheEnd(Running running) {
-    ExecutorProxy proxy = running.proxy();
-    Stage stage = running.attempt().lease.task().stage();
-    long longestMs =
-        Math.max(
-            context.settings.lease().toMillis() / 2, 5 * context.settings.heartbeat().toMillis());
-    long unsavedMs = proxy.heardAtMs - running.attempt().savedAtMs;
-    long waitMs = proxy.connected() ? Math.clamp(unsavedMs, longestMs / 2, longestMs) : longestMs;
-    return proxy.invocation != 0
-        && 10L * stage.finishedCount() >= 9L * stage.taskCount()
-        && context.since(proxy.heardAtMs) > waitMs;
+  /** A backup has become its task's lease, and may save from now on. */
+  public void promoted(Lease lease) {
+    refundBackup(lease.task());
+    executors.holder(lease).requestCheckpoint();
   }
 
-  private boolean crawling(LiveAttempt attempt, StagePace pace) {
-    double speed = attempt.weightedSpeed();
-    return attempt.watchedMs() >= WATCH_MS
-        && speed > 0
-        && speed < CRAWL * pace.medianSpeed()
-        && attempt.secondsLeft(context.nowMs()) * 1000 > WATCH_MS;
+  private void cancelBackup(Lease lease) {
+    if (placement.cancelBackup(lease)) {
+      refundBackup(lease.task());
+    }
+  }
+
+  private void refundBackup(Task task) {
+    Bets bets = backedUp.remove(task);
+    if (bets != null) {
+      bets.refund(task);
+    }
   }
 
   /** Learns from an attempt that has ended, and splits its task if that is due. */
   public void attemptEnded(LiveAttempt attempt, Ending ending, int spare) {
     Task task = attempt.lease.task();
+    cancelBackup(attempt.lease);
     splitter.attemptEnded(attempt);
-    switch (ending) {
-      case FINISHED ->
-          pace(task.stage()).finished(attempt, context.settings.heartbeat().toMillis());
-      case EXPIRED, DISCONNECTED, DIED -> {
-        // A task that keeps killing its workers must not breed children with budgets of their own.
-        if (moves.merge(task, 1, Integer::sum) == 1) {
-          splitter.splitLost(attempt, spare);
-        }
+    Watch watch = watch(task.stage());
+    if (ending == Ending.FINISHED) {
+      watch.pace().finished(attempt, context.nowMs());
+      if (backedUp.remove(task) == null) {
+        // It was moved or given up at most once, and that was enough.
+        Stream.of(watch.onSlowness(), watch.onSilence())
+            .filter(bets -> bets.on(task) == 1)
+            .forEach(bets -> bets.refund(task));
       }
-      default -> {}
+    } else if (ending != Ending.YIELDED
+        && task.runnable()
+        && task.stage().spec().getMinSplit() > 0) {
+      // The task is about to be granted again, and then only a yield could split it.
+      split(task.stage(), forecast(task.stage(), spare - 1));
     }
   }
 
   public void jobEnded(Job job) {
-    moves.keySet().removeIf(task -> task.job().equals(job));
-    job.stages().forEach(paces::remove);
+    backedUp.keySet().removeIf(task -> task.job().equals(job));
+    watches.keySet().removeIf(stage -> stage.job().equals(job));
   }
 }

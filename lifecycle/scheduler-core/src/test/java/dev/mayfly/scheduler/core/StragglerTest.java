@@ -1,0 +1,200 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.BO;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.api.JobState;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StragglerTest {
+  private final Rig rig = new Rig(10);
+
+  private List<ScriptedWorker> askedToYield() {
+    return rig.workers.stream().filter(worker -> worker.got(ToWorker.MessageCase.YIELD)).toList();
+  }
+
+  @Test
+  void spareSlotsShareAStragglersUnreadRange() {
+    Rig four = new Rig(4);
+    String job = four.submit(ANA, stage(1).setMinSplit(5));
+    ScriptedWorker first = four.dial(1, 1).getFirst();
+    four.passSeconds(3);
+    assertThat(first.got(ToWorker.MessageCase.YIELD)).isTrue();
+
+    first.commit(Commit.Kind.YIELDED, 4);
+    four.dial(3, 1);
+    assertThat(four.workers)
+        .allSatisfy(each -> assertThat(each.grant.getEnd() - each.position).isBetween(20L, 28L));
+    assertThat(four.workers.stream().mapToLong(each -> each.grant.getEnd() - each.position).sum())
+        .isEqualTo(96);
+    four.failOver();
+    four.workers.forEach(worker -> worker.dial(true));
+    four.workers.forEach(ScriptedWorker::finish);
+    assertThat(four.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void lastTaskInTheQueueIsSplitBeforeItStarts() {
+    String job = rig.submit(ANA, stage(11).setMinSplit(5));
+    List<ScriptedWorker> workers = rig.dial(10, 5);
+    rig.passSeconds(20);
+    workers.forEach(ScriptedWorker::finish);
+    assertThat(rig.status(job).stages().getFirst().running()).isGreaterThanOrEqualTo(5);
+    assertThat(askedToYield()).isEmpty();
+  }
+
+  @Test
+  void aLateTaskIsCutOnceJustBeforeSlotsComeFree() {
+    String job = rig.submit(ANA, stage(10).setMinSplit(1));
+    ScriptedWorker late = rig.dial(10, 2).getFirst();
+    late.positionsPerBeat = 1;
+    rig.passSeconds(47);
+    assertThat(askedToYield()).isEmpty();
+
+    rig.passSeconds(2);
+    assertThat(askedToYield()).containsExactly(late);
+    late.commit(Commit.Kind.YIELDED, late.position);
+    assertThat(rig.status(job).counts().splits()).isBetween(8L, 10L);
+  }
+
+  @Test
+  void crawlingWorkerLosesItsTask() {
+    rig.submit(ANA, stage(30));
+    ScriptedWorker slow = rig.dial(10, 10).getFirst();
+    slow.positionsPerBeat = 1;
+    rig.passSeconds(6);
+    assertThat(askedToYield()).containsExactly(slow);
+    slow.commit(Commit.Kind.YIELDED, 6);
+    assertThat(slow.got(ToWorker.MessageCase.DISMISS)).isTrue();
+  }
+
+  @Test
+  void aCrawlIsSeenWhereThePositionStandsStill() {
+    rig.submit(ANA, stage(10));
+    rig.dial(10, 0).forEach(worker -> worker.bytesPerBeat = 1000);
+    rig.workers.getFirst().bytesPerBeat = 100;
+    rig.passSeconds(6);
+    assertThat(askedToYield()).containsExactly(rig.workers.getFirst());
+  }
+
+  @Test
+  void aTaskThatHasLostWorkersIsStillHelped() {
+    rig.submit(ANA, stage(10));
+    ScriptedWorker slow = rig.dial(10, 10).getFirst();
+    for (int i = 0; i < 3; i++) {
+      slow.die();
+      slow = rig.dial(1, 1).getFirst();
+    }
+    rig.passSeconds(6);
+    assertThat(askedToYield()).containsExactly(slow);
+  }
+
+  @Test
+  void noTaskMovesWhileMuchOfTheFleetIsSlow() {
+    rig.submit(ANA, stage(30));
+    List<ScriptedWorker> workers = rig.dial(10, 0);
+    // Five have not got going, so the three fast ones set the median.
+    workers.subList(0, 3).forEach(worker -> worker.positionsPerBeat = 10);
+    workers.subList(3, 5).forEach(worker -> worker.positionsPerBeat = 1);
+    rig.passSeconds(6);
+    assertThat(askedToYield()).isEmpty();
+  }
+
+  @Test
+  void remediesThatDoNotHelpAreNotRepeatedForLong() {
+    Rig large = new Rig(100);
+    String job = large.submit(ANA, stage(100));
+    large.dial(100, 0).forEach(worker -> worker.bytesPerBeat = 1000);
+    for (int second = 0; second < 300; second++) {
+      for (ScriptedWorker worker : List.copyOf(large.workers)) {
+        worker.bytesPerBeat = worker.working && worker.grant.getLease().getTask() < 10 ? 100 : 1000;
+        if (worker.working && worker.got(ToWorker.MessageCase.YIELD)) {
+          worker.commit(Commit.Kind.YIELDED, 0);
+        }
+      }
+      large.passSeconds(1);
+      large.dial(large.invocations.size(), 0);
+    }
+    assertThat(large.status(job).counts().grants()).isBetween(101L, 106L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10})
+  void attemptsThatWaitForStorageKeepTheirLeases(int heldUp) {
+    Rig strict = new Rig(50, Duration.ofSeconds(30));
+    String job = strict.submit(ANA, stage(100));
+    List<ScriptedWorker> workers = strict.dial(50, 1);
+    strict.passSeconds(6);
+    workers.subList(0, heldUp).forEach(worker -> worker.awaitsStorage = true);
+    strict.passSeconds(45);
+    workers.forEach(worker -> worker.awaitsStorage = false);
+    strict.passSeconds(10);
+    assertThat(strict.status(job).counts().lost()).isZero();
+    assertThat(workers).noneMatch(worker -> worker.got(ToWorker.MessageCase.YIELD));
+  }
+
+  @Test
+  void taskThatSpinsDuringAnOutageIsStillStuck() {
+    Rig strict = new Rig(50, Duration.ofSeconds(30));
+    String job = strict.submit(ANA, stage(100));
+    List<ScriptedWorker> workers = strict.dial(50, 0);
+    workers.subList(1, 50).forEach(worker -> worker.awaitsStorage = true);
+    workers.getFirst().stuck = true;
+    strict.passSeconds(35);
+    assertThat(strict.status(job).counts().lost()).isEqualTo(1);
+    assertThat(workers.getFirst().working).isFalse();
+  }
+
+  @Test
+  void theWorkOfASilentWorkerIsSharedOutAtTheEndOfAScan() {
+    String job = rig.submit(ANA, stage(10).setMinSplit(1));
+    List<ScriptedWorker> workers = rig.dial(10, 5);
+    rig.passSeconds(19);
+    workers.getFirst().silent = true;
+    rig.passSeconds(1);
+    workers.stream().skip(1).forEach(ScriptedWorker::finish);
+    rig.passSeconds(1);
+    assertThat(workers.getFirst().working).isFalse();
+    assertThat(rig.status(job).stages().getFirst().running()).isGreaterThanOrEqualTo(8);
+  }
+
+  @Test
+  void aSmallJobDoesNotWaitForAnotherJobsLongCalls() {
+    String blocked = rig.submit(ANA, stage(10));
+    List<ScriptedWorker> workers = rig.dial(10, 0);
+    workers.forEach(worker -> worker.stuck = true);
+    rig.passSeconds(25);
+    String small = rig.submit(BO, stage(1));
+    rig.pass(Duration.ofMillis(300));
+    assertThat(rig.status(small).stages().getFirst().running()).isOne();
+    assertThat(rig.endings(blocked)).containsOnlyOnce("EVICTED").endsWith("EVICTED");
+  }
+
+  @Test
+  void theOldestOfAJobsLongCallsIsNeverEvicted() {
+    String blocked = rig.submit(ANA, stage(10));
+    rig.dial(10, 0).forEach(worker -> worker.stuck = true);
+    rig.passSeconds(25);
+    rig.submit(BO, stage(9));
+    rig.submit(BO, stage(9));
+    rig.passSeconds(5);
+    assertThat(rig.endings(blocked)).startsWith("null").contains("EVICTED");
+  }
+
+  @Test
+  void aSilenceThatAllWorkersShareStartsNoBackup() {
+    Rig roomy = new Rig(20);
+    roomy.submit(ANA, stage(10));
+    roomy.dial(10, 1).forEach(worker -> worker.silent = true);
+    roomy.passSeconds(8);
+    assertThat(roomy.invocations).isEmpty();
+  }
+}

@@ -1,0 +1,71 @@
+package dev.mayfly.alternatives.stragglers;
+
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.TaskSpec;
+import java.util.Collections;
+import java.util.List;
+
+/** A job, as the stages that it runs one after another. */
+enum JobShape {
+  /** The main job: a long scan that flushes its state, and two short merges. */
+  SCAN_AND_MERGES(
+      200,
+      new Work(200, 170, Input.SPLITTABLE, 100),
+      new Work(50, 3, Input.WHOLE, 0),
+      new Work(8, 2, Input.WHOLE, 0)),
+  SHORT_SCAN(100, new Work(100, 20, Input.SPLITTABLE, 0)),
+  WAVES(50, new Work(500, 2, Input.WHOLE, 0)),
+  GZIP_FILES(24, new Work(20, 80, Input.GZIP, 0));
+
+  /** The position of a gzip file's reader says nothing of how far it is. */
+  enum Input {
+    SPLITTABLE,
+    WHOLE,
+    GZIP
+  }
+
+  /** A stage whose tasks each take so long on an average worker, and flush so much at a save. */
+  record Work(int tasks, int seconds, Input input, int flushMegabytes) {
+    long bytes() {
+      return seconds * 1000L * BYTES_PER_MS;
+    }
+  }
+
+  static final long BYTES_PER_MS = 78_000;
+
+  final int slots;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  final List<Work> stages;
+
+  JobShape(int slots, Work... stages) {
+    this.slots = slots;
+    this.stages = List.of(stages);
+  }
+
+  /** How long it takes if nothing costs time but the work itself. */
+  int idealSeconds() {
+    return stages.stream()
+        .mapToInt(work -> Math.ceilDiv(work.tasks(), slots) * work.seconds())
+        .sum();
+  }
+
+  JobSpec spec() {
+    JobSpec.Builder job = JobSpec.newBuilder().setName(name());
+    for (Work work : stages) {
+      StageSpec.Builder stage = StageSpec.newBuilder().setName("stage");
+      if (job.getStagesCount() > 0) {
+        stage.addInputs(job.getStagesCount() - 1);
+      }
+      if (work.input() == Input.SPLITTABLE) {
+        stage.setMinSplit(16 << 20);
+      }
+      job.addStages(
+          stage.addAllTasks(
+              Collections.nCopies(
+                  work.tasks(), TaskSpec.newBuilder().setEnd(work.bytes()).build())));
+    }
+    return job.build();
+  }
+}

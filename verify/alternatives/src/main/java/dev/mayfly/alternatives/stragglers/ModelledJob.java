@@ -1,0 +1,201 @@
+package dev.mayfly.alternatives.stragglers;
+
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.LogEntry;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.proto.SubmitJob;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Tally;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** One job on the product's scheduler core and a modelled fleet, in simulated time. */
+final class ModelledJob {
+  private static final String JOB = "job";
+  private static final long LOG_MS = 3;
+  private static final long LONGEST_MS = 1_800_000;
+
+  /**
+   * What a run measured.
+   *
+   * @param seconds from the submit until the last task is committed
+   * @param billedSeconds the lives of all workers until then
+   * @param attempts how many leases were granted, backups included
+   */
+  record Result(double seconds, double billedSeconds, long attempts) {}
+
+  private record Connection(Consumer<ToWorker> send, Runnable close) {}
+
+  final Agenda agenda = new Agenda();
+  final SplittableRandom random;
+  final JobShape shape;
+  private final Trouble trouble;
+  private final SchedulerCore core;
+  private final List<Connection> connections = new ArrayList<>();
+  private final List<ModelledWorker> workers = new ArrayList<>();
+  private long billedMs;
+  private int started;
+
+  ModelledJob(JobShape shape, Trouble trouble, StragglerPolicy policy, long seed) {
+    this.shape = shape;
+    this.trouble = trouble;
+    random = new SplittableRandom(seed);
+    core =
+        new SchedulerCore(
+            Settings.DEFAULTS.withSlots(shape.slots),
+            policy,
+            "model",
+            random.split(),
+            this::perform);
+  }
+
+  Result run() {
+    core.lead(now());
+    apply(
+        LogRecord.newBuilder()
+            .setReserve(
+                ReserveJob.newBuilder()
+                    .setJob(JOB)
+                    .setOutput("out")
+                    .setFirstTriedAtMs(1)
+                    .setMaxJobs(1)
+                    .setMaxJobsPerAnalyst(1))
+            .build());
+    apply(
+        LogRecord.newBuilder()
+            .setSubmit(
+                SubmitJob.newBuilder()
+                    .setJob(JOB)
+                    .setSpec(shape.spec())
+                    .setMaxTasks(Long.MAX_VALUE)
+                    .setMaxPlanBytes(Long.MAX_VALUE))
+            .build());
+    long idealMs = 1000L * shape.idealSeconds();
+    agenda.after(
+        trouble == Trouble.ONE_FREEZES_LATE
+            ? idealMs - random.nextLong(3000)
+            : random.nextLong(1000, idealMs),
+        this::strikeOne);
+    tick();
+    Job job = Objects.requireNonNull(core.state().job(JOB));
+    while (job.state() == JobState.RUNNING
+        && !job.stages().getLast().finished()
+        && agenda.nowMs() < LONGEST_MS) {
+      agenda.runNext();
+    }
+    if (job.state() != JobState.RUNNING) {
+      throw new IllegalStateException("the job is " + core.job(JOB));
+    }
+    List.copyOf(workers).forEach(worker -> worker.exit(Event.InvocationResult.RETURNED));
+    return new Result(
+        (double) agenda.nowMs() / 1000, (double) billedMs / 1000, job.tally(Tally.GRANTS));
+  }
+
+  private Instant now() {
+    return Instant.ofEpochMilli(agenda.nowMs());
+  }
+
+  private void tick() {
+    core.handle(new Event.Tick(), now());
+    agenda.after(50, this::tick);
+  }
+
+  private void apply(LogRecord record) {
+    core.apply(
+        LogEntry.newBuilder().setFormatVersion(SchedulerCore.LOG_FORMAT).addRecords(record).build(),
+        now());
+  }
+
+  private void perform(Effect effect) {
+    switch (effect) {
+      case Effect.Propose(LogRecord record) -> agenda.after(LOG_MS, () -> apply(record));
+      case Effect.Send(long connection, ToWorker message) ->
+          connections.get((int) connection - 1).send().accept(message);
+      case Effect.Close(long connection) -> connections.get((int) connection - 1).close().run();
+      case Effect.Invoke(long invocation) ->
+          agenda.after(random.nextLong(200, 500), () -> start(invocation));
+      default -> {}
+    }
+  }
+
+  private void start(long invocation) {
+    ModelledWorker worker = new ModelledWorker(this, invocation);
+    workers.add(worker);
+    if (started++ == 0 && trouble == Trouble.ONE_FETCHES_SLOWLY) {
+      worker.fetchSlowly();
+    }
+    double draw = random.nextDouble() / (trouble == Trouble.FAULTS_40 ? 0.4 : 0.05);
+    long outageMs = random.nextLong(5000, 60_000);
+    if ((trouble == Trouble.FAULTS_5 || trouble == Trouble.FAULTS_40) && draw < 0.7) {
+      agenda.after(
+          random.nextLong(1000L * shape.idealSeconds()),
+          () -> {
+            if (draw < 0.3) {
+              worker.exit(Event.InvocationResult.DIED);
+            } else if (draw < 0.6) {
+              worker.cutOff(outageMs, draw < 0.45);
+            } else {
+              worker.freeze(outageMs);
+            }
+          });
+    }
+  }
+
+  private void strikeOne() {
+    List<ModelledWorker> busy = workers.stream().filter(ModelledWorker::busy).toList();
+    if (busy.isEmpty()) {
+      agenda.after(50, this::strikeOne);
+      return;
+    }
+    ModelledWorker victim = busy.get(random.nextInt(busy.size()));
+    switch (trouble) {
+      case ONE_FREEZES, ONE_FREEZES_LATE -> victim.freeze(random.nextLong(5000, 60_000));
+      case ONE_CRAWLS -> victim.slowDown(0.1);
+      case ONE_STALLS -> victim.slowDown(0);
+      default -> {}
+    }
+  }
+
+  /** How long an attempt blocks between two offsets. */
+  long callMs(Grant grant, long from, long to) {
+    long at = shape.stages.getFirst().bytes() / 2;
+    return trouble == Trouble.ONE_LONG_CALL
+            && grant.getLease().getStage() == 0
+            && grant.getOrigin() == 1
+            && from <= at
+            && at < to
+        ? 30_000
+        : 0;
+  }
+
+  double storeSpeed(Grant grant) {
+    return trouble == Trouble.SLOW_STORE && grant.getOrigin() % 3 == 0 ? 0.2 : 1;
+  }
+
+  /** Returns the number of a new connection. */
+  long connect(Consumer<ToWorker> send, Runnable close) {
+    connections.add(new Connection(send, close));
+    return connections.size();
+  }
+
+  void deliver(long delayMs, Event event) {
+    agenda.after(delayMs, () -> core.handle(event, now()));
+  }
+
+  void exited(ModelledWorker worker, long livedMs) {
+    workers.remove(worker);
+    billedMs += livedMs;
+  }
+}
