@@ -25,6 +25,9 @@ have to be large, and so would the look-ahead. Only values that hold a line brea
 they get the small one, 64 KiB. A test holds a 1 MB split to under 3 KB of extra reading. The price is
 that longer multi-line values need an option, and that a range under 64 KiB reads past its end.
 
+The limit is now 1 MiB ([why](misleading-files.md#long-quoted-values)), and the search has since been
+made exact for [malformed files](findings.md#splitting-a-damaged-file) too.
+
 ## Position and state
 
 The position could have stood still inside a gzip file or a row group, but then the task would look

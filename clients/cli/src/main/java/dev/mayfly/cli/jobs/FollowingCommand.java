@@ -7,6 +7,7 @@ import dev.mayfly.client.MayflyClient;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A command that may stay with a job until it ends. */
@@ -28,13 +29,9 @@ public abstract class FollowingCommand extends ReportingCommand {
       explain(job);
       return false;
     }
-    report(
-        job,
-        List.of(
-            JobText.heading(job),
-            JobText.output(job),
-            JobText.lifecycle(job.counts()),
-            JobText.cost(job.cost())));
+    List<String> lines = new ArrayList<>(List.of(JobText.heading(job), JobText.output(job)));
+    lines.addAll(JobText.account(job));
+    report(job, lines);
     return true;
   }
 

@@ -28,8 +28,7 @@ public final class JobText {
     lines.add("analyst: " + job.analyst());
     lines.add(limits(job.limits()));
     lines.add(output(job));
-    lines.add(lifecycle(job.counts()));
-    lines.add(cost(job.cost()));
+    lines.addAll(account(job));
     lines.addAll(failure(job));
     return lines;
   }
@@ -169,15 +168,21 @@ public final class JobText {
         count(cost.storageWrites(), "write"));
   }
 
-  public static String lifecycle(JobStatus.Counts counts) {
-    String setAside =
-        counts.badRecords() == 0
-            ? ""
-            : "\nset aside: "
-                + count(counts.badRecords(), "bad record")
-                + ", listed in the manifest";
+  /** What the job set aside, if anything, what its attempts did, and what they cost. */
+  public static List<String> account(JobStatus job) {
+    List<String> lines = new ArrayList<>();
+    if (job.counts().badRecords() > 0) {
+      String where = job.manifest() == null ? "" : ", listed in the manifest";
+      lines.add("set aside: " + count(job.counts().badRecords(), "bad record") + where);
+    }
+    lines.add(lifecycle(job.counts()));
+    lines.add(cost(job.cost()));
+    return lines;
+  }
+
+  private static String lifecycle(JobStatus.Counts counts) {
     return format(
-        "attempts: %d (%d resumed, %d handed off, %d lost, %d failed), %s, %s, %d fenced%s",
+        "attempts: %d (%d resumed, %d handed off, %d lost, %d failed), %s, %s, %d fenced",
         counts.grants(),
         counts.resumes(),
         counts.handoffs(),
@@ -185,8 +190,7 @@ public final class JobText {
         counts.failures(),
         count(counts.checkpoints(), "checkpoint"),
         count(counts.splits(), "split"),
-        counts.fenced(),
-        setAside);
+        counts.fenced());
   }
 
   public static String state(JobStatus job) {

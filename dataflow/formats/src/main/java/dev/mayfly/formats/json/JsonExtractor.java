@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.file.ColumnNames;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,11 +24,16 @@ public final class JsonExtractor {
 
   private final List<byte @Nullable []> keys = new ArrayList<>();
   private final int[] indexes;
+
+  /** How text starts if each key is the first of its object, as in Parquet read for this path. */
+  private final byte[] shortcut;
+
+  private final int shortcutSteps;
   private byte[] bytes = {};
   private int start;
   private int end;
 
-  /** Whether the last string that was passed holds a backslash. */
+  /** Whether the last string that was passed needs decoding. */
   private boolean escaped;
 
   public JsonExtractor(JsonPath path) {
@@ -35,6 +41,18 @@ public final class JsonExtractor {
       keys.add(step.key() == null ? null : step.key().getBytes(UTF_8));
     }
     indexes = path.steps().stream().mapToInt(JsonPath.Step::index).toArray();
+    ByteArrayOutputStream opening = new ByteArrayOutputStream();
+    int steps = 0;
+    for (JsonPath.Step step : path.steps()) {
+      if (step.key() == null) {
+        break;
+      }
+      opening.write('{');
+      opening.writeBytes(JsonValues.key(step.key()));
+      steps++;
+    }
+    shortcut = opening.toByteArray();
+    shortcutSteps = steps;
   }
 
   /**
@@ -47,8 +65,10 @@ public final class JsonExtractor {
     bytes = text.bytes();
     start = text.offsets()[row];
     end = text.offsets()[row + 1];
-    int at = pastSpaces(start);
-    for (int step = 0; step < indexes.length && at != ABSENT; step++) {
+    int stop = Math.min(end, start + shortcut.length);
+    boolean quick = Arrays.equals(bytes, start, stop, shortcut, 0, shortcut.length);
+    int at = pastSpaces(quick ? stop : start);
+    for (int step = quick ? shortcutSteps : 0; step < indexes.length && at != ABSENT; step++) {
       at = child(at, keys.get(step), indexes[step]);
     }
     if (at == ABSENT) {
@@ -147,12 +167,10 @@ public final class JsonExtractor {
 
   private int pastString(int from) {
     escaped = false;
-    int at = from + 1;
-    for (; at < end && bytes[at] != '"'; at++) {
-      if (bytes[at] == '\\') {
-        escaped = true;
-        at++;
-      }
+    int at = JsonValues.plainEnd(bytes, from + 1, end);
+    while (at < end && bytes[at] != '"') {
+      escaped = true;
+      at = JsonValues.plainEnd(bytes, at + (bytes[at] == '\\' ? 2 : 1), end);
     }
     require(at < end);
     return at + 1;

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.value.TextBuffer;
+import dev.mayfly.formats.value.Words;
 import java.io.IOException;
 import tools.jackson.core.io.JsonStringEncoder;
 
@@ -37,7 +38,8 @@ public final class JsonValues {
     text.append('"');
     if (!vector.isText()) {
       text.appendValue(vector, row);
-    } else if (needsEscapes(vector.bytes(), vector.offsets()[row], vector.offsets()[row + 1])) {
+    } else if (plainEnd(vector.bytes(), vector.offsets()[row], vector.offsets()[row + 1])
+        < vector.offsets()[row + 1]) {
       text.append(escape(vector.getString(row)));
     } else {
       text.append(vector.bytes(), vector.offsets()[row], vector.offsets()[row + 1]);
@@ -45,14 +47,25 @@ public final class JsonValues {
     text.append('"');
   }
 
-  private static boolean needsEscapes(byte[] bytes, int from, int to) {
-    for (int index = from; index < to; index++) {
-      byte b = bytes[index];
-      if (b == '"' || b == '\\' || (b >= 0 && b < ' ')) {
-        return true;
+  /** Returns the index of the first quote, backslash or control character, or {@code to}. */
+  static int plainEnd(byte[] bytes, int from, int to) {
+    int index = from;
+    for (; index < to && index + Long.BYTES <= bytes.length; index += Long.BYTES) {
+      long word = Words.at(bytes, index);
+      long quotes = (word ^ (Words.ONES * '"')) - Words.ONES;
+      long backslashes = (word ^ (Words.ONES * '\\')) - Words.ONES;
+      long found = (quotes | backslashes | (word - Words.ONES * ' ')) & ~word & Words.HIGH_BITS;
+      if (found != 0) {
+        return Math.min(to, index + (Long.numberOfTrailingZeros(found) >>> 3));
       }
     }
-    return false;
+    while (index < to
+        && bytes[index] != '"'
+        && bytes[index] != '\\'
+        && (bytes[index] & 0xe0) != 0) {
+      index++;
+    }
+    return Math.min(to, index);
   }
 
   private static byte[] escape(String value) {

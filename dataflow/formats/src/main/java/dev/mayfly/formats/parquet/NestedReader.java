@@ -99,11 +99,13 @@ final class NestedReader implements FieldReader {
         parts.add(member(child, rest));
       }
     }
+    byte[][] openings = keys.toArray(byte[][]::new);
+    Part[] members = parts.toArray(Part[]::new);
     return () -> {
-      for (int index = 0; index < parts.size(); index++) {
+      for (int index = 0; index < members.length; index++) {
         text.append(index == 0 ? '{' : ',');
-        text.append(keys.get(index));
-        parts.get(index).write();
+        text.append(openings[index]);
+        members[index].write();
       }
       text.append('}');
     };

@@ -28,7 +28,7 @@ class InputsTest {
       sql(cluster, 1, "SELECT count(id) FROM t").assertFailedWith("max_bad_records = 1", "line");
       sql(cluster, 2, "SELECT count(never) FROM t").assertFailedWith("the column never", "'pad'");
       String twice = "SELECT sum(rare) AS n FROM t UNION ALL SELECT count(id) FROM t";
-      assertThat(sql(cluster, 2, twice).assertSucceeded()).contains("set aside: 2 bad records");
+      assertThat(sql(cluster, 2, twice).assertSucceeded()).contains("\nset aside: 2 bad records");
 
       assertThat(cluster.lines("out")).contains("7", "8000");
       String key = cluster.keys("out/").getFirst();
