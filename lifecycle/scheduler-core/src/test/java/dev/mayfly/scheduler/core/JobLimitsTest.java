@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -123,5 +124,14 @@ class JobLimitsTest {
     assertThat(rig.status(job).progress().done()).isLessThan(1);
     worker.finish();
     assertThat(rig.status(job).progress().done()).isOne();
+  }
+
+  @Test
+  void aLaterStageWithPositionsInAnotherUnitDoesNotSwellTheTimeLeft() {
+    String job =
+        rig.submit(ANA, stage(1), stage(0, 0).addTasks(TaskSpec.newBuilder().setEnd(1L << 40)));
+    rig.dial().positionsPerBeat = 10;
+    rig.passSeconds(5);
+    assertThat(rig.status(job).progress().secondsLeft()).isCloseTo(5, within(1.0));
   }
 }

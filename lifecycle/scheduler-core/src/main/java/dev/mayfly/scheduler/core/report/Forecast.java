@@ -18,9 +18,13 @@ final class Forecast {
   private static final double BYTES_PER_SECOND = 50e6;
 
   /**
-   * Stages' weights need not have one unit, so a task is never guessed to be longer than this many.
+   * Stages' weights need not have one unit. Tasks that look this many times heavier are taken to
+   * have another.
    */
-  private static final double LONGEST_TASK = 10;
+  private static final double INCOMPARABLE = 10;
+
+  /** The least that it takes to grant a task, fetch its input and commit it. */
+  private static final double SECONDS_PER_TASK = 0.1;
 
   private final Job job;
   private final List<JobStatus.Stage> reports;
@@ -78,16 +82,16 @@ final class Forecast {
     if (report.done() > 0) {
       return wholeWork(stage) - spent(stage);
     }
-    double scale =
-        Math.min(
-            stage.weight() / model.weight(), LONGEST_TASK * stage.taskCount() / model.taskCount());
+    double scale = stage.weight() / model.weight();
+    boolean comparable = scale * model.taskCount() / stage.taskCount() <= INCOMPARABLE;
     double inputBytes =
         stage.inputs().stream()
             .map(this::report)
             .filter(input -> input.done() > 0)
             .mapToDouble(input -> (double) input.bytes() / input.done())
             .sum();
-    return Math.max(scale * wholeWork(model), inputBytes / BYTES_PER_SECOND);
+    return Math.max(comparable ? scale * wholeWork(model) : 0, inputBytes / BYTES_PER_SECOND)
+        + stage.taskCount() * SECONDS_PER_TASK;
   }
 
   private double wholeWork(Stage stage) {
