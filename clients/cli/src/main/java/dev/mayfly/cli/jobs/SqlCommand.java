@@ -5,11 +5,14 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.sql.Sql;
 import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
@@ -17,6 +20,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -52,18 +56,16 @@ public final class SqlCommand extends SubmittingCommand {
   @Option(names = "--explain", description = "Show the stages, and submit nothing.")
   private boolean explain;
 
+  /** A query, and the columns that it took from the manifests of the outputs that it reads. */
+  private record Compiled(Output job, Map<String, Schema> columnsByPath) {}
+
   @Override
   protected boolean run() throws IOException {
     String text = read();
-    Output job =
-        new Output(
-            compile(text),
-            format,
-            headerless ? Map.of("header", "false") : Map.of(),
-            Tuning.AUTOMATIC);
+    Compiled query = compile(text);
     if (explain) {
       try (MayflyClient client = connect()) {
-        Explanation explanation = Explanation.of(Planner.plan(job, client.catalog()));
+        Explanation explanation = Explanation.of(Planner.plan(query.job(), client.catalog()));
         report(explanation, explanation.lines());
       }
       return true;
@@ -74,7 +76,7 @@ public final class SqlCommand extends SubmittingCommand {
         Submission.compiled(
                 String.valueOf(file.getFileName()),
                 request,
-                catalog -> Planner.plan(job, catalog),
+                catalog -> plan(text, query, catalog),
                 output())
             .describedAs(
                 request.stream()
@@ -82,6 +84,18 @@ public final class SqlCommand extends SubmittingCommand {
                         .map(each -> "-- --param " + each + "\n")
                         .collect(Collectors.joining())
                     + text));
+  }
+
+  /** Replacing an output under the columns of an older version would drop the newer ones. */
+  private TaskGraph plan(String text, Compiled first, Catalog catalog) throws IOException {
+    String path = OutputPaths.normalise(output());
+    for (Compiled query = first; ; query = compile(text)) {
+      TaskGraph graph = Planner.plan(query.job(), catalog);
+      Schema assumed = query.columnsByPath().get(path);
+      if (assumed == null || publishedColumns(path).equals(Optional.of(assumed))) {
+        return graph;
+      }
+    }
   }
 
   private String read() throws IOException {
@@ -95,18 +109,30 @@ public final class SqlCommand extends SubmittingCommand {
     }
   }
 
-  private Plan compile(String text) throws IOException {
+  private Compiled compile(String text) throws IOException {
+    Map<String, Schema> assumed = new HashMap<>();
     try {
-      return Sql.compile(text, parameters, this::publishedColumns);
+      Plan plan =
+          Sql.compile(
+              text,
+              parameters,
+              location -> {
+                String path = location.replaceAll("^/+|/+$", "");
+                Optional<Schema> columns = publishedColumns(path);
+                columns.ifPresent(schema -> assumed.put(path, schema));
+                return columns;
+              });
+      Map<String, String> options = headerless ? Map.of("header", "false") : Map.of();
+      return new Compiled(new Output(plan, format, options, Tuning.AUTOMATIC), assumed);
     } catch (SqlException e) {
       throw new IllegalArgumentException(file + ", " + e.getMessage(), e);
     }
   }
 
-  private Optional<Schema> publishedColumns(String location) throws IOException {
+  private Optional<Schema> publishedColumns(String path) throws IOException {
     try (MayflyClient client = connect()) {
       return client
-          .reading(() -> new Manifests(client.store()).newest(location.replaceAll("^/+|/+$", "")))
+          .reading(() -> new Manifests(client.store()).newest(path))
           .map(Manifest::columns)
           .filter(columns -> !columns.isEmpty())
           .map(

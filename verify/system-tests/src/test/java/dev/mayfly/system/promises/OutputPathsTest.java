@@ -9,17 +9,23 @@ import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Profile;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.sql.Sql;
 import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.HttpProxy;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,6 +117,40 @@ class OutputPathsTest {
       assertThat(bad.err())
           .contains("logs/1/bad.csv", "'seven'")
           .doesNotContain("Exception", "\tat ");
+    }
+  }
+
+  @Test
+  void aQueryThatIsOvertakenKeepsAColumnThatWasAddedMeanwhile() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder);
+        HttpProxy api = new HttpProxy()) {
+      Path widen = startLedger(cluster, cluster.folder());
+      Files.writeString(widen, Files.readString(widen).replace("SELECT n", "SELECT n, 7 AS added"));
+      Path copy =
+          Files.writeString(
+              folder.resolve("copy.sql"),
+              "CREATE EXTERNAL TABLE t LOCATION 'ledger'; SELECT * FROM t");
+      Profile direct = cluster.nodes().profile();
+      URI proxied = api.forwardTo(cluster.nodes().url(TestCluster.SCHEDULER));
+      new Profile(List.of(proxied), direct.token(), direct.environment())
+          .export(folder.resolve("slow"));
+      // The command asks for the cluster's size after it has compiled, and before it plans.
+      CountDownLatch widened = new CountDownLatch(1);
+      Future<String> compiled = api.once("GET /v1/cluster.*", HttpProxy.holdUntil(widened));
+      FutureTask<Command> slow =
+          new FutureTask<>(
+              () ->
+                  Command.run(
+                      folder.resolve("slow"), "sql", copy, "--output", "ledger", "--replace"));
+      Thread.startVirtualThread(slow);
+
+      compiled.get();
+      Command.run(cluster.folder(), "sql", widen, "--output", "ledger", "--replace")
+          .assertSucceeded();
+      widened.countDown();
+
+      assertThat(slow.get().assertSucceeded()).contains("manifest-0000000003");
+      assertThat(cluster.lines("ledger")).containsExactly("n,added", "0,7");
     }
   }
 

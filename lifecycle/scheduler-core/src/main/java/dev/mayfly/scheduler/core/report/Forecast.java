@@ -26,6 +26,9 @@ final class Forecast {
   /** The least that it takes to grant a task, fetch its input and commit it. */
   private static final double SECONDS_PER_TASK = 0.1;
 
+  private static final double TELLING_SHARE = 0.2;
+  private static final double TELLING_SECONDS = 3;
+
   private final Job job;
   private final List<JobStatus.Stage> reports;
 
@@ -43,7 +46,7 @@ final class Forecast {
   private JobStatus.Progress estimate(int slots) {
     Stage model =
         job.stages().stream()
-            .filter(stage -> stage.taskCount() > 0 && report(stage).done() > 0)
+            .filter(this::hasPace)
             .max(Comparator.comparingDouble(this::spent))
             .orElse(null);
     if (model == null) {
@@ -76,11 +79,8 @@ final class Forecast {
   private double workLeft(Stage stage, Stage model) {
     JobStatus.Stage report = report(stage);
     Double secondsLeft = report.secondsLeft();
-    if (secondsLeft != null) {
-      return secondsLeft * report.running();
-    }
-    if (report.done() > 0) {
-      return wholeWork(stage) - spent(stage);
+    if (hasPace(stage)) {
+      return secondsLeft == null ? wholeWork(stage) - spent(stage) : secondsLeft * report.running();
     }
     double scale = stage.weight() / model.weight();
     boolean comparable = scale * model.taskCount() / stage.taskCount() <= INCOMPARABLE;
@@ -92,6 +92,15 @@ final class Forecast {
             .sum();
     return Math.max(comparable ? scale * wholeWork(model) : 0, inputBytes / BYTES_PER_SECOND)
         + stage.taskCount() * SECONDS_PER_TASK;
+  }
+
+  /** An attempt's first moments are mostly its start, and would make seconds look like minutes. */
+  private boolean hasPace(Stage stage) {
+    JobStatus.Stage report = report(stage);
+    boolean pastItsStart =
+        report.done() >= TELLING_SHARE
+            || spent(stage) >= TELLING_SECONDS * Math.max(1, report.running());
+    return stage.taskCount() > 0 && report.done() > 0 && pastItsStart;
   }
 
   private double wholeWork(Stage stage) {

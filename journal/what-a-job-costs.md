@@ -1,0 +1,35 @@
+# What a job costs, and how long it has left
+
+One day's jobs showed 1,437 GB-seconds of the 1,831 that the platform billed. A job was charged for its
+leases, and a worker is billed from its start to its exit. A cost limit on such a figure would let a
+job whose workers keep dying spend without bound.
+
+## Cost
+
+Only the last option was built.
+
+| Option | |
+|---|---|
+| Ask Lambda for each call's log tail, with its billed duration | Exact, but there is none for a duplicate, an event or an earlier leader's call |
+| Have workers report their age | The dead and the zombies, which are most of the gap, report nothing |
+| Spread the fleet's unleased time over the running jobs | Charges a small job for a large one's zombies |
+| Follow each run of an invocation, and bill the time outside its leases to its next or last job | Chosen. One more log record for a job, at most twice a second and when a stage ends |
+
+Measured on four workers of a shared machine, one run each, with SQL jobs of 0.2 to 13 s:
+
+| | Leases alone | Jobs' costs | The platform's meter |
+|---|---|---|---|
+| 7 jobs, no faults | 34.2 GB-s | 100.1 | 95.6 |
+| 10 jobs, 40% faults (11 fired) | 173.9 | 407.7 | 404.3 |
+
+Invocations matched exactly. The excess was 50 to 80 ms a call, which we take to be its way to a
+sandbox and back. A job's figure at its end lacks its workers' last idle second, since it is not yet
+known whether another job will use them.
+
+## Time left
+
+The first estimate scaled the running stage's pace by later stages' weights, capped at ten times as
+long for each task. It passed its tests and told a real 6 s query that it had 4 min 43 s left: a scan's
+weight is bytes, and an exchange's is a fixed span of 2^40. Now weights that look over ten times heavier
+are ignored, and the stage goes by the bytes that its inputs have written. Its first second also gave
+24 minutes, so a stage has no pace until it is a fifth done or has run for 3 s.
