@@ -1,5 +1,7 @@
 package dev.mayfly.cli.operate;
 
+import dev.mayfly.client.UnavailableException;
+import dev.mayfly.client.RefusedException;
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.Errors;
@@ -111,8 +113,23 @@ public final class UpCommand extends ReportingCommand {
                   + " erasure-coded folders; --storage-host gives each its own");
     }
     List<String> lines = new ArrayList<>(NodesCommand.table(nodes));
-    lines.add("ready in " + folder() + ", for up to " + Amounts.count(spec.workers(), "worker"));
+    if (isCurrent()) {
+      lines.add("ready in " + folder() + ", for up to " + Amounts.count(spec.workers(), "worker"));
+    }
     report(nodes, lines);
+    return true;
+  }
+
+  /** A cluster that has lost history stays up, since it must run for the loss to be accepted. */
+  private boolean isCurrent() throws IOException {
+    try {
+      api().requireCurrent();
+    } catch (RefusedException e) {
+      terminal().note("the cluster runs, but refuses requests: " + e.getMessage());
+      return false;
+    } catch (UnavailableException e) {
+      terminal().note("could not check that the bucket is current: " + e.getMessage());
+    }
     return true;
   }
 

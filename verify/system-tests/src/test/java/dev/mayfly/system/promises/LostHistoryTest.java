@@ -133,6 +133,7 @@ class LostHistoryTest {
               "--bucket=mayfly");
       try {
         assertThat(up.waitFor()).isZero();
+        assertThat(folder.resolve("up.out.err")).content().contains("belongs to another cluster");
         Command.run(other, "jobs").assertFailedWith("belongs to another cluster");
         owner.runExactly(counting);
 

@@ -1,5 +1,6 @@
 package dev.mayfly.system.promises;
 
+import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -118,6 +119,19 @@ class LostObjectsTest {
 
     assertThat(job.awaitExact(counting).counts().rollbacks()).isOne();
     assertThat(job.audit().results()).hasSize(4);
+  }
+
+  /** Output of so many files is not read, so only its ETags can show the damage. */
+  @Test
+  void oneDamagedFileAmongManyIsFoundWithoutReadingTheOthers() throws Exception {
+    String reads = "mayfly_storage_calls_seconds_count{operation=\"get\"";
+    double before = cluster.metric(reads);
+    Counting counting = Counting.of(folder, 100).holdingFrom(99);
+
+    RunningJob job = damageOutput(Damage.BITS_FLIPPED, counting);
+
+    assertThat(job.awaitExact(counting).counts().rollbacks()).isOne();
+    assertThat(cluster.metric(reads) - before).isBetween(1.0, 10.0);
   }
 
   @ParameterizedTest
