@@ -50,3 +50,10 @@ job and written the manifest, and then logged success with no marker. Two of 3,0
 Status requests share one listing for 250 ms, and wait for it for at most 2 s. Making them wait for
 storage would hide a job's reason for waiting exactly when storage is that reason. `get` and `put`
 go on with a note if no scheduler answers, since published data must stay readable without one.
+
+## Cost
+
+`./mayfly bench small` on 32 idle cores, three alternating runs of each build: the median one-task job
+took 109, 116 and 113 ms before, and 139, 134 and 126 ms after. That includes reading its output
+before the seal. Logging the intent together with the seal would save one round of the log, at the
+price of a second way to start a marker; it was not built.

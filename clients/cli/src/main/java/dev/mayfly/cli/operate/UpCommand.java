@@ -1,11 +1,11 @@
 package dev.mayfly.cli.operate;
 
-import dev.mayfly.client.UnavailableException;
-import dev.mayfly.client.RefusedException;
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.Errors;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.RefusedException;
+import dev.mayfly.client.UnavailableException;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.cluster.NodeStatus;

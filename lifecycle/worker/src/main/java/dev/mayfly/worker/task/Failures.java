@@ -70,6 +70,10 @@ public final class Failures {
 
   private static String messageOf(Throwable thrown) {
     return switch (thrown) {
+      case InvalidClassException other ->
+          "the job was planned with other classes than the workers have, so check that the client"
+              + " and the cluster have the same version of Mayfly: "
+              + other.getMessage();
       case ClassNotFoundException missing ->
           "the class " + missing.getMessage() + " is not in the job's JAR";
       case OutOfMemoryError error -> "the task ran out of memory: " + error.getMessage();
