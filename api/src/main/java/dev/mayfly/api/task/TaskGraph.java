@@ -34,8 +34,19 @@ public record TaskGraph(List<Stage> stages, String format, List<OutputColumn> co
    * One task, which covers positions {@code [start, end)}. What a position means is up to its code.
    *
    * @param weight its work relative to the stage's other tasks, or zero for {@code end - start}
+   * @param uncut spans that splits should leave whole, such as compressed files: start, end, start,
+   *     end and so on, ascending. There may be 256 spans.
    */
-  public record Task(long start, long end, long weight, byte[] payload) implements Serializable {
+  public record Task(long start, long end, long weight, byte[] payload, List<Long> uncut) implements Serializable {
+    public Task {
+      uncut = List.copyOf(uncut);
+    }
+
+    /** A task that may be cut anywhere. */
+    public Task(long start, long end, long weight, byte[] payload) {
+      this(start, end, weight, payload, List.of());
+    }
+
     /** A task with no payload. */
     public Task(long start, long end) {
       this(start, end, 0, new byte[0]);

@@ -1,5 +1,6 @@
 package dev.mayfly.formats;
 
+import dev.mayfly.formats.text.TextFile;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph.Task;
@@ -98,7 +99,7 @@ public final class TableFiles {
   public List<Task> taskPerFile() {
     return files.isEmpty()
         ? List.of(whole())
-        : files.stream().map(file -> pack(List.of(file))).toList();
+        : files.stream().map(file -> cut(List.of(file), 1).getFirst()).toList();
   }
 
   /** The work of reading it all: its {@link #estimatedBytes}, and a little for each file. */
@@ -119,10 +120,14 @@ public final class TableFiles {
    * its files allow. There is always at least one.
    */
   public List<Task> evenTasks(long count) {
+    return cut(files, count);
+  }
+
+  private List<Task> cut(List<InputFile> files, long count) {
     return new TaskCutter()
         .cut(
             files.stream()
-                .map(file -> new TaskCutter.Weighed(file, weight(file), narrowest(file)))
+                .map(file -> new TaskCutter.Weighed(file, weight(file), narrowest(file), isWhole(file)))
                 .toList(),
             count);
   }
@@ -136,7 +141,12 @@ public final class TableFiles {
     if (kind.syntax() == Syntax.PARQUET) {
       return NARROWEST_PARQUET_PIECE;
     }
-    return kind.compression() == Compression.NONE ? 1 : file.size();
+    return isWhole(file) ? file.size() : 1;
+  }
+
+  private boolean isWhole(InputFile file) {
+    FileKind kind = FileKind.of(file.key(), options);
+    return kind.syntax() != Syntax.PARQUET && !TextFile.isSeekable(kind, options);
   }
 
   private Task pack(List<InputFile> files) {

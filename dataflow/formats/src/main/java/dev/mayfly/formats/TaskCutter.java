@@ -1,5 +1,7 @@
 package dev.mayfly.formats;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph.Task;
 import java.util.ArrayList;
@@ -13,15 +15,25 @@ final class TaskCutter {
   /** A cut this near a file's edge, as a part of a task, moves to the edge and saves a request. */
   private static final int SLIVER_PARTS = 500;
 
+  /** Bounds what the scheduler is told of files that can't be cut. It hears of the largest. */
+  private static final int UNCUT_IN_A_TABLE = 100_000;
+
+  private static final int UNCUT_IN_A_TASK = 256;
+
+  private record Span(long start, long end) {}
+
   /**
    * A file to read.
    *
    * @param narrowest the fewest bytes that are worth cutting off it; its size if it can't be cut
+   * @param whole whether only the task in which it starts can read it
    */
-  record Weighed(InputFile file, long weight, long narrowest) {}
+  record Weighed(InputFile file, long weight, long narrowest, boolean whole) {}
 
   private final List<Task> tasks = new ArrayList<>();
   private final List<InputFile> open = new ArrayList<>();
+  private final List<Span> uncut = new ArrayList<>();
+  private long mostUncut;
   private double weightLeft;
   private long tasksLeft;
 
@@ -37,6 +49,7 @@ final class TaskCutter {
   /** Returns at least one task, and over {@code count} only if there are too many files for it. */
   List<Task> cut(List<Weighed> files, long count) {
     tasksLeft = count;
+    mostUncut = Math.clamp(UNCUT_IN_A_TABLE / Math.max(1, count), 1, UNCUT_IN_A_TASK);
     weightLeft = files.stream().mapToDouble(Weighed::weight).sum();
     files.forEach(this::add);
     if (!open.isEmpty() || tasks.isEmpty()) {
@@ -65,6 +78,9 @@ final class TaskCutter {
         end = from;
       }
       open.add(next.file());
+      if (next.whole() && size > TableFiles.MIN_SPLIT) {
+        uncut.add(new Span(end, end + size));
+      }
       end += taken;
       filled += (double) taken * weightPerByte;
       from += taken;
@@ -79,7 +95,15 @@ final class TaskCutter {
       encodedFiles = List.copyOf(open);
       encoded = FileList.encode(open);
     }
-    tasks.add(new Task(start, Math.max(1, end), Math.round(filled), encoded));
+    List<Long> bounds =
+        uncut.stream()
+            .sorted(Comparator.comparingLong(span -> span.start() - span.end()))
+            .limit(mostUncut)
+            .flatMap(span -> Stream.of(span.start(), span.end()))
+            .sorted()
+            .toList();
+    tasks.add(new Task(start, Math.max(1, end), Math.round(filled), encoded, bounds));
+    uncut.clear();
     open.clear();
     weightLeft -= filled;
     filled = 0;

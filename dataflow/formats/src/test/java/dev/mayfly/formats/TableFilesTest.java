@@ -25,6 +25,21 @@ class TableFilesTest {
   }
 
   @Test
+  void aTaskNamesTheFilesThatASplitMustLeaveWhole() {
+    List<InputFile> files =
+        List.of(
+            new InputFile("1.csv.gz", 1_000_000, "e"),
+            new InputFile("2.csv", 1_000_000, "e"),
+            new InputFile("3.jsonl.zst", 500_000, "e"));
+    List<Task> tasks = TableFiles.of(files, TableOptions.parse(Map.of())).evenTasks(1);
+    assertThat(tasks.getFirst().uncut()).containsExactly(0L, 1_000_000L, 2_000_000L, 2_500_000L);
+    TableOptions latin = TableOptions.parse(Map.of("encoding", "ISO-8859-1"));
+    assertThat(TableFiles.of(files.subList(1, 2), latin).evenTasks(4))
+        .singleElement()
+        .satisfies(task -> assertThat(task.uncut()).containsExactly(0L, 1_000_000L));
+  }
+
+  @Test
   void anUnknownExtensionIsNamed() {
     assertThatThrownBy(() -> of(5, "in/a.csv", "in/notes.txt"))
         .isInstanceOf(BadInputException.class)

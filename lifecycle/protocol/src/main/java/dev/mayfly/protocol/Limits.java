@@ -32,6 +32,9 @@ public final class Limits {
   /** The most planned tasks in one job. */
   public static final int JOB_TASKS = 250_000;
 
+  /** The most spans that one task may ask splits to leave whole. */
+  public static final int UNCUT_SPANS = 256;
+
   /** The most stages in one job, and the most inputs of one stage. */
   public static final int JOB_STAGES = 256;
 

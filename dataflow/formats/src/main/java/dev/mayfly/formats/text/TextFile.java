@@ -33,6 +33,7 @@ public final class TextFile {
   private final FileRange range;
   private final Compression compression;
   private final Charset charset;
+  private final boolean seekable;
 
   /** Counting costs time, so only a scan that may set records aside does it as it goes. */
   private final boolean countsLines;
@@ -42,14 +43,20 @@ public final class TextFile {
 
   public TextFile(FileRange range, TableOptions options) {
     this.range = range;
-    this.compression = FileKind.of(range.file().key(), options).compression();
+    FileKind kind = FileKind.of(range.file().key(), options);
+    this.compression = kind.compression();
+    this.seekable = isSeekable(kind, options);
     this.charset = Charset.forName(options.encoding());
     this.countsLines = options.maxBadRecords() > 0;
   }
 
   /** Whether offsets are those of the stored file, so that reading can start at any of them. */
+  public static boolean isSeekable(FileKind kind, TableOptions options) {
+    return kind.compression() == Compression.NONE && Charset.forName(options.encoding()).equals(UTF_8);
+  }
+
   boolean seekable() {
-    return compression == Compression.NONE && charset.equals(UTF_8);
+    return seekable;
   }
 
   /** Where the first request of a window ends, if its records are expected to end here. */

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.ObjectRef;
@@ -41,7 +42,7 @@ public final class Stage {
   Stage(Job job, int index, StageSpec spec) {
     this.job = job;
     this.index = index;
-    this.spec = spec.toBuilder().clearTasks().build();
+    this.spec = withoutTasks(spec);
   }
 
   public Job job() {
@@ -55,6 +56,16 @@ public final class Stage {
   /** The specification without its tasks. */
   public StageSpec spec() {
     return spec;
+  }
+
+  /** Keeps of each planned task only what splits need, and nothing if they need nothing. */
+  private static StageSpec withoutTasks(StageSpec spec) {
+    StageSpec.Builder kept = spec.toBuilder().clearTasks();
+    if (spec.getTasksList().stream().anyMatch(task -> task.getUncutCount() > 0)) {
+      spec.getTasksList()
+          .forEach(task -> kept.addTasks(TaskSpec.newBuilder().addAllUncut(task.getUncutList())));
+    }
+    return kept.build();
   }
 
   /** Planned tasks, then those made by splits. Empty once the job has ended. */

@@ -82,6 +82,13 @@ public final class Task {
     return head == null ? start : head.getPosition();
   }
 
+  /** The cuts after a position that are nearest to the wanted ones, and leave its spans whole. */
+  public List<Long> allowedCuts(long from, List<Long> wanted) {
+    List<Long> uncut =
+        origin < stage.spec.getTasksCount() ? stage.spec.getTasks(origin).getUncutList() : List.of();
+    return Cuts.allowed(uncut, from, end, wanted);
+  }
+
   public boolean finished() {
     return finished;
   }

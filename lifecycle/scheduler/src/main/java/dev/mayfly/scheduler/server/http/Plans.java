@@ -116,6 +116,16 @@ final class Plans {
     }
     TaskSpec.Builder spec =
         TaskSpec.newBuilder().setStart(task.start()).setEnd(task.end()).setWeight(task.weight());
+    List<Long> uncut = task.uncut() == null ? List.of() : task.uncut();
+    check(
+        uncut.size() % 2 == 0 && uncut.size() <= 2 * Limits.UNCUT_SPANS,
+        field + ".uncut must be at most " + Limits.UNCUT_SPANS + " pairs of positions");
+    for (Long bound : uncut) {
+      check(
+          bound != null && (spec.getUncutCount() == 0 || bound >= spec.getUncutList().getLast()),
+          field + ".uncut must ascend");
+      spec.addUncut(bound);
+    }
     if (task.payload() != null) {
       spec.setPayload(blob(task.payload(), field + ".payload"));
     }
