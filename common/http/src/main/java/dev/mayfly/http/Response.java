@@ -2,6 +2,7 @@ package dev.mayfly.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.LongConsumer;
 import java.nio.channels.FileChannel;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -21,8 +22,15 @@ public record Response(int status, Map<String, String> headers, Body body) {
     }
   }
 
-  /** Part of a file, sent without copying unless TLS is on. The server closes the file. */
-  public record FileRange(FileChannel file, long offset, long length) implements Body {}
+  /** Part of a file, sent without copying unless TLS is on. The server closes the file.
+   *
+   * @param sent hears of each count of bytes that leaves
+   */
+  public record FileRange(FileChannel file, long offset, long length, LongConsumer sent) implements Body {
+    public FileRange(FileChannel file, long offset, long length) {
+      this(file, offset, length, _ -> {});
+    }
+  }
 
   /** Declares a length but sends only {@code sent}: the answer to a HEAD, or an injected stall. */
   public record Partial(long length, Body sent) implements Body {}

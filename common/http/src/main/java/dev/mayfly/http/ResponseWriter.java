@@ -1,5 +1,6 @@
 package dev.mayfly.http;
 
+import java.util.function.LongConsumer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -26,6 +27,10 @@ final class ResponseWriter implements ChannelProgressiveFutureListener {
   private final Channel channel;
   private final Runnable onProgress;
 
+  // Of the body under way. A connection sends one at a time.
+  private LongConsumer sent = _ -> {};
+  private long reported;
+
   ResponseWriter(Channel channel, Runnable onProgress) {
     this.channel = channel;
     this.onProgress = onProgress;
@@ -43,6 +48,8 @@ final class ResponseWriter implements ChannelProgressiveFutureListener {
     if (headOnly || response.body().length() == 0) {
       discard(response.body());
     } else {
+      sent = _ -> {};
+      reported = 0;
       channel.write(message(response.body()), channel.newProgressivePromise().addListener(this));
     }
     return channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
@@ -67,15 +74,19 @@ final class ResponseWriter implements ChannelProgressiveFutureListener {
     return switch (body) {
       case Response.Bytes bytes -> Unpooled.wrappedBuffer(bytes.bytes());
       case Response.Partial partial -> message(partial.sent());
-      case Response.FileRange range ->
-          channel.pipeline().get(SslHandler.class) == null
+      case Response.FileRange range -> {
+        sent = range.sent();
+        yield channel.pipeline().get(SslHandler.class) == null
               ? new DefaultFileRegion(range.file(), range.offset(), range.length())
               : new ChunkedNioFile(range.file(), range.offset(), range.length(), TLS_CHUNK_BYTES);
+      }
     };
   }
 
   @Override
   public void operationProgressed(ChannelProgressiveFuture future, long progress, long total) {
+    sent.accept(progress - reported);
+    reported = progress;
     onProgress.run();
   }
 

@@ -41,6 +41,19 @@ class BundledContractTest extends StoreContract {
   }
 
   @Test
+  void onlyTheBytesThatLeftAreCounted(@TempDir Path own) throws IOException {
+    int size = 64 << 20;
+    try (var counting = Fixtures.server(own, "{}");
+        var client = new S3Store(Fixtures.settings(counting.uri()))) {
+      client.put("k", new byte[size]);
+      try (var in = client.read("k", 0, size, null)) {
+        in.skipNBytes(16 << 20);
+      }
+      assertThat(counting.statistics().bytesOut()).isBetween(1L, size - 1L);
+    }
+  }
+
+  @Test
   void keysAreNotPaths() throws IOException {
     List<String> keys = List.of("../../../out", "/", "a", "a/", "a//b", "a/b", "x".repeat(1024));
     for (String key : keys) {

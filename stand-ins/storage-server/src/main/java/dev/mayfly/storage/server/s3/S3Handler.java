@@ -159,9 +159,9 @@ public final class S3Handler implements Handler {
     private Response perform() {
       try {
         Response response = operation.action().run(payload);
-        if (response.body() instanceof Response.FileRange range
-            && exchange.method().equals("GET")) {
-          bytesOut.add(range.length());
+        if (response.body() instanceof Response.FileRange range) {
+          var counted = new Response.FileRange(range.file(), range.offset(), range.length(), bytesOut::add);
+          return new Response(response.status(), response.headers(), counted);
         }
         return response;
       } catch (IOException | RuntimeException e) {

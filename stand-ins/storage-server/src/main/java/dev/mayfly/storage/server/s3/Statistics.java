@@ -7,7 +7,7 @@ import java.util.Map;
  *
  * @param requests authenticated requests, by operation
  * @param bytesIn bytes of request bodies
- * @param bytesOut bytes of objects that it began to send
+ * @param bytesOut bytes of objects that it has sent
  * @param faults injected faults, by kind
  */
 public record Statistics(
