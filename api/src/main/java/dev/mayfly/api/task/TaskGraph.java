@@ -37,7 +37,8 @@ public record TaskGraph(List<Stage> stages, String format, List<OutputColumn> co
    * @param uncut spans that splits should leave whole, such as compressed files: start, end, start,
    *     end and so on, ascending. There may be 256 spans.
    */
-  public record Task(long start, long end, long weight, byte[] payload, List<Long> uncut) implements Serializable {
+  public record Task(long start, long end, long weight, byte[] payload, List<Long> uncut)
+      implements Serializable {
     public Task {
       uncut = List.copyOf(uncut);
     }

@@ -2,10 +2,10 @@ package dev.mayfly.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.LongConsumer;
 import java.nio.channels.FileChannel;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** An answer. The server adds its length, and leaves out the body when answering a HEAD. */
 public record Response(int status, Map<String, String> headers, Body body) {
@@ -22,11 +22,13 @@ public record Response(int status, Map<String, String> headers, Body body) {
     }
   }
 
-  /** Part of a file, sent without copying unless TLS is on. The server closes the file.
+  /**
+   * Part of a file, sent without copying unless TLS is on. The server closes the file.
    *
    * @param sent hears of each count of bytes that leaves
    */
-  public record FileRange(FileChannel file, long offset, long length, LongConsumer sent) implements Body {
+  public record FileRange(FileChannel file, long offset, long length, LongConsumer sent)
+      implements Body {
     public FileRange(FileChannel file, long offset, long length) {
       this(file, offset, length, _ -> {});
     }

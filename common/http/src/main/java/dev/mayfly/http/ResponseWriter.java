@@ -1,6 +1,5 @@
 package dev.mayfly.http;
 
-import java.util.function.LongConsumer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -18,6 +17,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.stream.ChunkedNioFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.LongConsumer;
 
 /** Turns responses into Netty messages. Runs on the connection's network thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write also fails the last one.
@@ -77,8 +77,8 @@ final class ResponseWriter implements ChannelProgressiveFutureListener {
       case Response.FileRange range -> {
         sent = range.sent();
         yield channel.pipeline().get(SslHandler.class) == null
-              ? new DefaultFileRegion(range.file(), range.offset(), range.length())
-              : new ChunkedNioFile(range.file(), range.offset(), range.length(), TLS_CHUNK_BYTES);
+            ? new DefaultFileRegion(range.file(), range.offset(), range.length())
+            : new ChunkedNioFile(range.file(), range.offset(), range.length(), TLS_CHUNK_BYTES);
       }
     };
   }

@@ -1,12 +1,12 @@
 package dev.mayfly.formats;
 
-import dev.mayfly.formats.text.TextFile;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph.Task;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Compression;
 import dev.mayfly.formats.file.FileKind.Syntax;
+import dev.mayfly.formats.text.TextFile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -127,7 +127,9 @@ public final class TableFiles {
     return new TaskCutter()
         .cut(
             files.stream()
-                .map(file -> new TaskCutter.Weighed(file, weight(file), narrowest(file), isWhole(file)))
+                .map(
+                    file ->
+                        new TaskCutter.Weighed(file, weight(file), narrowest(file), isWhole(file)))
                 .toList(),
             count);
   }

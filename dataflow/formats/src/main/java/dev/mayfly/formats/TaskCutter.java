@@ -1,11 +1,11 @@
 package dev.mayfly.formats;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph.Task;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Cuts files, in their order, into a number of tasks of even weight. One instance cuts once. */
 final class TaskCutter {

@@ -105,7 +105,14 @@ final class EncodedJob {
       TaskGraph.Stage stage = graph.stages().get(i);
       List<SubmitRequest.Task> tasks =
           stage.tasks().stream()
-              .map(t -> new SubmitRequest.Task(t.start(), t.end(), t.weight(), part(t.payload()), t.uncut().isEmpty() ? null : t.uncut()))
+              .map(
+                  t ->
+                      new SubmitRequest.Task(
+                          t.start(),
+                          t.end(),
+                          t.weight(),
+                          part(t.payload()),
+                          t.uncut().isEmpty() ? null : t.uncut()))
               .toList();
       stages.add(
           new SubmitRequest.Stage(

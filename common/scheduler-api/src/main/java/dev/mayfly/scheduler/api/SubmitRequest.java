@@ -26,7 +26,8 @@ public record SubmitRequest(
       String name, Part code, List<Integer> inputs, List<Task> tasks, long minSplit) {}
 
   /** One task, which covers positions {@code [start, end)}. */
-  public record Task(long start, long end, long weight, @Nullable Part payload, @Nullable List<Long> uncut) {
+  public record Task(
+      long start, long end, long weight, @Nullable Part payload, @Nullable List<Long> uncut) {
     /** A task that may be cut anywhere. */
     public Task(long start, long end, long weight, @Nullable Part payload) {
       this(start, end, weight, payload, null);

@@ -36,8 +36,11 @@ final class Part extends InputStream {
     return granted == end;
   }
 
+  /** Near its end a stream may lead by more, so that the next one's request leaves in time. */
   boolean leadsBy(long bytes) {
-    return limitsLead && (long) slices.size() * ReadAhead.SLICE_BYTES >= bytes;
+    return limitsLead
+        && end - granted > ReadAhead.MOST_IN_FLIGHT
+        && (long) slices.size() * ReadAhead.SLICE_BYTES >= bytes;
   }
 
   Slice grantSlice() {

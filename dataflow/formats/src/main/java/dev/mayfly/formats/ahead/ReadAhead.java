@@ -28,7 +28,7 @@ public final class ReadAhead implements AutoCloseable {
   private static final int HEAP_PER_WINDOW = 24;
 
   /** A tenth of a second of a function's link. More would only delay the bytes needed first. */
-  private static final long MOST_IN_FLIGHT = 8 << 20;
+  static final long MOST_IN_FLIGHT = 8 << 20;
 
   private static final int MOST_REQUESTS = 32;
 
@@ -36,9 +36,9 @@ public final class ReadAhead implements AutoCloseable {
   private static final int LEAST_CHARGE = 32 << 10;
 
   /** A hand-off wastes what was read ahead, so one stream's lead is a small share of the past. */
-  private static final int PAST_PER_LEAD = 32;
+  private static final int PAST_PER_LEAD = 64;
 
-  private static final long LEAST_LEAD = 4 << 20;
+  private static final long LEAST_LEAD = 2 << 20;
 
   /** {@code [start, end)} of a file. */
   public record Range(long start, long end) {}

@@ -52,7 +52,8 @@ public final class TextFile {
 
   /** Whether offsets are those of the stored file, so that reading can start at any of them. */
   public static boolean isSeekable(FileKind kind, TableOptions options) {
-    return kind.compression() == Compression.NONE && Charset.forName(options.encoding()).equals(UTF_8);
+    return kind.compression() == Compression.NONE
+        && Charset.forName(options.encoding()).equals(UTF_8);
   }
 
   boolean seekable() {

@@ -6,6 +6,8 @@ import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.scheduler.api.JobState;
 import java.time.Duration;
@@ -39,6 +41,35 @@ class StragglerTest {
     four.workers.forEach(worker -> worker.dial(true));
     four.workers.forEach(ScriptedWorker::finish);
     assertThat(four.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aTaskIsCutOnlyBetweenItsWholeFiles() {
+    Rig four = new Rig(4);
+    String job = four.submit(ANA, ofWholeFiles(0L, 40L, 40L, 100L));
+    ScriptedWorker first = four.dial(1, 1).getFirst();
+    four.passSeconds(3);
+    first.commit(Commit.Kind.YIELDED, 4);
+    four.dial(3, 1);
+    four.passSeconds(10);
+    assertThat(four.workers.stream().filter(each -> each.working))
+        .extracting(each -> each.grant.getEnd())
+        .containsExactlyInAnyOrder(40L, 100L);
+    assertThat(four.status(job).counts().splits()).isOne();
+  }
+
+  @Test
+  void aTaskOfOneWholeFileIsNotAskedToYield() {
+    rig.submit(ANA, ofWholeFiles(0L, 100L));
+    rig.dial(4, 1);
+    rig.passSeconds(20);
+    assertThat(askedToYield()).isEmpty();
+  }
+
+  private static StageSpec.Builder ofWholeFiles(Long... spans) {
+    return stage(0)
+        .setMinSplit(5)
+        .addTasks(TaskSpec.newBuilder().setEnd(100).addAllUncut(List.of(spans)));
   }
 
   @Test

@@ -58,7 +58,8 @@ final class PlanWriter {
             TaskSpec.newBuilder()
                 .setStart(task.start())
                 .setEnd(task.end())
-                .setWeight(task.weight()).addAllUncut(task.uncut())
+                .setWeight(task.weight())
+                .addAllUncut(task.uncut())
                 .setPayload(place(task.payload())));
       }
       checkpoint.setPlan(index, spec);

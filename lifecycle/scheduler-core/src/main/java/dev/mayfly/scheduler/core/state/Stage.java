@@ -1,10 +1,10 @@
 package dev.mayfly.scheduler.core.state;
 
-import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.Usage;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -85,8 +85,16 @@ public final class Task {
   /** The cuts after a position that are nearest to the wanted ones, and leave its spans whole. */
   public List<Long> allowedCuts(long from, List<Long> wanted) {
     List<Long> uncut =
-        origin < stage.spec.getTasksCount() ? stage.spec.getTasks(origin).getUncutList() : List.of();
+        origin < stage.spec.getTasksCount()
+            ? stage.spec.getTasks(origin).getUncutList()
+            : List.of();
     return Cuts.allowed(uncut, from, end, wanted);
+  }
+
+  /** Whether a split could share out what is left of it. */
+  public boolean canBeCut() {
+    return stage.spec.getMinSplit() > 0
+        && !allowedCuts(position(), List.of(position() + (end - position()) / 2)).isEmpty();
   }
 
   public boolean finished() {

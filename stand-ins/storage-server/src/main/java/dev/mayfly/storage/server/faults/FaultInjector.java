@@ -132,7 +132,8 @@ public final class FaultInjector {
     if (!(response.body() instanceof Response.FileRange range)) {
       return false;
     }
-    var half = new Response.FileRange(range.file(), range.offset(), range.length() / 2, range.sent());
+    var half =
+        new Response.FileRange(range.file(), range.offset(), range.length() / 2, range.sent());
     exchange.respond(
         new Response(
             response.status(), response.headers(), new Response.Partial(range.length(), half)));

@@ -160,7 +160,8 @@ public final class S3Handler implements Handler {
       try {
         Response response = operation.action().run(payload);
         if (response.body() instanceof Response.FileRange range) {
-          var counted = new Response.FileRange(range.file(), range.offset(), range.length(), bytesOut::add);
+          var counted =
+              new Response.FileRange(range.file(), range.offset(), range.length(), bytesOut::add);
           return new Response(response.status(), response.headers(), counted);
         }
         return response;

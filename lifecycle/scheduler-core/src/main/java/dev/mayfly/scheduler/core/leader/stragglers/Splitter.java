@@ -107,9 +107,11 @@ final class Splitter {
             + Math.max(
                 minSplit, (long) ((double) (task.end() - from) * Math.min(1, kept / seconds)));
     long pieces = Math.min(Math.round((seconds - kept) / piece), (task.end() - first) / minSplit);
-    return LongStream.range(0, pieces)
-        .mapToObj(i -> first + (task.end() - first) / pieces * i)
-        .toList();
+    return task.allowedCuts(
+        from,
+        LongStream.range(0, pieces)
+            .mapToObj(i -> first + (task.end() - first) / pieces * i)
+            .toList());
   }
 
   /** Carries out the split, if any, for which the attempt was asked to yield. */

@@ -1,0 +1,58 @@
+# Reading ahead, and late requests
+
+## Problem
+
+A scan sent one request at a time. With S3's time to the first byte, one worker on a 625 Mbit/s link
+read large CSV at 595 Mbit/s, Parquet at 123 to 157 (45 for two columns), CSV files of 310 KB at 52 and
+Parquet files of 420 KB at 11. No benchmark had that latency, so none had shown it.
+
+The usual cure is many ranges of 8 or 16 MB at once. The big job can't afford it: 3,000 workers share
+5,500 reads a second, which is one request for every 42 MB.
+
+## Options
+
+Only the last was built.
+
+| Option | |
+|---|---|
+| Fetch fixed ranges whole, several at once | At 16 MB the big job would need 14,600 requests a second |
+| Open the next requests early, and let the sockets buffer | No copy and no threads. But the buffers are the kernel's to size, and neighbouring columns can't share a request, since they are read side by side |
+| One window over the ranges, in the order of need, which grants slices to long requests | Chosen. A request can be far longer than the memory that it uses |
+
+Two limits matter besides the window of 64 MiB. Only 8 MiB are in flight, because 32 requests that share
+a link all end together, and the parser would idle until then. And one stream leads its reader by only a
+64th of what has been read, since a hand-off throws the lead away.
+
+## Results
+
+One worker under `--profile aws`, about 680 MB of each input, on a shared machine at a load of 15 to 30.
+The figures are Mbit/s over the scan's attempts, and a median where there were three runs.
+
+| Input | Requests | Plain | With one request in 300 stalled |
+|---|---|---|---|
+| CSV, 3 files | 3 | 620 | 623 (no stall fell on it) |
+| Parquet, 7 files | 14 | 617 | 613 |
+| Two columns of those (181 MB) | 357 | 580 | 583 |
+| CSV files of 305 KB | 2,202 | 615 | 600 |
+| Parquet files of 412 KB | 1,700 | 607 | 597 |
+
+## Wrong guesses
+
+- The queue was first topped up only when all of it had been granted. The scan's thread does that, and it
+  is the one that waits for a stalled file, so each stall idled the link: 6 to 9% in all. It now keeps a
+  whole window queued.
+- A write was first called late after its bytes' time at 50 MB/s. On a link of 24 Mbit/s every large
+  write then looked late, and its copies took its bandwidth. The allowance now goes by the fastest
+  transfer that the worker has seen, and starts at 1 MB/s.
+
+## Late requests
+
+A late request is raced, and not abandoned: the first is often just about to answer. The caller waits on
+its own socket, so the usual request costs no thread. A copy that wins closes that socket to wake it. Only
+workers do this. The losing copy of a write may land later, which is harmless only for keys that never
+change and are swept.
+
+## Left
+
+A scan does not read into the next task. A slot has one long scan task, so that would save one latency for
+each split. A few narrow columns of small row groups still cost two requests for each group.

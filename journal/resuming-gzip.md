@@ -1,0 +1,40 @@
+# Resuming inside a compressed file
+
+## Problem
+
+Each resume decompressed from byte 0. At a lifetime of 20 s, a gzip file of 1 GB read 5.1 GB, and one of
+1.7 GB failed after 16 hand-offs. The leader also cut tasks inside such files, which made an empty task
+and one more resume.
+
+## Options for gzip
+
+A resume needs the last 32 KiB of text, a position in bits, and the current block's codes.
+
+| Option | |
+|---|---|
+| The JDK's `Inflater` | It can take a window, but does not say where a block ends, and can't start at a bit |
+| The system's zlib, as its `zran` example does | A native library that the worker's package does not carry. It stops only at block ends, and a block may be the whole file. Not built |
+| An inflater in Java that stops between any two symbols | Chosen, at about 450 lines |
+
+The fear was speed, and it was wrong. In CPU time on a shared machine, as the median of three alternating
+runs, it gave 612 MB/s of CSV against 470 for the JDK's zlib, and 787 MB/s of JSON against 542.
+
+The parser lags the inflater, so the state at a checkpoint is too new. Saving the unparsed text too could
+add 16 MiB. So the inflater leaves a mark for each MiB, and a checkpoint takes the last one before its
+cursor. A mark holds the CRC so far, so a member is still checked across resumes.
+
+## zstd
+
+A frame's start is a mark that needs no state. Inside a frame a resume would need a window of megabytes,
+four entropy tables and three recent offsets, and the library gives none of them out. That would take a
+decoder of our own, and was not built. A file of one frame is still read again from its start.
+
+## Splits
+
+| Option | |
+|---|---|
+| The worker reports where its file ends | Says nothing of waiting or lost tasks, or of later files |
+| The plan lists the spans to leave whole | Chosen. The leader moves each cut to an edge, and asks for no yield if none is left |
+
+The list is advice. A scan is still exact at any cut, so it may leave out small files. Parquet's row
+groups are not known at planning, so a cut inside a file's last group still makes an empty task.
