@@ -29,3 +29,36 @@ A Runtime API client on `HttpURLConnection`, JSON written by hand and platform t
 libraries to protobuf-lite. A worker has 16 threads, four of them its own: the timer, the task, and
 a reader and a writer for the connection. The writer exists so that a full socket buffer cannot stop
 the timer that would notice the black hole.
+
+## Starting with TLS
+
+The cache had been trained without TLS, so a deployed worker loaded all of TLS the slow way. Training
+now adds two short invocations over TLS, with an RSA key as S3 has and an EC key as a cluster makes.
+The keys come from `keytool` at training time, so none is in the repository.
+
+These are the `EXIT` rows of `isolation.IsolationComparison`, from a process's launch to its first
+commit, with TLS to both the scheduler and storage. Each is a median of 11. The variants in a column
+ran at the same time, on 32 cores with a load average of 30 to 40. With a load of 7, the trained
+worker took 368 ms with the slower truststore.
+
+| | Truststore with a password, ms (two runs) | Without, ms | CPU ms, without |
+|---|---|---|---|
+| Cache trained without TLS (1a8a18c) | 730, 720 | 631 | 740 |
+| **Cache trained with TLS** | 647, 680 | 561 | 650 |
+| The same, not loading the JDK's authorities | | 471 | 600 |
+| The same, C1 only | | 505 | 530 |
+| No cache and no `worker.args`, much as the zip runs | 934, 993 | | |
+
+The guess was that class loading was most of what TLS adds. It was about a fifth. Only 44 of 4,026
+classes now come from outside the cache, and TLS still adds 400 ms of CPU. That is probably
+cryptography in the interpreter, though it was not profiled. A PKCS12 password costs about as much as
+training saves, because it is stretched 10,000 times on each load. A truststore holds no secret, so a
+cluster now writes its own without one.
+
+The JDK's authorities are added for storage and the platform only. Adding them everywhere would have
+been simpler, but would have let any public authority vouch for a scheduler that an operator had
+pinned.
+
+The cache is valid only for the exact JDK that trained it, so the managed runtime, which AWS updates,
+can't have one. That is why the manual recommends an image. For the zip, `_JAVA_OPTIONS` is the one
+variable that the JVM reads after its command line, so it beats the runtime's choice of C1.

@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.storage.Tls;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +16,7 @@ import java.util.Objects;
 import java.util.UUID;
 import javax.net.ssl.SSLContext;
 
-/** A key for loopback that lasts until it is closed. Its file is its own truststore too. */
+/** A key for loopback that lasts until it is closed. */
 public final class TrainingKeys implements AutoCloseable {
   private final Path folder;
   private final Tls tls;
@@ -21,7 +24,7 @@ public final class TrainingKeys implements AutoCloseable {
   /** Has the JDK's keytool make a key, with {@code RSA} or {@code EC}. */
   public TrainingKeys(String algorithm) throws IOException, InterruptedException {
     folder = Files.createTempDirectory("mayfly-training-");
-    tls = new Tls(file().toString(), file().toString(), UUID.randomUUID().toString());
+    tls = new Tls(file().toString(), truststore().toString(), UUID.randomUUID().toString());
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "keytool").toString());
     command.addAll(List.of("-genkeypair", "-keyalg", algorithm, "-dname", "CN=training"));
@@ -36,6 +39,24 @@ public final class TrainingKeys implements AutoCloseable {
     if (process.waitFor() != 0) {
       throw new IOException("keytool could not make a key to train with: " + said);
     }
+    writeTruststore();
+  }
+
+  /** As a cluster writes its own, with no password. */
+  private void writeTruststore() throws IOException {
+    try (OutputStream out = Files.newOutputStream(truststore())) {
+      KeyStore keys = KeyStore.getInstance(file().toFile(), tls.password().toCharArray());
+      KeyStore trust = KeyStore.getInstance("PKCS12");
+      trust.load(null, null);
+      trust.setCertificateEntry("training", keys.getCertificate(keys.aliases().nextElement()));
+      trust.store(out, null);
+    } catch (GeneralSecurityException e) {
+      throw new IOException("cannot make a truststore to train with", e);
+    }
+  }
+
+  private Path truststore() {
+    return folder.resolve("trust.p12");
   }
 
   private Path file() {
@@ -48,12 +69,13 @@ public final class TrainingKeys implements AutoCloseable {
 
   /** The variables that make a worker trust the key. */
   public Map<String, String> environment() {
-    return Map.of(Tls.TRUSTSTORE, file().toString(), Tls.PASSWORD, tls.password());
+    return Map.of(Tls.TRUSTSTORE, truststore().toString(), Tls.PASSWORD, tls.password());
   }
 
   @Override
   public void close() throws IOException {
     Files.delete(file());
+    Files.delete(truststore());
     Files.delete(folder);
   }
 }

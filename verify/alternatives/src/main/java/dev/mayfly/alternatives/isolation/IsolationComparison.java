@@ -59,6 +59,7 @@ public final class IsolationComparison {
     MemoryStore store = new MemoryStore();
     byte[] jar = Files.readAllBytes(Installation.find().jar("alternatives"));
     List<Double> millis = new ArrayList<>();
+    List<Double> cpuMillis = new ArrayList<>();
     long residentMib = 0;
     try (LoopbackBucket bucket = new LoopbackBucket(store, tls);
         LoopbackScheduler scheduler = new LoopbackScheduler(tls)) {
@@ -77,6 +78,7 @@ public final class IsolationComparison {
           peer.grant(grant);
           peer.commit();
           millis.add((double) (System.nanoTime() - start) / 1e6);
+          cpuMillis.add((double) sandbox.newestCpuTime().toMillis());
           residentMib = sandbox.residentMib();
           peer.dismiss();
         }
@@ -87,11 +89,12 @@ public final class IsolationComparison {
       }
     }
     System.out.printf(
-        "%-12s %-5s median %4.0f ms, worst %4.0f ms, %3d MiB%n",
+        "%-12s %-5s median %4.0f ms, worst %4.0f ms, worker's CPU %4.0f ms, %3d MiB%n",
         way,
         tls == null ? "plain" : "TLS",
         Report.percentile(millis, 0.5),
         Report.percentile(millis, 1),
+        Report.percentile(cpuMillis, 0.5),
         residentMib);
   }
 

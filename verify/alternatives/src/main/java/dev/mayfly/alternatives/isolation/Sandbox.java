@@ -4,6 +4,7 @@ import dev.mayfly.worker.training.LoopbackRuntimeApi;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -31,6 +32,11 @@ record Sandbox(LoopbackRuntimeApi api, Process process) implements AutoCloseable
               Files.readString(Path.of("/proc/" + each.pid() + "/statm")).split(" ", -1)[1]);
     }
     return pages >> 8;
+  }
+
+  /** The CPU time of the child, or of the process if it has none. */
+  Duration newestCpuTime() {
+    return family().getLast().info().totalCpuDuration().orElseThrow();
   }
 
   private List<ProcessHandle> family() {
