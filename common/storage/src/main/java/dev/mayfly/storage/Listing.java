@@ -38,6 +38,10 @@ final class Listing {
     this.prefix = prefix;
   }
 
+  List<ObjectInfo> firstPage() throws IOException {
+    return fetch(new Stretch("", null, null)).objects();
+  }
+
   List<ObjectInfo> all() throws IOException {
     Page first = fetch(new Stretch("", null, null));
     List<ObjectInfo> objects = new ArrayList<>(first.objects());

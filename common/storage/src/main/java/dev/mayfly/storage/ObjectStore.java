@@ -41,6 +41,11 @@ public interface ObjectStore {
   /** Lists every object whose key starts with the prefix, in key order. */
   List<ObjectInfo> list(String prefix) throws IOException;
 
+  /** Lists as many of those as one request gives, which may be none although there are some. */
+  default List<ObjectInfo> listSome(String prefix) throws IOException {
+    return list(prefix);
+  }
+
   /** Deletes objects. A missing one is no error. */
   void delete(List<String> keys) throws IOException;
 

@@ -145,6 +145,11 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public List<ObjectInfo> listSome(String prefix) throws IOException {
+    return new Listing(transport, prefix).firstPage();
+  }
+
+  @Override
   public void delete(List<String> keys) throws IOException {
     List<String> batch = new ArrayList<>();
     for (String key : keys) {

@@ -118,6 +118,19 @@ class FilesTest {
   }
 
   @Test
+  void filesAreNotPutWhereTheyWouldHideOutputs() throws IOException {
+    publish(1, "a");
+    Path file = Files.writeString(scratch.resolve("stray.csv"), "x");
+    for (String prefix : List.of("results", "results/daily")) {
+      assertThatThrownBy(() -> Uploads.put(store, file, prefix))
+          .hasMessageContaining("table of published outputs");
+    }
+    put("logs/a.csv");
+    publishAt("logs/clean", 2, "b");
+    assertThat(Uploads.put(store, file, "logs")).hasSize(1);
+  }
+
+  @Test
   void planningNotesTheVersionOfItsOwnOutputThatItRead() throws IOException {
     StoreCatalog early = new StoreCatalog(store, 1).publishingAt("results/daily");
     assertThatThrownBy(() -> early.resolve("results/daily")).hasMessageContaining("no input files");

@@ -80,7 +80,11 @@ final class Forecast {
     JobStatus.Stage report = report(stage);
     Double secondsLeft = report.secondsLeft();
     if (hasPace(stage)) {
-      return secondsLeft == null ? wholeWork(stage) - spent(stage) : secondsLeft * report.running();
+      // While tasks queue, some attempts are always just starting, and have no speed yet.
+      boolean byAverage = unfinished(stage) > report.running();
+      return secondsLeft == null || byAverage
+          ? wholeWork(stage) - spent(stage)
+          : secondsLeft * report.running();
     }
     double scale = stage.weight() / model.weight();
     boolean comparable = scale * model.taskCount() / stage.taskCount() <= INCOMPARABLE;
