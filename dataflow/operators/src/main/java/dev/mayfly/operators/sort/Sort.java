@@ -160,12 +160,7 @@ public final class Sort implements Operator {
   private void writeRun() throws IOException {
     int count = (int) Math.min(unsorted.size(), spec.end());
     if (count > 0) {
-      int[] sorted =
-          IntStream.range(0, unsorted.size())
-              .boxed()
-              .sorted((left, right) -> order.compare(unsorted, left, unsorted, right))
-              .mapToInt(Integer::intValue)
-              .toArray();
+      int[] sorted = BatchSort.sort(unsorted, spec.keys());
       Spool run = newRun();
       int step = Batch.rowsThatFit(unsorted.usedBytes(), unsorted.size());
       for (int from = 0; from < count; from += step) {
