@@ -31,3 +31,15 @@ that repeats over 60 KB, and takes exponential time on `^(a+)+$`.
 Look-around, back-references and possessive repeats are now refused, before the job is submitted if
 the pattern is a constant. RE2/J writes counted repeats out with no limit, so we refuse a pattern that
 would pass 100,000 characters.
+
+RE2/J has a price where groups are captured, because it simulates every path of the pattern and then
+runs again for the groups. These are seconds from launch for 20 million URLs on four workers, one run
+each on a shared machine. The scan alone took 2.6 s.
+
+| | Java's engine | RE2/J |
+|---|---|---|
+| `regexp_matches(url, '/c/[0-9]+7/item')` | 3.7 | 4.0 |
+| `regexp_extract(url, '^https?://([^/]+)/c/([0-9]+)', 2)` | 3.0 | 13.0 |
+
+We kept one engine. If extraction comes to matter, the next step is a backtracker that remembers the
+states that it has visited, as RE2 itself has for short texts. It would stay linear.

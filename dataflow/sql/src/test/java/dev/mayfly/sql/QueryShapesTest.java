@@ -105,6 +105,8 @@ final class QueryShapesTest {
     SELECT * FROM (SELECT k, b, sum(n) AS total FROM t GROUP BY CUBE (k, b)) x WHERE k IS NULL
     SELECT count(*), sum(n) FROM e GROUP BY GROUPING SETS ((), ())
     SELECT count(*) FROM t GROUP BY ()
+    SELECT at_time - lag(at_time) OVER w > INTERVAL '36' HOUR, at_time - lag(at_time) OVER w <= INTERVAL '2 days', epoch(at_time - lag(at_time) OVER w) FROM t WINDOW w AS (ORDER BY at_time)
+    SELECT extract(epoch FROM at_time - TIMESTAMP '2024-01-01 00:00:00'), date_part('epoch', day - 1), at_time + INTERVAL '90 minutes', at_time - INTERVAL '1 week' FROM t
     SELECT k, grouping(k) FROM t GROUP BY k
     VALUES (NULL), (NULL), (1)
     SELECT k, day FROM t UNION SELECT d, at_time FROM u

@@ -88,6 +88,8 @@ final class RefusalTest {
     SELECT ^sum(s) FROM t => In SUM
     SELECT ^length(s, s) FROM t => cannot take 2 arguments
     SELECT ^at_time - at_time FROM t => date_diff
+    SELECT at_time - at_time > ^INTERVAL '1' MONTH FROM t => count days
+    SELECT ^n - k > INTERVAL '1' DAY FROM t => Expected TIMESTAMP
     SELECT ^CAST(day AS BIGINT) FROM t => Cannot cast DATE to BIGINT
     SELECT CAST(s AS ^VARCHAR(2)) FROM t => with a size
     SELECT CAST(d AS ^DECIMAL) FROM t => needs its digits

@@ -43,7 +43,8 @@ public enum TimeUnits {
     return compareTo(DAY) <= 0;
   }
 
-  long micros() {
+  /** Its length, or zero for months and longer units. */
+  public long micros() {
     return micros;
   }
 

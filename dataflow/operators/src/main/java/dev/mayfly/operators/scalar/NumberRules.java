@@ -66,8 +66,8 @@ final class NumberRules {
       return Rule.call("date_diff day", right, left);
     } else if (left.type().equals(Type.TIMESTAMP) || right.type().equals(Type.TIMESTAMP)) {
       throw new IllegalArgumentException(
-          "Subtracting timestamps is not supported; use date_diff('second', start, end), or"
-              + " subtract an INTERVAL");
+          "A difference of timestamps is not a value; write epoch(end - start) or"
+              + " date_diff('second', start, end), or compare it with an INTERVAL");
     }
     return isDate(left)
         ? TimeRules.add(left, negate(right), "day")

@@ -44,6 +44,11 @@ final class TimeRules {
                       : Rule.call(name, value));
       case "strftime" -> Objects.requireNonNull(Rule.ofEngine(name)).triedOn(SOME_TIME);
       case "convert_timezone" -> new Rule(2, 3, TimeRules::changeZone);
+      case "microseconds between" ->
+          Rule.binary((end, start) -> difference(TimeUnits.MICROSECOND, start, end));
+      case "microseconds in" ->
+          Rule.binary((count, unit) -> length(count, TimeUnits.parse(Rule.word(unit))));
+      case "epoch of difference" -> Rule.binary(TimeRules::epochOfDifference);
       case "dayofmonth" -> Rule.ofEngine("day");
       case "dayofweek" -> Rule.ofEngine("dow");
       case "dayofyear" -> Rule.ofEngine("doy");
@@ -67,6 +72,20 @@ final class TimeRules {
         .triedOn(SOME_TIME)
         .build()
         .apply(List.of(in.getLast(), from, in.get(in.size() - 2)));
+  }
+
+  private static Expr length(Expr count, TimeUnits unit) {
+    if (unit.micros() == 0) {
+      throw new IllegalArgumentException("Months and years differ in length, so count days");
+    }
+    return Scalars.apply("*", count, Exprs.literal(unit.micros()));
+  }
+
+  /** The seconds between two times, or the epoch of a date less some days. */
+  private static Expr epochOfDifference(Expr left, Expr right) {
+    return right.type().isNumeric()
+        ? Rule.call("epoch", Scalars.apply("-", left, right))
+        : Scalars.apply("/", difference(TimeUnits.MICROSECOND, right, left), Exprs.literal(1e6));
   }
 
   private static Expr extract(String field, Expr time) {

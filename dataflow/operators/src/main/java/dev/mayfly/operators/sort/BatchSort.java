@@ -1,12 +1,13 @@
 package dev.mayfly.operators.sort;
 
-import java.util.stream.IntStream;
-import dev.mayfly.api.plan.SortKey;
-import java.util.List;
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.api.data.Vector;
-import java.util.Arrays;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.SortKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * Sorts a batch one key at a time. A key's leading bits and the row's number share a long, so most
  * of the work is a sort of plain longs. Rows that tie go on to the next bits, and at last to {@link

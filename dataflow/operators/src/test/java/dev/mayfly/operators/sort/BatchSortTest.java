@@ -1,27 +1,30 @@
 package dev.mayfly.operators.sort;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.SortKey;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
-import java.math.BigDecimal;
 import java.util.stream.IntStream;
-import dev.mayfly.api.plan.SortKey;
-import java.util.List;
-import dev.mayfly.api.data.Row;
-import dev.mayfly.api.data.Batch;
-import dev.mayfly.operators.sort.RowOrder;
 import java.util.stream.Stream;
-import java.util.Arrays;
-import dev.mayfly.api.data.Schema;
-import dev.mayfly.operators.sort.BatchSort;
 import org.junit.jupiter.api.Test;
+
 /** The sort of packed keys against a plain sort with the same order. */
 final class BatchSortTest {
-  private static final Schema SCHEMA = Schema.parse("n BIGINT, f DOUBLE, s VARCHAR, d DECIMAL(38,2), b BOOLEAN");
-  private static final List<Long> LONGS = List.of(Long.MIN_VALUE, -9L, 0L, 1L << 50, Long.MAX_VALUE - 3);
+  private static final Schema SCHEMA =
+      Schema.parse("n BIGINT, f DOUBLE, s VARCHAR, d DECIMAL(38,2), b BOOLEAN");
+  private static final List<Long> LONGS =
+      List.of(Long.MIN_VALUE, -9L, 0L, 1L << 50, Long.MAX_VALUE - 3);
   private static final List<Double> DOUBLES =
       List.of(Double.NEGATIVE_INFINITY, -1.5, -0.0, 0.0, 1.0, Math.nextUp(1.0), Double.NaN);
-  private static final List<String> TEXTS = List.of("", "\0", "a", "abcdef", "abcdefg", "é", "😀", "x".repeat(80));
+  private static final List<String> TEXTS =
+      List.of("", "\0", "a", "abcdef", "abcdefg", "é", "😀", "x".repeat(80));
 
   @Test
   void givesTheOrderOfRowOrder() {
@@ -32,11 +35,19 @@ final class BatchSortTest {
         batch.append(row(random, seed % 4 == 0));
       }
       List<SortKey> keys =
-          Stream.generate(() -> new SortKey(random.nextInt(SCHEMA.size()), random.nextBoolean(), random.nextBoolean()))
+          Stream.generate(
+                  () ->
+                      new SortKey(
+                          random.nextInt(SCHEMA.size()),
+                          random.nextBoolean(),
+                          random.nextBoolean()))
               .limit(random.nextInt(4))
               .toList();
       RowOrder order = new RowOrder(keys);
-      assertThat(Arrays.stream(BatchSort.sort(batch, keys)).mapToObj(row -> batch.row(SCHEMA, row)).toList())
+      assertThat(
+              Arrays.stream(BatchSort.sort(batch, keys))
+                  .mapToObj(row -> batch.row(SCHEMA, row))
+                  .toList())
           .as("seed %d", seed)
           .isEqualTo(
               IntStream.range(0, batch.size())

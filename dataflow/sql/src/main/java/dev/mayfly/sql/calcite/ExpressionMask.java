@@ -134,8 +134,38 @@ final class ExpressionMask {
             ? shift(call, operands.getLast(), operands.getFirst())
             : function(call);
       }
+      case EQUALS, NOT_EQUALS, LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL ->
+          isDifference(operands.getFirst()) && isInterval(operands.getLast())
+              ? gap(call)
+              : function(call);
       default -> function(call);
     };
+  }
+
+  private static boolean isDifference(SqlNode node) {
+    return node.getKind() == SqlKind.MINUS && !isInterval(((SqlCall) node).operand(1));
+  }
+
+  /** Compares the time between two timestamps with an interval. */
+  private SqlNode gap(SqlCall comparison) {
+    SqlCall difference = comparison.operand(0);
+    return apply(
+        comparison.getOperator().getName(),
+        comparison,
+        List.of(
+            apply("microseconds between", difference, mask(difference.getOperandList())),
+            apply(
+                "microseconds in", comparison.operand(1), interval(comparison.operand(1), false))));
+  }
+
+  /** Whether this is {@code epoch(a - b)} or {@code EXTRACT(EPOCH FROM a - b)}. */
+  private static boolean isEpochOfDifference(String name, List<SqlNode> operands) {
+    boolean epoch =
+        operands.size() == 2
+            ? name.matches("extract|date_part")
+                && operands.getFirst().toString().matches("(?i)\\W?epoch\\W?")
+            : operands.size() == 1 && name.equals("epoch");
+    return epoch && isDifference(operands.getLast());
   }
 
   private SqlNode function(SqlCall call) {
@@ -144,6 +174,11 @@ final class ExpressionMask {
       return aggregates.aggregate(call);
     } else if (!zoneAndTime(call).isEmpty()) {
       return atTimeZone(call);
+    } else if (isEpochOfDifference(name, call.getOperandList())) {
+      return apply(
+          "epoch of difference",
+          call,
+          mask(((SqlCall) call.getOperandList().getLast()).getOperandList()));
     }
     boolean named = call.getOperator() instanceof SqlFunction;
     // Some internal names have spaces, and a quoted name could spell one.

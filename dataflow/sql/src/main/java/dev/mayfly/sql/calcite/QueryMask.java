@@ -136,7 +136,7 @@ final class QueryMask {
   }
 
   private FromMask select(SqlSelect select) {
-    refuseIf(select.getQualify() != null, select, "QUALIFY");
+    refuseIf(select.getQualify() != null, select, "QUALIFY in place of WHERE around a subquery");
     refuseIf(select.isKeywordPresent(SqlSelectKeyword.STREAM), select, "STREAM");
     // Calcite parses a plain ORDER BY into a node of its own, and SELECT ... BY into this one.
     refuseIf(select.hasOrderBy(), select, "SELECT ... BY");

@@ -16,6 +16,10 @@ public final class QueryText {
   /** Reserved, but too common as names. */
   private static final Set<String> TYPES_OR_NAMES = Set.of("date", "time", "timestamp");
 
+  /** Calcite wants the unit outside the quotes. */
+  private static final String WHOLE_INTERVAL =
+      "(?i)'-?[0-9]+ +(year|quarter|month|week|day|hour|minute|second)s?'";
+
   private final StringBuilder text = new StringBuilder();
 
   /** For the start of each token in {@link #text}, its place in the file. */
@@ -50,7 +54,10 @@ public final class QueryText {
   }
 
   private String spelling(Tokens.Token token, String previous) {
-    if (token.parameter()) {
+    if (previous.equalsIgnoreCase("INTERVAL") && token.text().matches(WHOLE_INTERVAL)) {
+      String[] words = token.value().split(" +", 2);
+      return " '" + words[0] + "' " + words[1];
+    } else if (token.parameter()) {
       boolean isCount = previous.matches("(?i)limit|offset") && token.value().matches("[0-9]+");
       // A letter right before the quote would make it another kind of constant.
       return " " + (isCount ? token.value() : token.text()) + " ";
