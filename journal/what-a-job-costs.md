@@ -32,4 +32,6 @@ The first estimate scaled the running stage's pace by later stages' weights, cap
 long for each task. It passed its tests and told a real 6 s query that it had 4 min 43 s left: a scan's
 weight is bytes, and an exchange's is a fixed span of 2^40. Now weights that look over ten times heavier
 are ignored, and the stage goes by the bytes that its inputs have written. Its first second also gave
-24 minutes, so a stage has no pace until it is a fifth done or has run for 3 s.
+24 minutes, so a stage has no pace until it is a fifth done or has run for 3 s. And a run-time planner
+is one task with all the bytes as its input, which made 4 s look like 15, so those bytes are shared
+among all the job's workers.

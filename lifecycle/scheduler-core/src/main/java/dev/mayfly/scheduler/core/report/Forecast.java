@@ -65,9 +65,11 @@ final class Forecast {
       spent += spent(stage);
       if (unfinished(stage) > 0) {
         double work = workLeft(stage, model);
-        workLeft += work;
-        seconds +=
-            work / (stage.ready() && running > 0 ? running : Math.min(width, unfinished(stage)));
+        double reading = hasPace(stage) ? 0 : inputBytes(stage) / BYTES_PER_SECOND;
+        int workers = stage.ready() && running > 0 ? running : Math.min(width, unfinished(stage));
+        workLeft += Math.max(work, reading);
+        // One task before many bytes is a planner, and stands for stages as wide as the job.
+        seconds += Math.max(work / workers, reading / width);
       }
     }
     return new JobStatus.Progress(
@@ -88,14 +90,16 @@ final class Forecast {
     }
     double scale = stage.weight() / model.weight();
     boolean comparable = scale * model.taskCount() / stage.taskCount() <= INCOMPARABLE;
-    double inputBytes =
-        stage.inputs().stream()
-            .map(this::report)
-            .filter(input -> input.done() > 0)
-            .mapToDouble(input -> (double) input.bytes() / input.done())
-            .sum();
-    return Math.max(comparable ? scale * wholeWork(model) : 0, inputBytes / BYTES_PER_SECOND)
-        + stage.taskCount() * SECONDS_PER_TASK;
+    return (comparable ? scale * wholeWork(model) : 0) + stage.taskCount() * SECONDS_PER_TASK;
+  }
+
+  /** What the stage's inputs will have written when they finish. */
+  private double inputBytes(Stage stage) {
+    return stage.inputs().stream()
+        .map(this::report)
+        .filter(input -> input.done() > 0)
+        .mapToDouble(input -> (double) input.bytes() / input.done())
+        .sum();
   }
 
   /** An attempt's first moments are mostly its start, and would make seconds look like minutes. */
