@@ -83,8 +83,8 @@ public final class Main {
 
   public static void main(String[] arguments) throws Exception {
     Threads.forOneCommand();
-    if (arguments.length == 1 && arguments[0].startsWith(Training.OPTION)) {
-      Training.run(arguments[0].equals(Training.OPTION + "sql"));
+    if (arguments.length == 1 && arguments[0].startsWith(CommandTraining.OPTION)) {
+      CommandTraining.run(arguments[0].equals(CommandTraining.OPTION + "sql"));
       System.exit(0);
     }
     System.exit(run(Terminal.ofProcess(), arguments));

@@ -31,13 +31,13 @@ public final class MayflyClient implements AutoCloseable {
   private static final Duration QUIET_POLL = Duration.ofSeconds(10);
 
   private final SchedulerApi api;
-  private final Vouching vouching;
+  private final BucketCheck vouching;
   private final S3Store store;
   private final Submitter submitter;
   private final Consumer<String> notices;
 
   private MayflyClient(
-      SchedulerApi api, Vouching vouching, S3Store store, Consumer<String> notices) {
+      SchedulerApi api, BucketCheck vouching, S3Store store, Consumer<String> notices) {
     this.notices = notices;
     this.api = api;
     this.vouching = vouching;
@@ -60,7 +60,7 @@ public final class MayflyClient implements AutoCloseable {
     var patience = new Patience(STORAGE_STALL, limits.outage());
     return new MayflyClient(
         new SchedulerApi(profile, limits, notices),
-        new Vouching(new SchedulerApi(profile, WaitLimits.BRIEF, notices), notices),
+        new BucketCheck(new SchedulerApi(profile, WaitLimits.BRIEF, notices), notices),
         new S3Store(StorageSettings.fromEnvironment(profile.environment()), patience),
         notices);
   }

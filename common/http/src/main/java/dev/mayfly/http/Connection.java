@@ -42,7 +42,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   private final SocketChannel channel;
   private final HttpServer.Options options;
-  private final Handler handler;
+  private final RequestHandler handler;
   private final ResponseWriter writer;
   private final InetSocketAddress remoteAddress;
   private Phase phase = Phase.IDLE;
@@ -54,7 +54,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private @Nullable ByteArrayOutputStream buffer;
   private @Nullable Future<?> deadlineCheck;
 
-  Connection(SocketChannel channel, HttpServer.Options options, Handler handler) {
+  Connection(SocketChannel channel, HttpServer.Options options, RequestHandler handler) {
     this.channel = channel;
     this.options = options;
     this.handler = handler;

@@ -94,7 +94,7 @@ public final class HttpServer implements AutoCloseable {
    *
    * @throws BindException with a message of one line, if the address can't be had
    */
-  public static HttpServer start(Options options, Handler handler) throws IOException {
+  public static HttpServer start(Options options, RequestHandler handler) throws IOException {
     EventLoopGroup threads =
         new MultiThreadIoEventLoopGroup(
             options.threads(), new DefaultThreadFactory(options.name()), NioIoHandler.newFactory());
@@ -111,7 +111,7 @@ public final class HttpServer implements AutoCloseable {
    * its port, and any thread may do it.
    */
   public static CompletableFuture<HttpServer> startOn(
-      EventLoopGroup threads, Options options, Handler handler) {
+      EventLoopGroup threads, Options options, RequestHandler handler) {
     CompletableFuture<HttpServer> started = new CompletableFuture<>();
     ChannelFuture bound = bind(threads, options, handler);
     Runnable closer =
@@ -130,7 +130,8 @@ public final class HttpServer implements AutoCloseable {
     return started;
   }
 
-  private static ChannelFuture bind(EventLoopGroup threads, Options options, Handler handler) {
+  private static ChannelFuture bind(
+      EventLoopGroup threads, Options options, RequestHandler handler) {
     return new ServerBootstrap()
         .group(threads)
         .channel(NioServerSocketChannel.class)
@@ -179,7 +180,8 @@ public final class HttpServer implements AutoCloseable {
     return failure;
   }
 
-  private static ChannelInitializer<SocketChannel> pipeline(Options options, Handler handler) {
+  private static ChannelInitializer<SocketChannel> pipeline(
+      Options options, RequestHandler handler) {
     HttpDecoderConfig limits =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEAD_BYTES)

@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 final class S3Transport {
   private static final int MOST_COPIES = 3;
 
-  final Link link = new Link();
+  final UplinkEstimate link = new UplinkEstimate();
 
   private final StorageSettings settings;
   private final Patience patience;
   private final SigV4 signer;
-  private final Dialer dialer;
+  private final EndpointDialer dialer;
   private final List<Endpoint> endpoints = new ArrayList<>();
 
   /** Starts anywhere, so that a storm of new workers does not all begin at the first endpoint. */
@@ -49,7 +49,7 @@ final class S3Transport {
     this.settings = settings;
     this.patience = patience;
     this.signer = new SigV4(settings.credentials(), settings.region(), "s3");
-    this.dialer = new Dialer(settings);
+    this.dialer = new EndpointDialer(settings);
     for (URI uri : settings.endpoints()) {
       endpoints.add(new Endpoint(uri));
     }

@@ -112,7 +112,7 @@ class LateAnswersTest {
 
   @Test
   void aLargeWriteIsGivenTheTimeThatTheLinkIsKnownToNeed() {
-    Link link = new Link();
+    UplinkEstimate link = new UplinkEstimate();
     link.sending(3_000_000);
     link.carried(3_000_000, System.nanoTime() - Duration.ofSeconds(1).toNanos());
     assertThat(link.drainMillis()).isGreaterThan(1_000);
@@ -131,7 +131,7 @@ class LateAnswersTest {
         endpoint.addressTurn = turn;
         List<InetSocketAddress> addresses = List.of(dead, server.getAddress(), dead);
         try (Socket socket =
-            new Dialer(settings).reach(endpoint, addresses, new Retries(PATIENCE))) {
+            new EndpointDialer(settings).reach(endpoint, addresses, new Retries(PATIENCE))) {
           assertThat(socket.getPort()).isEqualTo(server.getAddress().getPort());
           assertThat(endpoint.addressTurn % 3).isOne();
         }

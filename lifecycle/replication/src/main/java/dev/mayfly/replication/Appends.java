@@ -24,8 +24,8 @@ final class Appends implements AutoCloseable {
 
   private final LocalRaft raft;
   private final Delivery delivery;
-  private final ExecutorService submitter = Threads.single("log-submit");
-  private final ExecutorService aftermath = Threads.single("log-abandon");
+  private final ExecutorService submitter = LogThreads.single("log-submit");
+  private final ExecutorService aftermath = LogThreads.single("log-abandon");
   private final Set<OpenAppend> open = ConcurrentHashMap.newKeySet();
   private final AtomicLong openBytes = new AtomicLong();
   private final AtomicLong abandonedTerm = new AtomicLong();

@@ -44,8 +44,8 @@ final class FollowerFeed extends LogAppenderBase {
 
   private final Semaphore signals = new Semaphore(0);
   private final PeerTransport transport;
-  private final Link entryLink;
-  private final Link pulseLink;
+  private final PeerLink entryLink;
+  private final PeerLink pulseLink;
 
   FollowerFeed(
       RaftServer.Division server,
@@ -109,7 +109,7 @@ final class FollowerFeed extends LogAppenderBase {
       return;
     }
     AppendEntriesRequestProto request = request(batchFrom(next), previous);
-    AppendEntriesReplyProto reply = send(entryLink, request, Link.SLOW);
+    AppendEntriesReplyProto reply = send(entryLink, request, PeerLink.SLOW);
     if (reply.getResult() == AppendResult.SUCCESS) {
       getLeaderState().onFollowerCommitIndex(getFollower(), reply.getFollowerCommit());
       getFollower().updateNextIndex(lastIndexOf(request) + 1);
@@ -150,7 +150,7 @@ final class FollowerFeed extends LogAppenderBase {
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
       InstallSnapshotReplyProto reply =
           InstallSnapshotReplyProto.parseFrom(
-              entryLink.call(Call.SNAPSHOT, chunk.toByteArray(), Link.SLOW));
+              entryLink.call(PeerCall.SNAPSHOT, chunk.toByteArray(), PeerLink.SLOW));
       if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
         break;
       }
@@ -165,7 +165,7 @@ final class FollowerFeed extends LogAppenderBase {
   private void pulse() {
     while (isRunning()) {
       try {
-        send(pulseLink, request(List.of(), null), Link.QUICK);
+        send(pulseLink, request(List.of(), null), PeerLink.QUICK);
       } catch (IOException | RuntimeException e) {
         FEED_LOG.debug("No heartbeat to {}", getFollowerId(), e);
         // A connection that was cut silently would hold the entries up for its whole limit.
@@ -188,11 +188,11 @@ final class FollowerFeed extends LogAppenderBase {
         .build();
   }
 
-  private AppendEntriesReplyProto send(Link link, AppendEntriesRequestProto request, Duration limit)
-      throws IOException {
+  private AppendEntriesReplyProto send(
+      PeerLink link, AppendEntriesRequestProto request, Duration limit) throws IOException {
     getFollower().updateLastRpcSendTime(request.getEntriesCount() == 0);
     AppendEntriesReplyProto reply =
-        AppendEntriesReplyProto.parseFrom(link.call(Call.APPEND, request.toByteArray(), limit));
+        AppendEntriesReplyProto.parseFrom(link.call(PeerCall.APPEND, request.toByteArray(), limit));
     if (reply.getResult() == AppendResult.NOT_LEADER) {
       onFollowerTerm(reply.getTerm());
       throw new IOException("it has moved on to term " + reply.getTerm());

@@ -112,7 +112,7 @@ final class LocalRaft implements AutoCloseable {
 
   /** Nearly always returns at once. */
   void awaitSynced(long index) throws IOException {
-    long deadline = System.nanoTime() + Link.SLOW.toNanos();
+    long deadline = System.nanoTime() + PeerLink.SLOW.toNanos();
     RaftLog log = division.getRaftLog();
     while (Math.max(log.getFlushIndex(), log.getSnapshotIndex()) < index) {
       if (System.nanoTime() - deadline > 0 || !info().isAlive()) {
@@ -168,7 +168,7 @@ final class LocalRaft implements AutoCloseable {
               GROUP,
               CallId.getAndIncrement(),
               null,
-              Link.QUICK.toMillis()));
+              PeerLink.QUICK.toMillis()));
     } catch (IOException e) {
       LOG.warn("Could not step down: {}", e.toString());
     }
@@ -178,7 +178,7 @@ final class LocalRaft implements AutoCloseable {
   void snapshot() throws IOException {
     server.snapshotManagement(
         SnapshotManagementRequest.newCreate(
-            client, server.getId(), GROUP, CallId.getAndIncrement(), Link.SLOW.toMillis(), 1));
+            client, server.getId(), GROUP, CallId.getAndIncrement(), PeerLink.SLOW.toMillis(), 1));
   }
 
   @Override

@@ -28,7 +28,7 @@ final class PeerRequests implements PeerServer.Handler {
   }
 
   @Override
-  public byte[] answer(Member caller, Call call, byte[] request) throws IOException {
+  public byte[] answer(Member caller, PeerCall call, byte[] request) throws IOException {
     addresses.checkCurrent(caller);
     return switch (call) {
       case REPORT -> report().encode();

@@ -21,7 +21,7 @@ final class PeerServer implements AutoCloseable {
 
   /** What is done with the calls of members that have proved themselves. */
   interface Handler {
-    byte[] answer(Member caller, Call call, byte[] request) throws IOException;
+    byte[] answer(Member caller, PeerCall call, byte[] request) throws IOException;
 
     void hungUp(Member caller);
   }
@@ -69,7 +69,7 @@ final class PeerServer implements AutoCloseable {
 
   private void serve(Socket socket, Handler handler) {
     try (socket) {
-      Handshake.Caller caller = Wire.within(Link.QUICK, socket, () -> handshake.accept(socket));
+      Handshake.Caller caller = Wire.within(PeerLink.QUICK, socket, () -> handshake.accept(socket));
       socket.setSoTimeout((int) IDLE_LIMIT.toMillis());
       try {
         while (!socket.isClosed()) {
@@ -89,7 +89,7 @@ final class PeerServer implements AutoCloseable {
     Wire.Frame request = caller.wire().receive(Wire.MAX_FRAME_BYTES);
     byte[] answer;
     try {
-      answer = handler.answer(caller.member(), Call.values()[request.kind()], request.body());
+      answer = handler.answer(caller.member(), PeerCall.values()[request.kind()], request.body());
     } catch (IOException | RuntimeException e) {
       caller.wire().sendFailure(Objects.requireNonNullElse(e.getMessage(), e.toString()));
       return;

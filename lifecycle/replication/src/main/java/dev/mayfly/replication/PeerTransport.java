@@ -62,8 +62,8 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     return parameters;
   }
 
-  Link link(String name) {
-    return new Link(name, addresses, handshake);
+  PeerLink link(String name) {
+    return new PeerLink(name, addresses, handshake);
   }
 
   void noteFollowed() {
@@ -82,9 +82,9 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
     if (refusal.isPresent()) {
       return refusal.get();
     }
-    try (Link link = link(request.getServerRequest().getReplyId().toStringUtf8())) {
+    try (PeerLink link = link(request.getServerRequest().getReplyId().toStringUtf8())) {
       return RequestVoteReplyProto.parseFrom(
-          link.call(Call.VOTE, request.toByteArray(), Link.SLOW));
+          link.call(PeerCall.VOTE, request.toByteArray(), PeerLink.SLOW));
     }
   }
 

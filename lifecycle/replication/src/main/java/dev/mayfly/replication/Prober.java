@@ -18,11 +18,11 @@ final class Prober implements AutoCloseable {
   }
 
   private final String name;
-  private final Link link;
-  private final ExecutorService thread = Threads.single("log-probe");
+  private final PeerLink link;
+  private final ExecutorService thread = LogThreads.single("log-probe");
   private @Nullable CompletableFuture<Answer> waiting;
 
-  Prober(String name, Link link) {
+  Prober(String name, PeerLink link) {
     this.name = name;
     this.link = link;
   }
@@ -55,7 +55,8 @@ final class Prober implements AutoCloseable {
 
   private Answer call() {
     try {
-      return new Answer(name, Report.decode(link.call(Call.REPORT, new byte[0], Link.QUICK)), null);
+      return new Answer(
+          name, Report.decode(link.call(PeerCall.REPORT, new byte[0], PeerLink.QUICK)), null);
     } catch (IOException e) {
       return new Answer(name, null, e);
     }

@@ -19,9 +19,9 @@ final class RatisLog implements ReplicatedLog {
   /** Election timeouts without a follower after which a leader steps down. */
   private static final int LONELY_TIMEOUTS = 3;
 
-  private final Threads.Loop upkeep = new Threads.Loop();
-  private final Threads.Loop elections = new Threads.Loop();
-  private final Threads.Loop compaction = new Threads.Loop();
+  private final LogThreads.Loop upkeep = new LogThreads.Loop();
+  private final LogThreads.Loop elections = new LogThreads.Loop();
+  private final LogThreads.Loop compaction = new LogThreads.Loop();
   private final VoteFloor floor = new VoteFloor();
   private final LogSettings settings;
   private final LogFolder folder;
@@ -246,11 +246,11 @@ final class RatisLog implements ReplicatedLog {
     addresses.move(replacement);
     for (String name : addresses.otherNames()) {
       if (!name.equals(replacement.name())) {
-        try (Link link = transport.link(name)) {
+        try (PeerLink link = transport.link(name)) {
           link.call(
-              Call.MOVE,
+              PeerCall.MOVE,
               AddressBook.format(replacement).getBytes(StandardCharsets.UTF_8),
-              Link.SLOW);
+              PeerLink.SLOW);
         } catch (IOException e) {
           throw new IOException(
               "%s has stored the new address, but %s has not (%s); repeat this when it is up"
@@ -268,7 +268,7 @@ final class RatisLog implements ReplicatedLog {
     }
     closed = true;
     delivery.stop();
-    List.of(upkeep, elections, compaction).forEach(Threads.Loop::close);
+    List.of(upkeep, elections, compaction).forEach(LogThreads.Loop::close);
     port.close();
     probers.forEach(Prober::close);
     appends.close();

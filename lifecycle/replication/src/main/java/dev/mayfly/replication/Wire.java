@@ -29,7 +29,7 @@ final class Wire {
     DEADLINES.setRemoveOnCancelPolicy(true);
   }
 
-  /** A request's {@link Call}, or zero, and the body. */
+  /** A request's {@link PeerCall}, or zero, and the body. */
   record Frame(int kind, byte[] body) {}
 
   /** Work on a socket. */

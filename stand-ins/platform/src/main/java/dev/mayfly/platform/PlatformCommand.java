@@ -1,7 +1,7 @@
 package dev.mayfly.platform;
 
 import dev.mayfly.platform.admin.PlatformClient;
-import dev.mayfly.platform.profile.Json;
+import dev.mayfly.platform.profile.PlatformJson;
 import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.platform.server.PlatformServer;
 import dev.mayfly.platform.server.PlatformSettings;
@@ -160,9 +160,9 @@ final class PlatformCommand implements Callable<Integer> {
       return Profile.AWS;
     }
     try {
-      return Profile.DEFAULT.with(Json.MAPPER.readTree(profileFile.toFile()));
+      return Profile.DEFAULT.with(PlatformJson.MAPPER.readTree(profileFile.toFile()));
     } catch (JacksonException e) {
-      throw new IllegalArgumentException(profileFile + ": " + Json.explain(e), e);
+      throw new IllegalArgumentException(profileFile + ": " + PlatformJson.explain(e), e);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(profileFile + ": " + e.getMessage(), e);
     }

@@ -4,7 +4,7 @@ import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.Table;
 import dev.mayfly.client.MayflyClient;
-import dev.mayfly.client.files.Contents;
+import dev.mayfly.client.files.FolderContents;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ public final class ListCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
-      Contents contents = client.reading(() -> Contents.of(client.store(), path));
+      FolderContents contents = client.reading(() -> FolderContents.of(client.store(), path));
       List<String> lines = new ArrayList<>(inputs(contents.inputs()));
       if (!contents.inputs().isEmpty() && !contents.outputs().isEmpty()) {
         lines.add("");
@@ -38,17 +38,17 @@ public final class ListCommand extends ReportingCommand {
     }
   }
 
-  private static List<String> inputs(List<Contents.Input> inputs) {
+  private static List<String> inputs(List<FolderContents.Input> inputs) {
     Table table = new Table().row("INPUT", "FILES", "SIZE");
     inputs.forEach(input -> table.row(input.path(), input.files(), Amounts.bytes(input.bytes())));
     return inputs.isEmpty() ? List.of() : table.lines();
   }
 
-  private static List<String> outputs(List<Contents.Output> outputs) {
+  private static List<String> outputs(List<FolderContents.Output> outputs) {
     Table table =
         new Table()
             .row("OUTPUT", "VERSION", "KEPT", "FORMAT", "ROWS", "SIZE", "OWNER", "PUBLISHED");
-    for (Contents.Output output : outputs) {
+    for (FolderContents.Output output : outputs) {
       table.row(
           output.path(),
           output.version(),

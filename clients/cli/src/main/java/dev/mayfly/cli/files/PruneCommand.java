@@ -4,7 +4,7 @@ import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
-import dev.mayfly.client.files.Contents;
+import dev.mayfly.client.files.FolderContents;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.scheduler.api.Refusal;
 import java.io.IOException;
@@ -31,7 +31,7 @@ public final class PruneCommand extends ReportingCommand {
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
       List<Manifest> pruned = new ArrayList<>();
-      List<String> paths = client.reading(() -> Contents.outputsAt(client.store(), output));
+      List<String> paths = client.reading(() -> FolderContents.outputsAt(client.store(), output));
       int refused = 0;
       for (String path : paths) {
         try {

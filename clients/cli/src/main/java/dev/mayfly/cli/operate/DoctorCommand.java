@@ -65,7 +65,7 @@ public final class DoctorCommand extends ReportingCommand {
       }
       boolean leader = check("leader", () -> fleet(client.api().cluster()));
       if (storage && leader && check("log and bucket", () -> agreement(client))) {
-        Probe probe = new Probe(client);
+        TrialJob probe = new TrialJob(client);
         if (check("probe job", () -> probe.run(limit))) {
           check("worker JVM", probe::jvm);
         }
@@ -109,7 +109,7 @@ public final class DoctorCommand extends ReportingCommand {
   }
 
   private static String storage(MayflyClient client) throws IOException {
-    String key = Probe.newPath();
+    String key = TrialJob.newPath();
     client.store().put(key, new byte[] {1});
     int length = client.store().get(key).length;
     client.store().delete(List.of(key));

@@ -42,7 +42,7 @@ public final class Submitter {
   /** Plans a class from a JAR. The JAR stays open, since the graph's code may load more of it. */
   public static TaskGraph plan(Path jar, String className, List<String> arguments, Catalog catalog)
       throws IOException {
-    return Plans.of(new JobJar(jar).instantiate(className), catalog, arguments);
+    return JobPlanner.of(new JobJar(jar).instantiate(className), catalog, arguments);
   }
 
   /**
@@ -111,7 +111,7 @@ public final class Submitter {
       case Submission.Planned(TaskGraph graph) -> graph;
       case Submission.Planning planning -> planning.plan(catalog);
       case Submission.JobClass(String name, List<String> arguments) ->
-          Plans.of(Objects.requireNonNull(jar).instantiate(name), catalog, arguments);
+          JobPlanner.of(Objects.requireNonNull(jar).instantiate(name), catalog, arguments);
     };
   }
 

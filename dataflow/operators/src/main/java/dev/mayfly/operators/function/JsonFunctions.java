@@ -33,8 +33,8 @@ public final class JsonFunctions {
   }
 
   private void extract(Vector[] in, int row, Vector out) {
-    int from = Utf8.start(in[1], row);
-    int to = Utf8.end(in[1], row);
+    int from = CodePoints.start(in[1], row);
+    int to = CodePoints.end(in[1], row);
     if (extractor == null || !Arrays.equals(in[1].bytes(), from, to, path, 0, path.length)) {
       extractor =
           new JsonExtractor(JsonPath.parse(new String(in[1].bytes(), from, to - from, UTF_8)));

@@ -9,8 +9,10 @@ final class Like {
 
   /** The arguments are the text, the pattern, and perhaps an escape character. */
   static void apply(Vector[] in, int row, Vector out) {
-    boolean escapes = in.length == 3 && Utf8.size(in[2], row) > 0;
-    if (escapes && Utf8.next(in[2].bytes(), Utf8.start(in[2], row)) != Utf8.end(in[2], row)) {
+    boolean escapes = in.length == 3 && CodePoints.size(in[2], row) > 0;
+    if (escapes
+        && CodePoints.next(in[2].bytes(), CodePoints.start(in[2], row))
+            != CodePoints.end(in[2], row)) {
       throw new ArithmeticException("An ESCAPE is one character: '" + in[2].getString(row) + "'");
     }
     out.appendLong(matches(in[0], in[1], escapes ? in[2] : null, row) ? 1 : 0);
@@ -19,17 +21,17 @@ final class Like {
   private static boolean matches(Vector texts, Vector patterns, @Nullable Vector escape, int row) {
     byte[] text = texts.bytes();
     byte[] pattern = patterns.bytes();
-    int textEnd = Utf8.end(texts, row);
-    int patternEnd = Utf8.end(patterns, row);
-    int at = Utf8.start(texts, row);
-    int place = Utf8.start(patterns, row);
+    int textEnd = CodePoints.end(texts, row);
+    int patternEnd = CodePoints.end(patterns, row);
+    int at = CodePoints.start(texts, row);
+    int place = CodePoints.start(patterns, row);
     int retryAt = -1;
     int retryPlace = -1;
     while (place < patternEnd || at < textEnd) {
       if (place < patternEnd) {
         boolean literal =
-            escape != null && Utf8.startsWith(pattern, place, patternEnd, escape, row);
-        place = literal ? Utf8.next(pattern, place) : place;
+            escape != null && CodePoints.startsWith(pattern, place, patternEnd, escape, row);
+        place = literal ? CodePoints.next(pattern, place) : place;
         if (place == patternEnd) {
           throw new ArithmeticException(
               "The pattern '" + patterns.getString(row) + "' ends with its ESCAPE character");
@@ -45,14 +47,14 @@ final class Like {
         }
         boolean any = wanted == '_' && !literal;
         if (at < textEnd && (any || text[at] == wanted)) {
-          at = any ? Utf8.next(text, at) : at + 1;
+          at = any ? CodePoints.next(text, at) : at + 1;
           continue;
         }
       }
       if (retryAt < 0 || retryAt == textEnd) {
         return false;
       }
-      retryAt = Utf8.next(text, retryAt);
+      retryAt = CodePoints.next(text, retryAt);
       at = retryAt;
       place = retryPlace;
     }

@@ -30,12 +30,12 @@ final class Pairs {
   }
 
   private static int mostBytes(Vector values, int row) {
-    return 2 * (values.isText() ? Utf8.size(values, row) : DIGITS);
+    return 2 * (values.isText() ? CodePoints.size(values, row) : DIGITS);
   }
 
   private void write(Vector values, int row) {
     if (values.isText()) {
-      for (int at = Utf8.start(values, row); at < Utf8.end(values, row); at++) {
+      for (int at = CodePoints.start(values, row); at < CodePoints.end(values, row); at++) {
         byte next = values.bytes()[at];
         if (next == 0 || next == 1) {
           bytes[size++] = 1;
@@ -65,7 +65,7 @@ final class Pairs {
   /** Appends the value of a pair. */
   static void unpack(Vector[] in, int row, Vector out) {
     byte[] pair = in[0].bytes();
-    int end = Utf8.end(in[0], row);
+    int end = CodePoints.end(in[0], row);
     if (out.isText()) {
       String text = in[0].getString(row);
       StringBuilder value = new StringBuilder();

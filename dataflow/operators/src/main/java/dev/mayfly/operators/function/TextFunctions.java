@@ -3,8 +3,8 @@ package dev.mayfly.operators.function;
 import static dev.mayfly.api.data.Type.BIGINT;
 import static dev.mayfly.api.data.Type.BOOLEAN;
 import static dev.mayfly.api.data.Type.VARCHAR;
-import static dev.mayfly.operators.function.Utf8.end;
-import static dev.mayfly.operators.function.Utf8.start;
+import static dev.mayfly.operators.function.CodePoints.end;
+import static dev.mayfly.operators.function.CodePoints.start;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
@@ -43,7 +43,8 @@ public final class TextFunctions {
       case "length" ->
           Definition.of(BIGINT, TEXT, (in, row, out) -> out.appendLong(length(in[0], row)));
       case "octet_length" ->
-          Definition.of(BIGINT, TEXT, (in, row, out) -> out.appendLong(Utf8.size(in[0], row)));
+          Definition.of(
+              BIGINT, TEXT, (in, row, out) -> out.appendLong(CodePoints.size(in[0], row)));
       case "||" -> Definition.of(VARCHAR, TWO_TEXTS, TextFunctions::concatenate);
       case "substring" ->
           Definition.of(VARCHAR, List.of(VARCHAR, BIGINT, BIGINT), TextFunctions::substring)
@@ -74,7 +75,8 @@ public final class TextFunctions {
           Definition.of(
               BOOLEAN,
               TWO_TEXTS,
-              (in, row, out) -> occursAt(in, row, out, end(in[0], row) - Utf8.size(in[1], row)));
+              (in, row, out) ->
+                  occursAt(in, row, out, end(in[0], row) - CodePoints.size(in[1], row)));
       case "like" -> Definition.of(BOOLEAN, TWO_TEXTS, Like::apply);
       case "like escape" -> Definition.of(BOOLEAN, THREE_TEXTS, Like::apply).failing();
       case "regexp_matches" -> Definition.of(BOOLEAN, TWO_TEXTS, new Regex()::matches).failing();
@@ -102,7 +104,7 @@ public final class TextFunctions {
           VARCHAR,
           TEXT,
           (in, row, out) -> {
-            digest.update(in[0].bytes(), start(in[0], row), Utf8.size(in[0], row));
+            digest.update(in[0].bytes(), start(in[0], row), CodePoints.size(in[0], row));
             out.appendString(HexFormat.of().formatHex(digest.digest()));
           });
     } catch (NoSuchAlgorithmException e) {
@@ -120,7 +122,7 @@ public final class TextFunctions {
   }
 
   private static int length(Vector text, int row) {
-    return Utf8.count(text.bytes(), start(text, row), end(text, row));
+    return CodePoints.count(text.bytes(), start(text, row), end(text, row));
   }
 
   /** Adds bytes to the end of the last value. */
@@ -148,8 +150,9 @@ public final class TextFunctions {
 
   /** Appends the code points {@code [from, to)}, counted from 0, as far as the text has them. */
   private static void slice(Vector text, int row, long from, long to, Vector out) {
-    int first = Utf8.skip(text.bytes(), start(text, row), end(text, row), from);
-    int last = Utf8.skip(text.bytes(), first, end(text, row), Math.max(0, to) - Math.max(0, from));
+    int first = CodePoints.skip(text.bytes(), start(text, row), end(text, row), from);
+    int last =
+        CodePoints.skip(text.bytes(), first, end(text, row), Math.max(0, to) - Math.max(0, from));
     out.appendUtf8(text.bytes(), first, last - first);
   }
 
@@ -183,10 +186,10 @@ public final class TextFunctions {
               int from = start(in[0], row);
               int to = end(in[0], row);
               while (leading && from < to && isTrimmed(in, row, from)) {
-                from = Utf8.next(bytes, from);
+                from = CodePoints.next(bytes, from);
               }
-              while (trailing && from < to && isTrimmed(in, row, Utf8.previous(bytes, to))) {
-                to = Utf8.previous(bytes, to);
+              while (trailing && from < to && isTrimmed(in, row, CodePoints.previous(bytes, to))) {
+                to = CodePoints.previous(bytes, to);
               }
               out.appendUtf8(bytes, from, to - from);
             })
@@ -199,8 +202,9 @@ public final class TextFunctions {
       return bytes[at] == ' ';
     }
     byte[] set = in[1].bytes();
-    for (int each = start(in[1], row); each < end(in[1], row); each = Utf8.next(set, each)) {
-      if (Arrays.equals(bytes, at, Utf8.next(bytes, at), set, each, Utf8.next(set, each))) {
+    for (int each = start(in[1], row); each < end(in[1], row); each = CodePoints.next(set, each)) {
+      if (Arrays.equals(
+          bytes, at, CodePoints.next(bytes, at), set, each, CodePoints.next(set, each))) {
         return true;
       }
     }
@@ -226,7 +230,7 @@ public final class TextFunctions {
                     out,
                     in[2].bytes(),
                     from,
-                    Utf8.skip(in[2].bytes(), from, end(in[2], row), missing));
+                    CodePoints.skip(in[2].bytes(), from, end(in[2], row), missing));
               }
               if (before) {
                 extend(out, in[0], row);
@@ -236,7 +240,7 @@ public final class TextFunctions {
   }
 
   private static void repeat(Vector[] in, int row, Vector out) {
-    long times = Utf8.size(in[0], row) == 0 ? 0 : in[1].getLong(row);
+    long times = CodePoints.size(in[0], row) == 0 ? 0 : in[1].getLong(row);
     requireRoom(out, (double) times * length(in[0], row));
     out.appendEmpty(1);
     for (long time = 0; time < times; time++) {
@@ -246,9 +250,9 @@ public final class TextFunctions {
 
   /** Where the second argument next occurs in the first, or -1. Empty text occurs nowhere. */
   private static int occurrence(Vector[] in, int row, int from) {
-    return Utf8.size(in[1], row) == 0
+    return CodePoints.size(in[1], row) == 0
         ? -1
-        : Utf8.find(in[0].bytes(), from, end(in[0], row), in[1], row);
+        : CodePoints.find(in[0].bytes(), from, end(in[0], row), in[1], row);
   }
 
   private static void replace(Vector[] in, int row, Vector out) {
@@ -258,14 +262,14 @@ public final class TextFunctions {
       requireRoom(out, 0);
       extend(out, in[0].bytes(), from, at);
       extend(out, in[2], row);
-      from = at + Utf8.size(in[1], row);
+      from = at + CodePoints.size(in[1], row);
     }
     extend(out, in[0].bytes(), from, end(in[0], row));
   }
 
   /** A negative number counts from the end. */
   private static void splitPart(Vector[] in, int row, Vector out) {
-    int step = Utf8.size(in[1], row);
+    int step = CodePoints.size(in[1], row);
     int from = start(in[0], row);
     long wanted = in[2].getLong(row);
     if (wanted < 0) {
@@ -283,13 +287,14 @@ public final class TextFunctions {
   }
 
   private static int position(Vector[] in, int row) {
-    int at = Utf8.find(in[0].bytes(), start(in[0], row), end(in[0], row), in[1], row);
-    return at < 0 ? 0 : 1 + Utf8.count(in[0].bytes(), start(in[0], row), at);
+    int at = CodePoints.find(in[0].bytes(), start(in[0], row), end(in[0], row), in[1], row);
+    return at < 0 ? 0 : 1 + CodePoints.count(in[0].bytes(), start(in[0], row), at);
   }
 
   private static void occursAt(Vector[] in, int row, Vector out, int at) {
     boolean occurs =
-        at >= start(in[0], row) && Utf8.startsWith(in[0].bytes(), at, end(in[0], row), in[1], row);
+        at >= start(in[0], row)
+            && CodePoints.startsWith(in[0].bytes(), at, end(in[0], row), in[1], row);
     out.appendLong(occurs ? 1 : 0);
   }
 }

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** The aggregate functions, by their lower-case names. */
 public final class Aggregates {
   /** A measure, and how the function's value follows from its result. */
-  public record Call(Measure measure, UnaryOperator<Expr> finish) {}
+  public record Call(SqlAggregate measure, UnaryOperator<Expr> finish) {}
 
   private record Rule(int fewest, int most, BiFunction<List<Expr>, List<Ordering>, Call> build) {}
 
@@ -55,15 +55,15 @@ public final class Aggregates {
       throw new IllegalArgumentException("It cannot take " + arguments.size() + " arguments");
     }
     Call call = rule.build().apply(arguments, order);
-    Measure measure = call.measure();
-    if (measure instanceof Measure.Plain && !order.isEmpty()) {
+    SqlAggregate measure = call.measure();
+    if (measure instanceof SqlAggregate.Plain && !order.isEmpty()) {
       throw new IllegalArgumentException("It takes no ORDER BY");
-    } else if (distinct && measure instanceof Measure.Percentile) {
+    } else if (distinct && measure instanceof SqlAggregate.Percentile) {
       throw new IllegalArgumentException("It takes no DISTINCT");
     } else if (distinct && !order.stream().allMatch(each -> each.key().equals(measure.value()))) {
       throw new IllegalArgumentException("With DISTINCT, it can be ordered only by its value");
     }
-    return distinct ? new Call(new Measure.Distinct(measure), call.finish()) : call;
+    return distinct ? new Call(new SqlAggregate.Distinct(measure), call.finish()) : call;
   }
 
   private static @Nullable Rule find(String name) {
@@ -96,8 +96,8 @@ public final class Aggregates {
     };
   }
 
-  private static Measure of(Aggregation.Function function, Expr value) {
-    return new Measure.Plain(Aggregation.of(function, value));
+  private static SqlAggregate of(Aggregation.Function function, Expr value) {
+    return new SqlAggregate.Plain(Aggregation.of(function, value));
   }
 
   private static Rule plain(Aggregation.Function function, UnaryOperator<Expr> value) {
@@ -134,7 +134,7 @@ public final class Aggregates {
       throw new IllegalArgumentException("The fraction must be a constant from 0 to 1");
     }
     return new Call(
-        new Measure.Percentile(
+        new SqlAggregate.Percentile(
             continuous ? Coercion.numeric(value) : value,
             Coercion.number(
                 BigDecimal.valueOf(number.doubleValue())
@@ -150,6 +150,7 @@ public final class Aggregates {
     if (!(given instanceof Expr.Literal literal && literal.value() instanceof String separator)) {
       throw new IllegalArgumentException("The separator must be a constant text");
     }
-    return new Call(new Measure.Concatenation(in.getFirst(), separator, order), result -> result);
+    return new Call(
+        new SqlAggregate.Concatenation(in.getFirst(), separator, order), result -> result);
   }
 }

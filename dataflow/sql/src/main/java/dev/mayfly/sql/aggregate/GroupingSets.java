@@ -22,11 +22,11 @@ public final class GroupingSets {
 
   /** Each set lists the positions of its keys. */
   public GroupingSets(
-      Plan input, List<Expr> keys, List<Set<Integer>> sets, List<Measure> measures) {
+      Plan input, List<Expr> keys, List<Set<Integer>> sets, List<SqlAggregate> measures) {
     this.sets = sets;
     this.keyCount = keys.size();
     List<Expr> allKeys = keys;
-    List<Measure> remaining = measures;
+    List<SqlAggregate> remaining = measures;
     Plan rows = input;
     if (!keys.isEmpty() && Halves.existFor(measures)) {
       // Only the finest groups are copied, and not every row.
@@ -36,9 +36,10 @@ public final class GroupingSets {
       allKeys = columns.subList(0, keyCount);
       remaining =
           IntStream.range(0, halves.size())
-              .<Measure>mapToObj(
+              .<SqlAggregate>mapToObj(
                   index ->
-                      new Measure.Plain(halves.get(index).second(columns.get(keyCount + index))))
+                      new SqlAggregate.Plain(
+                          halves.get(index).second(columns.get(keyCount + index))))
               .toList();
     }
     this.copies = Copies.of(rows, sets.size());
@@ -47,7 +48,7 @@ public final class GroupingSets {
       masked.add(copies.onlyIn(groupedBy(masked.size()), key));
     }
     masked.add(copies.number());
-    this.plan = withTotalsOfNothing(Groups.of(copies.plan(), masked, remaining), measures);
+    this.plan = withTotalsOfNothing(GroupingPlan.of(copies.plan(), masked, remaining), measures);
   }
 
   /** Yields the keys, the number of the row's set, and then a column for each measure. */
@@ -67,7 +68,7 @@ public final class GroupingSets {
   /**
    * A set with no keys has a row even if the input has none. Any real result exceeds this one's.
    */
-  private Plan withTotalsOfNothing(Plan grouped, List<Measure> measures) {
+  private Plan withTotalsOfNothing(Plan grouped, List<SqlAggregate> measures) {
     List<Row> totals = new ArrayList<>();
     for (int set = 0; set < sets.size(); set++) {
       @Nullable Object[] values = new Object[keyCount + 1 + measures.size()];

@@ -13,8 +13,8 @@ record Halves(Aggregation first, Aggregation.Function second, Type type) {
   /** A sum with this many digits to spare has room for ten billion of the largest values. */
   private static final int SPARE_DIGITS = 10;
 
-  static Optional<Halves> of(Measure measure) {
-    if (!(measure instanceof Measure.Plain(Aggregation whole))) {
+  static Optional<Halves> of(SqlAggregate measure) {
+    if (!(measure instanceof SqlAggregate.Plain(Aggregation whole))) {
       return Optional.empty();
     }
     Type value = whole.argument().type();
@@ -35,7 +35,7 @@ record Halves(Aggregation first, Aggregation.Function second, Type type) {
     };
   }
 
-  static boolean existFor(List<Measure> measures) {
+  static boolean existFor(List<SqlAggregate> measures) {
     return measures.stream().allMatch(measure -> of(measure).isPresent());
   }
 

@@ -40,9 +40,9 @@ final class Pass {
   }
 
   /** Adds a plain measure or a concatenation. */
-  Expr add(Measure measure) {
+  Expr add(SqlAggregate measure) {
     if (measure
-        instanceof Measure.Concatenation(Expr value, String separator, List<Ordering> order)) {
+        instanceof SqlAggregate.Concatenation(Expr value, String separator, List<Ordering> order)) {
       Windows.Layout layout =
           windows.layout(keys, order, List.of(new Ordering(value, Direction.ASCENDING)));
       int column = windows.column(Exprs.cast(value, Type.VARCHAR)).index();
@@ -53,11 +53,11 @@ final class Pass {
                   layout,
                   new WindowCall.Concatenation(WindowCall.Frame.WHOLE, column, separator, true))));
     }
-    return add(((Measure.Plain) measure).aggregation());
+    return add(((SqlAggregate.Plain) measure).aggregation());
   }
 
   /** Adds a percentile of values that each stand for a number of rows. */
-  Expr add(Measure.Percentile percentile, Expr weight) {
+  Expr add(SqlAggregate.Percentile percentile, Expr weight) {
     Expr value = percentile.value();
     Windows.Layout layout =
         windows.layout(
@@ -82,7 +82,7 @@ final class Pass {
     return new Expr.Call("interpolate", List.of(low, high, part), Type.DOUBLE);
   }
 
-  private Expr first(Measure.Percentile percentile, Expr condition) {
+  private Expr first(SqlAggregate.Percentile percentile, Expr condition) {
     return add(
         Aggregation.of(
             percentile.descending() ? MAX : MIN, Copies.onlyIf(condition, percentile.value())));

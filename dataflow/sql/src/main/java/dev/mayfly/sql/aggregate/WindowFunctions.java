@@ -138,10 +138,11 @@ public final class WindowFunctions {
     throw new IllegalArgumentException("Expected a constant whole number of at least " + least);
   }
 
-  private Expr measure(Measure measure) {
+  private Expr measure(SqlAggregate measure) {
     return switch (measure) {
-      case Measure.Plain(Aggregation aggregation) -> windows.aggregate(layout, frame, aggregation);
-      case Measure.Concatenation(Expr value, String separator, var _) ->
+      case SqlAggregate.Plain(Aggregation aggregation) ->
+          windows.aggregate(layout, frame, aggregation);
+      case SqlAggregate.Concatenation(Expr value, String separator, var _) ->
           windows.add(
               layout,
               new WindowCall.Concatenation(
@@ -149,7 +150,7 @@ public final class WindowFunctions {
                   windows.column(Exprs.cast(value, Type.VARCHAR)).index(),
                   separator,
                   false));
-      case Measure.Percentile _, Measure.Distinct _ ->
+      case SqlAggregate.Percentile _, SqlAggregate.Distinct _ ->
           throw new IllegalArgumentException(
               "It is not supported with OVER; use GROUP BY, and join the result");
     };

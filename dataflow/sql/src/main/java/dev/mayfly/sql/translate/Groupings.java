@@ -6,10 +6,10 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.sql.aggregate.Aggregates;
+import dev.mayfly.sql.aggregate.GroupingPlan;
 import dev.mayfly.sql.aggregate.GroupingSets;
-import dev.mayfly.sql.aggregate.Groups;
-import dev.mayfly.sql.aggregate.Measure;
 import dev.mayfly.sql.aggregate.Ordering;
+import dev.mayfly.sql.aggregate.SqlAggregate;
 import dev.mayfly.sql.calcite.Grouped;
 import dev.mayfly.sql.calcite.OpaqueAggregate;
 import dev.mayfly.sql.calcite.Refusals;
@@ -40,7 +40,7 @@ final class Groupings {
             .filter(call -> !isGrouping(call))
             .map(call -> aggregate(call, columns))
             .toList();
-    List<Measure> measures = calls.stream().map(Aggregates.Call::measure).toList();
+    List<SqlAggregate> measures = calls.stream().map(Aggregates.Call::measure).toList();
     List<Set<Integer>> sets =
         (node instanceof Grouped grouped ? grouped.sets() : node.getGroupSets())
             .stream()
@@ -53,7 +53,7 @@ final class Groupings {
           "A GROUP BY can have at most " + MAX_SETS + " sets of keys");
     }
     GroupingSets several = sets.size() > 1 ? new GroupingSets(input, keys, sets, measures) : null;
-    Plan plan = several == null ? Groups.of(input, keys, measures) : several.plan();
+    Plan plan = several == null ? GroupingPlan.of(input, keys, measures) : several.plan();
     List<Expr> results = Relations.columns(plan);
     List<Expr> outputs = new ArrayList<>(results.subList(0, keys.size()));
     int next = 0;

@@ -7,13 +7,13 @@ import dev.mayfly.replication.LogSettings;
 import dev.mayfly.replication.LogTls;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.core.Settings;
-import dev.mayfly.scheduler.server.chores.Chores;
+import dev.mayfly.scheduler.server.chores.ChoreRunner;
 import dev.mayfly.scheduler.server.chores.OutputCheck;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.http.Api;
 import dev.mayfly.scheduler.server.http.Users;
+import dev.mayfly.scheduler.server.invoker.InvokerSettings;
 import dev.mayfly.scheduler.server.invoker.LambdaInvoker;
-import dev.mayfly.scheduler.server.invoker.PlatformSettings;
 import dev.mayfly.scheduler.server.loop.AuditTrail;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.Outside;
@@ -108,7 +108,7 @@ final class Scheduler implements AutoCloseable {
     Files.createDirectories(options.dir);
     Upgrade.check(options.dir, logSettings());
     LambdaInvoker invoker = own(new LambdaInvoker(platform(), settings, this::invocation));
-    Outside outside = new Outside(invoker::invoke, own(new Chores(store))::start);
+    Outside outside = new Outside(invoker::invoke, own(new ChoreRunner(store))::start);
     AuditTrail audit = options.audit == null ? null : own(new AuditTrail(options.audit));
     Driver driver =
         own(new Driver(settings, tickets.clusterId(), clock, outside, metrics, audit, fatal));
@@ -145,8 +145,8 @@ final class Scheduler implements AutoCloseable {
         tickets.sign(new Tickets.Ticket(number, expires)), directory.forWorkers());
   }
 
-  private PlatformSettings platform() throws IOException {
-    return new PlatformSettings(
+  private InvokerSettings platform() throws IOException {
+    return new InvokerSettings(
         options.platform,
         options.platformRegion,
         options.functions,

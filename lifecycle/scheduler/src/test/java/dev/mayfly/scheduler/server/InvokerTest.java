@@ -11,8 +11,8 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Event.InvocationEnded;
 import dev.mayfly.scheduler.core.Event.InvocationResult;
 import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.server.invoker.InvokerSettings;
 import dev.mayfly.scheduler.server.invoker.LambdaInvoker;
-import dev.mayfly.scheduler.server.invoker.PlatformSettings;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.Tls;
 import java.io.IOException;
@@ -132,7 +132,7 @@ class InvokerTest {
 
   private void start(Credentials keys) throws IOException {
     var settings =
-        new PlatformSettings(
+        new InvokerSettings(
             platform.uri(), "us-east-1", List.of("f"), false, keys, Tls.NONE.trustManagers());
     invoker =
         new LambdaInvoker(settings, Settings.DEFAULTS, _ -> new Invocation("t", List.of("a:1")));

@@ -24,9 +24,11 @@ public final class Handler implements RequestStreamHandler {
   public void handleRequest(InputStream input, OutputStream output, Context context)
       throws IOException {
     String payload = new String(input.readNBytes(RuntimeLoop.PAYLOAD_BYTES), UTF_8);
-    Reply reply;
+    InvocationReply reply;
     try {
-      reply = Reply.to(payload, Duration.ofMillis(context.getRemainingTimeInMillis()), worker);
+      reply =
+          InvocationReply.to(
+              payload, Duration.ofMillis(context.getRemainingTimeInMillis()), worker);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the invocation was interrupted");

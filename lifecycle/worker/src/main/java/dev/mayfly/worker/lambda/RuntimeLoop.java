@@ -38,18 +38,19 @@ public final class RuntimeLoop {
     if (id == null || deadline < 0) {
       throw new IOException("the Runtime API sent an invocation with no request id or deadline");
     }
-    Reply reply =
-        Reply.to(payload, Duration.ofMillis(deadline - System.currentTimeMillis()), worker);
+    InvocationReply reply =
+        InvocationReply.to(
+            payload, Duration.ofMillis(deadline - System.currentTimeMillis()), worker);
     post("invocation/" + id + (reply.errorType() == null ? "/response" : "/error"), reply);
     return reply.reusable();
   }
 
   /** Tells the platform why this process cannot take any invocation. */
   public void reportInitError(String message) throws IOException {
-    post("init/error", new Reply("Mayfly.BadSettings", message, false));
+    post("init/error", new InvocationReply("Mayfly.BadSettings", message, false));
   }
 
-  private void post(String path, Reply reply) throws IOException {
+  private void post(String path, InvocationReply reply) throws IOException {
     HttpURLConnection request = open(path);
     request.setReadTimeout((int) REQUEST_LIMIT.toMillis());
     request.setDoOutput(true);

@@ -47,7 +47,7 @@ final class CheckpointPacer {
     timeToLoss = told > 0 ? Duration.ofMillis(told) : ASSUMED_TIME_TO_LOSS;
     // A few checkpoints in each life keep the estimate for its hand-off current.
     ceiling = lifetime.dividedBy(3);
-    floor = Times.min(FLOOR, ceiling);
+    floor = DurationMath.min(FLOOR, ceiling);
     bytes = grant.getHead().getState().getStored().getLength();
     for (ObjectRef kept : grant.getHead().getKeptList()) {
       bytes += kept.getSize();
@@ -58,7 +58,7 @@ final class CheckpointPacer {
   }
 
   private static Duration transferTime(long bytes) {
-    return Times.ofSeconds(bytes / ASSUMED_BYTES_PER_SECOND);
+    return DurationMath.ofSeconds(bytes / ASSUMED_BYTES_PER_SECOND);
   }
 
   /** The size of the state, as last seen. */
@@ -74,7 +74,8 @@ final class CheckpointPacer {
   /** Corrects the guess at a large state's save time by how long that state took to load. */
   void timedRestore(Duration restoring) {
     if (saveTime.compareTo(WORTH_TIMING) >= 0) {
-      saveTime = Times.clamp(saveTime, restoring, restoring.multipliedBy(WRITE_TO_READ_TIME));
+      saveTime =
+          DurationMath.clamp(saveTime, restoring, restoring.multipliedBy(WRITE_TO_READ_TIME));
     }
   }
 
@@ -82,8 +83,8 @@ final class CheckpointPacer {
   Duration restored(Duration now, Duration handOffAt) {
     measuredAt = now;
     // The state's size is unknown until it is saved once, so do that with time to spare.
-    Duration halfway = Times.max(handOffAt.minus(now).dividedBy(2), floor);
-    return now.plus(Times.min(interval(), halfway));
+    Duration halfway = DurationMath.max(handOffAt.minus(now).dividedBy(2), floor);
+    return now.plus(DurationMath.min(interval(), halfway));
   }
 
   /** Takes in a checkpoint that was asked for at {@code askedAt}. Returns when the next is due. */
@@ -94,12 +95,12 @@ final class CheckpointPacer {
             .pause()
             .plus(transferTime(saved.bytes()))
             .plus(REQUEST_COST.multipliedBy(saved.objects() + 1L));
-    Duration due = Times.max(askedAt.plus(saved.pause()).plus(interval()), now);
+    Duration due = DurationMath.max(askedAt.plus(saved.pause()).plus(interval()), now);
     double grown = Math.max(0, saved.bytes() - bytes) / (saved.bytes() + 1.0);
     double horizon =
-        Times.seconds(due.minus(askedAt))
-            / Math.max(0.001, Times.seconds(askedAt.minus(measuredAt)));
-    saveTime = Times.scale(now.minus(askedAt), Math.min(3, 1 + grown * horizon));
+        DurationMath.seconds(due.minus(askedAt))
+            / Math.max(0.001, DurationMath.seconds(askedAt.minus(measuredAt)));
+    saveTime = DurationMath.scale(now.minus(askedAt), Math.min(3, 1 + grown * horizon));
     bytes = saved.bytes();
     measuredAt = askedAt;
     return due;
@@ -107,8 +108,10 @@ final class CheckpointPacer {
 
   private Duration interval() {
     Duration young =
-        Times.ofSeconds(Math.sqrt(2 * Times.seconds(cost) * Times.seconds(timeToLoss)));
-    Duration best = hasSlack ? young : Times.min(young, cost.multipliedBy(AFFORDABLE_PARTS));
-    return Times.scale(Times.clamp(best, floor, ceiling), 1 + 0.25 * random.nextDouble());
+        DurationMath.ofSeconds(
+            Math.sqrt(2 * DurationMath.seconds(cost) * DurationMath.seconds(timeToLoss)));
+    Duration best = hasSlack ? young : DurationMath.min(young, cost.multipliedBy(AFFORDABLE_PARTS));
+    return DurationMath.scale(
+        DurationMath.clamp(best, floor, ceiling), 1 + 0.25 * random.nextDouble());
   }
 }

@@ -53,12 +53,13 @@ final class Dialer {
 
   void tick(Duration now) {
     for (Member member : members) {
-      if (member.connection != NONE && Times.reached(now, member.due)) {
-        fail(member, "no answer in " + Times.describe(ANSWER_LIMIT), now);
+      if (member.connection != NONE && DurationMath.reached(now, member.due)) {
+        fail(member, "no answer in " + DurationMath.describe(ANSWER_LIMIT), now);
       }
     }
     for (Member member : members) {
-      if (member.connection == NONE && Times.reached(now, Times.max(member.due, nextDialAt))) {
+      if (member.connection == NONE
+          && DurationMath.reached(now, DurationMath.max(member.due, nextDialAt))) {
         member.connection = ++lastConnection;
         member.due = now.plus(ANSWER_LIMIT);
         nextDialAt = now.plus(HEAD_START);
@@ -71,10 +72,11 @@ final class Dialer {
   }
 
   Duration nextTick() {
-    Duration next = Times.NEVER;
+    Duration next = DurationMath.NEVER;
     for (Member member : members) {
       boolean dialling = member.connection != NONE;
-      next = Times.min(next, dialling ? member.due : Times.max(member.due, nextDialAt));
+      next =
+          DurationMath.min(next, dialling ? member.due : DurationMath.max(member.due, nextDialAt));
     }
     return next;
   }
@@ -110,7 +112,7 @@ final class Dialer {
   /** Starts a new search with the last leader. The pause spreads workers that were cut together. */
   void restart(String problem, Duration now) {
     members.getFirst().problem = problem;
-    nextDialAt = now.plus(Times.scale(HEAD_START, random.nextDouble()));
+    nextDialAt = now.plus(DurationMath.scale(HEAD_START, random.nextDouble()));
   }
 
   /** A paused leader still accepts a dial. If it is well, the others send the worker back. */
@@ -131,8 +133,8 @@ final class Dialer {
     actions.accept(new Action.Close(member.connection));
     member.connection = NONE;
     member.problem = problem;
-    member.due = now.plus(Times.scale(member.backoff, 0.5 + 0.5 * random.nextDouble()));
-    member.backoff = Times.min(member.backoff.multipliedBy(2), LONGEST_BACKOFF);
+    member.due = now.plus(DurationMath.scale(member.backoff, 0.5 + 0.5 * random.nextDouble()));
+    member.backoff = DurationMath.min(member.backoff.multipliedBy(2), LONGEST_BACKOFF);
     nextDialAt = now;
   }
 

@@ -36,7 +36,7 @@ final class HeldLease {
   private final Grant grant;
   private final Lifetime lifetime;
   private final CheckpointPacer pacer;
-  private final Link link;
+  private final LeaderLink link;
   private final Consumer<Action> actions;
   private final Duration grantedAt;
 
@@ -48,9 +48,9 @@ final class HeldLease {
   private boolean retiring;
   private CheckpointId head;
   private int sequence;
-  private Duration restoredAt = Times.NEVER;
-  private Duration saveAt = Times.NEVER;
-  private Duration askedAt = Times.NEVER;
+  private Duration restoredAt = DurationMath.NEVER;
+  private Duration saveAt = DurationMath.NEVER;
+  private Duration askedAt = DurationMath.NEVER;
   private boolean periodicUnderWay;
   private boolean saveWanted;
   private Heartbeat.Phase phase = Heartbeat.Phase.FETCHING;
@@ -63,7 +63,7 @@ final class HeldLease {
   HeldLease(
       Grant grant,
       Lifetime lifetime,
-      Link link,
+      LeaderLink link,
       RandomGenerator random,
       Consumer<Action> actions,
       Duration now) {
@@ -97,7 +97,7 @@ final class HeldLease {
   }
 
   Duration timeLeft(Duration now) {
-    return retiring ? Duration.ZERO : Times.max(handOffAt().minus(now), Duration.ZERO);
+    return retiring ? Duration.ZERO : DurationMath.max(handOffAt().minus(now), Duration.ZERO);
   }
 
   private Duration handOffAt() {
@@ -149,7 +149,7 @@ final class HeldLease {
       restoredAt = now;
       pacer.timedRestore(now.minus(grantedAt));
       Duration firstSave = pacer.restored(now, handOffAt());
-      saveAt = grant.getBackup() ? Times.NEVER : firstSave;
+      saveAt = grant.getBackup() ? DurationMath.NEVER : firstSave;
     }
   }
 
@@ -255,22 +255,22 @@ final class HeldLease {
     if (stage == Stage.CLOSING) {
       return;
     }
-    if (!retiring && Times.reached(now, handOffAt())) {
+    if (!retiring && DurationMath.reached(now, handOffAt())) {
       handOff(now);
     }
-    if (Times.reached(now, lifetime.lastWordAt())) {
+    if (DurationMath.reached(now, lifetime.lastWordAt())) {
       runOutOfTime(
           "the last step and the checkpoint after it were not done "
-              + Times.describe(now.minus(askedAt))
+              + DurationMath.describe(now.minus(askedAt))
               + " after the hand-off began; "
               + circumstances(),
           now);
-    } else if (Times.reached(now, periodicAt())) {
+    } else if (DurationMath.reached(now, periodicAt())) {
       periodicUnderWay = true;
       saveWanted = false;
       askedAt = now;
       actions.accept(new Action.Save(token(), false));
-    } else if (stage == Stage.RESTORING && Times.reached(now, checkAt)) {
+    } else if (stage == Stage.RESTORING && DurationMath.reached(now, checkAt)) {
       checkAt = now.plus(CHECK_PERIOD);
       if (phase == Heartbeat.Phase.FETCHING && ++stalledChecks >= STALLED_CHECKS) {
         String problem = "fetching the task made no progress for " + STALLED_CHECKS + " s";
@@ -281,22 +281,24 @@ final class HeldLease {
 
   Duration nextTick() {
     if (stage == Stage.CLOSING) {
-      return Times.NEVER;
+      return DurationMath.NEVER;
     }
     Duration next =
-        retiring ? lifetime.lastWordAt() : Times.min(handOffAt(), lifetime.lastWordAt());
-    return Times.min(next, stage == Stage.RESTORING ? checkAt : periodicAt());
+        retiring ? lifetime.lastWordAt() : DurationMath.min(handOffAt(), lifetime.lastWordAt());
+    return DurationMath.min(next, stage == Stage.RESTORING ? checkAt : periodicAt());
   }
 
   private Duration periodicAt() {
     if (stage != Stage.STEPPING || periodicUnderWay) {
-      return Times.NEVER;
+      return DurationMath.NEVER;
     }
     if (saveWanted) {
       return Duration.ZERO;
     }
     // One that would still be uploading at the hand-off would only slow that down.
-    return Times.reached(saveAt.plus(pacer.saveTime()), handOffAt()) ? Times.NEVER : saveAt;
+    return DurationMath.reached(saveAt.plus(pacer.saveTime()), handOffAt())
+        ? DurationMath.NEVER
+        : saveAt;
   }
 
   private void handOff(Duration now) {
@@ -304,12 +306,12 @@ final class HeldLease {
     if (stage == Stage.RELEASING) {
       return;
     }
-    Duration restoring = Times.min(restoredAt, now).minus(grantedAt);
-    Duration working = now.minus(Times.min(restoredAt, now));
+    Duration restoring = DurationMath.min(restoredAt, now).minus(grantedAt);
+    Duration working = now.minus(DurationMath.min(restoredAt, now));
     if (lifetime.isFresh(grantedAt) && working.multipliedBy(10).compareTo(restoring) < 0) {
       // No successor would do better, and a step or two for each lifetime would never end.
       String problem =
-          "restoring took " + Times.describe(restoring) + " and left no time to work; ";
+          "restoring took " + DurationMath.describe(restoring) + " and left no time to work; ";
       runOutOfTime(problem + circumstances(), now);
     } else if (stage == Stage.STEPPING) {
       release(now);
@@ -351,6 +353,6 @@ final class HeldLease {
     return "the state last held "
         + pacer.bytes()
         + " bytes, and a worker lives "
-        + Times.describe(lifetime.cap());
+        + DurationMath.describe(lifetime.cap());
   }
 }

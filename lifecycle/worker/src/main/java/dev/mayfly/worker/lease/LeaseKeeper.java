@@ -39,15 +39,15 @@ public final class LeaseKeeper {
   private final Lifetime lifetime;
   private final RandomGenerator random;
   private final Consumer<Action> driver;
-  private final Link link;
+  private final LeaderLink link;
   private @Nullable HeldLease lease;
   private long highestToken;
 
   /** The attempt that occupies the task thread, which may outlast its lease. */
   private long running = NOBODY;
 
-  private Duration stopBy = Times.NEVER;
-  private Duration exitBy = Times.NEVER;
+  private Duration stopBy = DurationMath.NEVER;
+  private Duration exitBy = DurationMath.NEVER;
 
   /** The job whose own code this process has been granted, or empty. */
   private String dedicatedTo = "";
@@ -67,7 +67,7 @@ public final class LeaseKeeper {
     this.lifetime = new Lifetime(lifetime, random);
     this.random = random;
     this.driver = driver;
-    this.link = new Link(identity.invocation().schedulers(), random, this::emit);
+    this.link = new LeaderLink(identity.invocation().schedulers(), random, this::emit);
   }
 
   /** A dial got through. */
@@ -152,7 +152,7 @@ public final class LeaseKeeper {
   /** An attempt failed. The keeper fills in the failure's lease and time left. */
   public void failed(long token, Failure failure, Duration now) {
     if (failure.getCause() == Failure.Cause.OUT_OF_MEMORY) {
-      exitBy = Times.min(exitBy, now.plus(GRACE));
+      exitBy = DurationMath.min(exitBy, now.plus(GRACE));
       retired = true;
       if (lease != null) {
         lease.retire();
@@ -166,7 +166,7 @@ public final class LeaseKeeper {
   public void stopped(long token, Duration now) {
     if (running == token) {
       running = NOBODY;
-      stopBy = Times.NEVER;
+      stopBy = DurationMath.NEVER;
       tick(now);
     }
   }
@@ -184,7 +184,7 @@ public final class LeaseKeeper {
       held.tick(now);
     }
     if (running != NOBODY && (held == null || held.token() != running)) {
-      stopBy = Times.min(stopBy, now.plus(GRACE));
+      stopBy = DurationMath.min(stopBy, now.plus(GRACE));
     }
     endIfDue(now);
     link.tick(now);
@@ -197,11 +197,12 @@ public final class LeaseKeeper {
   /** When {@link #tick} next has something to do. */
   public Duration nextTick() {
     if (ended) {
-      return Times.NEVER;
+      return DurationMath.NEVER;
     }
     Duration next = lease == null ? lifetime.handOffAt(Duration.ZERO) : lease.nextTick();
-    next = Times.min(next, Times.min(link.nextTick(), giveUpAt()));
-    return Times.min(next, Times.min(lifetime.endAt(), Times.min(stopBy, exitBy)));
+    next = DurationMath.min(next, DurationMath.min(link.nextTick(), giveUpAt()));
+    return DurationMath.min(
+        next, DurationMath.min(lifetime.endAt(), DurationMath.min(stopBy, exitBy)));
   }
 
   /** Whether a job's own code may have run, so that the process must end with the invocation. */
@@ -227,22 +228,25 @@ public final class LeaseKeeper {
 
   private void endIfDue(Duration now) {
     boolean idleAndDone = lease == null && timeLeft(now).isZero();
-    boolean over = idleAndDone || Times.reached(now, lifetime.endAt());
-    if (!exitBy.equals(Times.NEVER) && (over || Times.reached(now, exitBy))) {
+    boolean over = idleAndDone || DurationMath.reached(now, lifetime.endAt());
+    if (!exitBy.equals(DurationMath.NEVER) && (over || DurationMath.reached(now, exitBy))) {
       end(Reason.OUT_OF_MEMORY, "a task ran out of memory");
-    } else if (Times.reached(now, stopBy)) {
+    } else if (DurationMath.reached(now, stopBy)) {
       if (lease != null) {
         lease.retire(Failure.Cause.RETURNED, "the worker's last task would not stop", now);
       }
-      end(Reason.RUNAWAY, "job code still ran " + Times.describe(GRACE) + " after its lease ended");
-    } else if (Times.reached(now, giveUpAt()) || (over && highestToken == 0 && !link.isUp())) {
+      end(
+          Reason.RUNAWAY,
+          "job code still ran " + DurationMath.describe(GRACE) + " after its lease ended");
+    } else if (DurationMath.reached(now, giveUpAt())
+        || (over && highestToken == 0 && !link.isUp())) {
       end(Reason.UNREACHABLE, link.problems());
     } else if (over && interrupted) {
       end(Reason.INTERRUPTED, "a lease ended while the job's own code ran");
     } else if (over) {
       end(
           Reason.LIFETIME,
-          "ended " + Times.describe(lifetime.cap().minus(now)) + " before the cap");
+          "ended " + DurationMath.describe(lifetime.cap().minus(now)) + " before the cap");
     }
   }
 
@@ -256,7 +260,7 @@ public final class LeaseKeeper {
     }
     return retired
         ? Duration.ZERO
-        : Times.max(lifetime.handOffAt(Duration.ZERO).minus(now), Duration.ZERO);
+        : DurationMath.max(lifetime.handOffAt(Duration.ZERO).minus(now), Duration.ZERO);
   }
 
   private void ifHeld(long token, Consumer<HeldLease> change) {
@@ -280,7 +284,7 @@ public final class LeaseKeeper {
       link.send(FromWorker.newBuilder().setGoodbye(Goodbye.getDefaultInstance()).build());
     }
     dropLease(How.LOST);
-    emit(new Action.End(exitBy.equals(Times.NEVER) ? reason : Reason.OUT_OF_MEMORY, detail));
+    emit(new Action.End(exitBy.equals(DurationMath.NEVER) ? reason : Reason.OUT_OF_MEMORY, detail));
     ended = true;
   }
 

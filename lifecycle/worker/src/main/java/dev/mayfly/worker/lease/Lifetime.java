@@ -13,10 +13,11 @@ final class Lifetime {
   Lifetime(Duration cap, RandomGenerator random) {
     this.cap = cap;
     // Long enough for a step, a small upload and a commit; at full size, for a failover too.
-    baseMargin = Times.clamp(cap.dividedBy(10), Duration.ofMillis(750), Duration.ofSeconds(10));
+    baseMargin =
+        DurationMath.clamp(cap.dividedBy(10), Duration.ofMillis(750), Duration.ofSeconds(10));
     // Workers that were started together must not all be replaced together.
-    jitter = Times.scale(cap, 0.1 * random.nextDouble());
-    reserve = Times.clamp(cap.dividedBy(50), Duration.ofMillis(200), Duration.ofSeconds(1));
+    jitter = DurationMath.scale(cap, 0.1 * random.nextDouble());
+    reserve = DurationMath.clamp(cap.dividedBy(50), Duration.ofMillis(200), Duration.ofSeconds(1));
   }
 
   Duration cap() {
@@ -26,7 +27,7 @@ final class Lifetime {
   /** When to start a hand-off whose checkpoint should take {@code saveTime}. */
   Duration handOffAt(Duration saveTime) {
     Duration margin = baseMargin.plus(saveTime.multipliedBy(2)).plus(jitter);
-    return cap.minus(Times.min(margin, Times.scale(cap, 0.65)));
+    return cap.minus(DurationMath.min(margin, DurationMath.scale(cap, 0.65)));
   }
 
   /** When to stop waiting for a step or a save, and say so. */
@@ -41,6 +42,6 @@ final class Lifetime {
 
   /** Whether an attempt that starts now has about as long as any worker could give it. */
   boolean isFresh(Duration now) {
-    return !Times.reached(now, cap.dividedBy(4));
+    return !DurationMath.reached(now, cap.dividedBy(4));
   }
 }

@@ -4,13 +4,13 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one {@link Run} at a time. */
+/** Runs one {@link AttemptRunner} at a time. */
 public final class TaskThread implements AutoCloseable {
   /** Job code may recurse. Pages that are never touched cost nothing. */
   private static final long STACK_BYTES = 8 << 20;
 
   private final Thread thread;
-  private @Nullable Run current;
+  private @Nullable AttemptRunner current;
   private boolean closed;
 
   public TaskThread() {
@@ -19,13 +19,13 @@ public final class TaskThread implements AutoCloseable {
   }
 
   /** Starts a run. The last one must have reported that it stopped. */
-  public synchronized void start(Run run) {
+  public synchronized void start(AttemptRunner run) {
     current = run;
     notifyAll();
   }
 
   /** Makes a run stop as soon as its code allows. */
-  public synchronized void stop(Run run) {
+  public synchronized void stop(AttemptRunner run) {
     run.abandon();
     if (run.equals(current)) {
       thread.interrupt();
@@ -43,7 +43,7 @@ public final class TaskThread implements AutoCloseable {
 
   private void loop() {
     ClassLoader own = thread.getContextClassLoader();
-    for (Run run = next(); run != null; run = next()) {
+    for (AttemptRunner run = next(); run != null; run = next()) {
       run.execute();
       thread.setContextClassLoader(own);
       synchronized (this) {
@@ -56,7 +56,7 @@ public final class TaskThread implements AutoCloseable {
     }
   }
 
-  private synchronized @Nullable Run next() {
+  private synchronized @Nullable AttemptRunner next() {
     while (current == null && !closed) {
       try {
         wait();

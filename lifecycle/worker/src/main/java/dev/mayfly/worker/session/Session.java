@@ -8,9 +8,9 @@ import dev.mayfly.worker.lease.Action.Reason;
 import dev.mayfly.worker.lease.Identity;
 import dev.mayfly.worker.lease.LeaseKeeper;
 import dev.mayfly.worker.lease.Saved;
+import dev.mayfly.worker.runner.AttemptListener;
+import dev.mayfly.worker.runner.AttemptRunner;
 import dev.mayfly.worker.runner.Console;
-import dev.mayfly.worker.runner.Reports;
-import dev.mayfly.worker.runner.Run;
 import dev.mayfly.worker.runner.TaskThread;
 import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Failures;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * never held across a wait for the network or for job code. Once it has ended, whatever is left of
  * its attempts and connections reports only here, to no effect.
  */
-final class Session implements Connection.Listener, Reports {
+final class Session implements ControlConnection.Listener, AttemptListener {
   private static final Duration HANG_UP_LIMIT = Duration.ofMillis(50);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(2);
 
@@ -42,8 +42,8 @@ final class Session implements Connection.Listener, Reports {
   private final Duration lifetime;
   private final Equipment equipment;
   private final LeaseKeeper keeper;
-  private final Map<Integer, Connection> connections = new HashMap<>();
-  private @Nullable Run run;
+  private final Map<Integer, ControlConnection> connections = new HashMap<>();
+  private @Nullable AttemptRunner run;
   private Action.@Nullable End end;
   private Duration wakeAt = Duration.ZERO;
   private long tasks;
@@ -61,9 +61,9 @@ final class Session implements Connection.Listener, Reports {
     keeper = new LeaseKeeper(identity, lifetime, random, this::perform);
   }
 
-  Outcome run() throws InterruptedException {
+  InvocationEnd run() throws InterruptedException {
     Action.End ending = keepTime();
-    for (Connection connection : connections.values()) {
+    for (ControlConnection connection : connections.values()) {
       connection.finish(HANG_UP_LIMIT);
     }
     Duration spare = lifetime.minus(now()).dividedBy(2);
@@ -74,7 +74,7 @@ final class Session implements Connection.Listener, Reports {
             && equipment
                 .taskThread()
                 .awaitIdle(spare.compareTo(STOP_LIMIT) < 0 ? spare : STOP_LIMIT);
-    return new Outcome(workerId, ending.reason(), ending.detail(), tasks, reusable);
+    return new InvocationEnd(workerId, ending.reason(), ending.detail(), tasks, reusable);
   }
 
   private synchronized Action.End keepTime() throws InterruptedException {
@@ -124,16 +124,16 @@ final class Session implements Connection.Listener, Reports {
   /** Not a switch, for which a cold JVM would generate a class before it could dial. */
   private void perform(Action action) {
     if (action instanceof Action.Dial(int id, String address)) {
-      Connection connection = new Connection(id, address, equipment.route(), this);
+      ControlConnection connection = new ControlConnection(id, address, equipment.route(), this);
       connections.put(id, connection);
       connection.open();
     } else if (action instanceof Action.Send(int id, var message)) {
-      Connection connection = connections.get(id);
+      ControlConnection connection = connections.get(id);
       if (connection != null) {
         connection.send(message);
       }
     } else if (action instanceof Action.Close(int id)) {
-      Connection connection = connections.remove(id);
+      ControlConnection connection = connections.remove(id);
       if (connection != null) {
         connection.close();
       }
@@ -142,7 +142,7 @@ final class Session implements Connection.Listener, Reports {
       String task = lease.getJob() + " " + lease.getStage() + " " + lease.getTask();
       equipment.console().announce("attempt-start " + task + " " + lease.getToken());
       tasks++;
-      run = new Run(equipment.sandbox(), grant, workerId, equipment.console(), this);
+      run = new AttemptRunner(equipment.sandbox(), grant, workerId, equipment.console(), this);
       equipment.taskThread().start(run);
     } else if (action instanceof Action.Save(long _, boolean last)) {
       if (run != null) {

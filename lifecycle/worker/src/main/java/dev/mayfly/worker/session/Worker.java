@@ -66,7 +66,7 @@ public final class Worker implements AutoCloseable {
    *
    * @param lifetime how long from now the platform will kill the process
    */
-  public Outcome serve(Invocation invocation, Duration lifetime) throws InterruptedException {
+  public InvocationEnd serve(Invocation invocation, Duration lifetime) throws InterruptedException {
     long began = System.nanoTime();
     byte[] secret = new byte[WorkerIds.SECRET_BYTES];
     secrets.nextBytes(secret);

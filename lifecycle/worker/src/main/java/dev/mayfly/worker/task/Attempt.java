@@ -162,7 +162,8 @@ public final class Attempt implements AutoCloseable {
     Checkpoint.Builder builder = Checkpoint.newBuilder();
     if (sequel != Saved.Sequel.FINISHES) {
       phase = Phase.SAVING;
-      StateWriter state = new StateWriter(writes, jobFolder, builder, sequel == Saved.Sequel.STOPS);
+      SnapshotWriter state =
+          new SnapshotWriter(writes, jobFolder, builder, sequel == Saved.Sequel.STOPS);
       Objects.requireNonNull(task).snapshot(state);
       state.finish();
       notePosition();

@@ -118,7 +118,7 @@ class LeaseKeeperTest {
       assertThat(rig.sent(FromWorker::hasGoodbye)).hasSize(1);
       assertThat(rig.all(End.class)).extracting(End::reason).containsExactly(Reason.LIFETIME);
     }
-    assertThat(moments.first()).isGreaterThan(Times.scale(life, 0.6));
+    assertThat(moments.first()).isGreaterThan(DurationMath.scale(life, 0.6));
     assertThat(moments.last()).isLessThan(life.minus(ofMillis(700)));
     assertThat(moments.last().minus(moments.first())).isGreaterThan(life.dividedBy(30));
   }

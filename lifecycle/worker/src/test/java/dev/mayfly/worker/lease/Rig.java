@@ -101,7 +101,7 @@ final class Rig {
   }
 
   private void tick() {
-    now = Times.max(now, keeper.nextTick());
+    now = DurationMath.max(now, keeper.nextTick());
     int heartbeats = sent(FromWorker::hasHeartbeat).size();
     keeper.tick(now);
     if (answersHeartbeats && sent(FromWorker::hasHeartbeat).size() > heartbeats) {

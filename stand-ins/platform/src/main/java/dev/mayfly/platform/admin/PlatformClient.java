@@ -2,7 +2,7 @@ package dev.mayfly.platform.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.mayfly.platform.profile.Json;
+import dev.mayfly.platform.profile.PlatformJson;
 import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.SigV4;
@@ -109,7 +109,7 @@ public final class PlatformClient {
   /** Makes a signed call with a JSON body and a JSON answer. */
   public <T> T call(String method, String path, @Nullable Object body, Class<T> answer)
       throws IOException {
-    byte[] bytes = body == null ? new byte[0] : Json.MAPPER.writeValueAsBytes(body);
+    byte[] bytes = body == null ? new byte[0] : PlatformJson.MAPPER.writeValueAsBytes(body);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(endpoint.resolve(path))
             .timeout(TIMEOUT)
@@ -123,7 +123,7 @@ public final class PlatformClient {
     if (response.statusCode() != 200) {
       throw new Refused(response.statusCode(), new String(response.body(), UTF_8));
     }
-    return Json.MAPPER.readValue(response.body(), answer);
+    return PlatformJson.MAPPER.readValue(response.body(), answer);
   }
 
   /** As the JDK's client writes it. */

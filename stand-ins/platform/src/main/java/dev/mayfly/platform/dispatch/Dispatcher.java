@@ -9,9 +9,9 @@ import dev.mayfly.platform.admin.InvocationView;
 import dev.mayfly.platform.admin.InvocationView.Origin;
 import dev.mayfly.platform.admin.Meter;
 import dev.mayfly.platform.link.Fault;
-import dev.mayfly.platform.link.Loop;
 import dev.mayfly.platform.link.Payloads;
 import dev.mayfly.platform.link.SandboxSpec;
+import dev.mayfly.platform.link.SelectorLoop;
 import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.link.ToPlatform;
 import dev.mayfly.platform.profile.FaultKind;
@@ -36,9 +36,9 @@ public final class Dispatcher {
   private static final int MAX_FAILED_STARTS = 3;
   private static final double GOLDEN_RATIO = (1 + Math.sqrt(5)) / 2;
 
-  private final Loop loop;
+  private final SelectorLoop loop;
   private final Map<String, Run> runs = new LinkedHashMap<>();
-  private final Fleet fleet = new Fleet();
+  private final HostPool fleet = new HostPool();
   private final StartRate startRate = new StartRate();
   private final Ledger ledger = new Ledger();
   private final EventQueue events;
@@ -47,7 +47,7 @@ public final class Dispatcher {
   private final FaultLog faultLog;
   private Profile profile;
 
-  public Dispatcher(Loop loop, Profile profile, Path faultFile) {
+  public Dispatcher(SelectorLoop loop, Profile profile, Path faultFile) {
     this.loop = loop;
     this.profile = profile;
     faultLog = new FaultLog(faultFile);
@@ -58,16 +58,17 @@ public final class Dispatcher {
   }
 
   /** Starts a synchronous call, or says why not. {@code caller} hears how it ended. */
-  public @Nullable Throttle call(Request request, Consumer<Request.Result> caller) {
+  public @Nullable ThrottleCause call(
+      InvokeRequest request, Consumer<InvokeRequest.Result> caller) {
     return counted(start(request, Origin.CALL, caller));
   }
 
   /** Accepts an event, or says why not. */
-  public @Nullable Throttle enqueue(Request request) {
-    return counted(events.offer(request) ? null : Throttle.QUEUE_FULL);
+  public @Nullable ThrottleCause enqueue(InvokeRequest request) {
+    return counted(events.offer(request) ? null : ThrottleCause.QUEUE_FULL);
   }
 
-  private @Nullable Throttle counted(@Nullable Throttle throttle) {
+  private @Nullable ThrottleCause counted(@Nullable ThrottleCause throttle) {
     if (throttle != null) {
       ledger.throttles++;
     }
@@ -78,20 +79,21 @@ public final class Dispatcher {
    * A duplicate ignores the concurrency limit and the start rate. Otherwise a full platform would
    * hold every duplicate back until the original was done, and the fault would test nothing.
    */
-  @Nullable Throttle start(Request request, Origin origin, Consumer<Request.Result> caller) {
+  @Nullable ThrottleCause start(
+      InvokeRequest request, Origin origin, Consumer<InvokeRequest.Result> caller) {
     boolean limited = origin != Origin.DUPLICATE;
     if (limited && runs.size() >= profile.workers()) {
-      return Throttle.CONCURRENCY;
+      return ThrottleCause.CONCURRENCY;
     }
-    Sandbox sandbox = fleet.takeWarm();
+    SandboxName sandbox = fleet.takeWarm();
     if (sandbox == null) {
       Host host = fleet.leastLoaded();
       if (host == null) {
-        return Throttle.NO_HOST;
+        return ThrottleCause.NO_HOST;
       }
       if (limited
           && !startRate.tryStart(request.function(), profile.startRate(), System.nanoTime())) {
-        return Throttle.START_RATE;
+        return ThrottleCause.START_RATE;
       }
       sandbox = fleet.newSandbox(host);
     }
@@ -131,7 +133,7 @@ public final class Dispatcher {
   }
 
   /** Multiples of the golden ratio spread slow downloaders evenly without favouring any host. */
-  private SandboxSpec specOf(Sandbox sandbox) {
+  private SandboxSpec specOf(SandboxName sandbox) {
     double place = (sandbox.number() + Math.floorMod(profile.seed(), 1000)) * GOLDEN_RATIO % 1;
     boolean slow = place * 100 < profile.slowDownloaders();
     return new SandboxSpec(
@@ -197,8 +199,9 @@ public final class Dispatcher {
 
   /** The caller is gone, but the run must still hold a slot and be billed. */
   private void adopt(Host host, ToHost.Invoke invoke) {
-    Request request = new Request(invoke.requestId(), invoke.function(), invoke.payload());
-    Sandbox sandbox = fleet.existingSandbox(invoke.sandbox(), host);
+    InvokeRequest request =
+        new InvokeRequest(invoke.requestId(), invoke.function(), invoke.payload());
+    SandboxName sandbox = fleet.existingSandbox(invoke.sandbox(), host);
     track(new Run(invoke.run(), request, Origin.ADOPTED, sandbox, invoke.spec(), _ -> {}));
   }
 
@@ -249,7 +252,7 @@ public final class Dispatcher {
     if (ending.keepsSandbox()) {
       fleet.keepWarm(run.sandbox, run.pid);
     }
-    end(run, new Request.Result(ending, finished.payload()), finished.worked());
+    end(run, new InvokeRequest.Result(ending, finished.payload()), finished.worked());
   }
 
   /** The function never saw the request, so trying elsewhere is not a second run. */
@@ -267,10 +270,10 @@ public final class Dispatcher {
 
   private void abandon(Run run, Ending ending, String cause) {
     byte[] error = Payloads.error("Sandbox.Failure", run.request.id(), cause);
-    end(run, new Request.Result(ending, error), profile.faultWindow());
+    end(run, new InvokeRequest.Result(ending, error), profile.faultWindow());
   }
 
-  private void end(Run run, Request.Result result, Duration worked) {
+  private void end(Run run, InvokeRequest.Result result, Duration worked) {
     runs.remove(run.id);
     run.host().running--;
     run.end(result.ending());

@@ -2,7 +2,7 @@ package dev.mayfly.platform.dispatch;
 
 import dev.mayfly.platform.admin.Ending;
 import dev.mayfly.platform.admin.InvocationView.Origin;
-import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.link.SelectorLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -17,21 +17,21 @@ final class EventQueue {
   private static final int MAX_EVENTS = 100_000;
   private static final long MAX_BYTES = 128L << 20;
 
-  private record Event(Request request, long acceptedNanos, int retries) {}
+  private record Event(InvokeRequest request, long acceptedNanos, int retries) {}
 
-  private final Loop loop;
+  private final SelectorLoop loop;
   private final Dispatcher dispatcher;
   private final Deque<Event> ready = new ArrayDeque<>();
   private int held;
   private long heldBytes;
 
-  EventQueue(Loop loop, Dispatcher dispatcher) {
+  EventQueue(SelectorLoop loop, Dispatcher dispatcher) {
     this.loop = loop;
     this.dispatcher = dispatcher;
   }
 
   /** Returns false if the queue is full. */
-  boolean offer(Request request) {
+  boolean offer(InvokeRequest request) {
     if (held >= MAX_EVENTS || heldBytes + request.payload().length > MAX_BYTES) {
       return false;
     }
@@ -60,7 +60,7 @@ final class EventQueue {
     return held;
   }
 
-  private void ended(Event event, Request.Result result) {
+  private void ended(Event event, InvokeRequest.Result result) {
     if (result.ending() == Ending.RESPONDED || result.ending() == Ending.DROPPED) {
       return;
     }
@@ -79,7 +79,7 @@ final class EventQueue {
     pump();
   }
 
-  private void hold(Request request, int change) {
+  private void hold(InvokeRequest request, int change) {
     held += change;
     heldBytes += (long) change * request.payload().length;
   }

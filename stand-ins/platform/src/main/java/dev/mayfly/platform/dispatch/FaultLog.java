@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import dev.mayfly.platform.admin.FaultReport;
 import dev.mayfly.platform.admin.FiredFault;
 import dev.mayfly.platform.link.Fault;
-import dev.mayfly.platform.profile.Json;
+import dev.mayfly.platform.profile.PlatformJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +51,7 @@ final class FaultLog {
     if (recent.size() > FAULTS_KEPT) {
       recent.removeFirst();
     }
-    ObjectNode line = Json.MAPPER.valueToTree(fired);
+    ObjectNode line = PlatformJson.MAPPER.valueToTree(fired);
     try {
       Files.writeString(file, line.put("version", FORMAT_VERSION) + "\n", CREATE, APPEND);
     } catch (IOException e) {

@@ -1,6 +1,6 @@
 package dev.mayfly.platform.dispatch;
 
-import dev.mayfly.platform.link.Link;
+import dev.mayfly.platform.link.HostLink;
 import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.link.ToPlatform;
 import java.time.Duration;
@@ -11,12 +11,12 @@ public final class Host {
   private static final int MAX_DOUBLINGS = 6;
 
   final ToPlatform.Hello hello;
-  final Link<ToPlatform, ToHost> link;
+  final HostLink<ToPlatform, ToHost> link;
   int running;
   private int benchings;
   private long benchedUntilNanos;
 
-  public Host(ToPlatform.Hello hello, Link<ToPlatform, ToHost> link) {
+  public Host(ToPlatform.Hello hello, HostLink<ToPlatform, ToHost> link) {
     this.hello = hello;
     this.link = link;
   }

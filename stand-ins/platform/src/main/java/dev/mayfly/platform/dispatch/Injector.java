@@ -3,7 +3,7 @@ package dev.mayfly.platform.dispatch;
 import dev.mayfly.platform.admin.FiredFault;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.link.Fault;
-import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.link.SelectorLoop;
 import dev.mayfly.platform.link.ToHost;
 import java.time.Duration;
 import java.util.Collection;
@@ -22,12 +22,12 @@ final class Injector {
   /** {@code answer} gets the fired fault, or an empty list after a miss. */
   private record Pending(Run run, Consumer<List<FiredFault>> answer) {}
 
-  private final Loop loop;
+  private final SelectorLoop loop;
   private final FaultDealer dealer;
   private final Collection<Run> running;
   private final Map<Long, Pending> byFault = new HashMap<>();
 
-  Injector(Loop loop, FaultDealer dealer, Collection<Run> running) {
+  Injector(SelectorLoop loop, FaultDealer dealer, Collection<Run> running) {
     this.loop = loop;
     this.dealer = dealer;
     this.running = running;

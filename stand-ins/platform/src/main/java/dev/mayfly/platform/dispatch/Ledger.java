@@ -34,7 +34,7 @@ final class Ledger {
     return Stream.concat(ended.stream(), running.stream().map(Run::view)).toList();
   }
 
-  Meter read(Collection<Run> running, Fleet fleet, int queued) {
+  Meter read(Collection<Run> running, HostPool fleet, int queued) {
     long millis = billedMillis;
     long weighted = megabyteMillis;
     for (Run run : running) {

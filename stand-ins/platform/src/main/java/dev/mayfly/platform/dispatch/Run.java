@@ -16,15 +16,15 @@ import org.jspecify.annotations.Nullable;
 /** One run of a request, from its admission to its end. It holds a slot all that time. */
 final class Run {
   final String id;
-  final Request request;
+  final InvokeRequest request;
   final Origin origin;
   final SandboxSpec spec;
-  final Consumer<Request.Result> caller;
+  final Consumer<InvokeRequest.Result> caller;
 
   /** Faults that the host has been told to time, and that have not fired. */
   final List<ToHost.Arm> armed = new ArrayList<>();
 
-  Sandbox sandbox;
+  SandboxName sandbox;
   int failedStarts;
   int attempts;
   long pid;
@@ -41,11 +41,11 @@ final class Run {
 
   Run(
       String id,
-      Request request,
+      InvokeRequest request,
       Origin origin,
-      Sandbox sandbox,
+      SandboxName sandbox,
       SandboxSpec spec,
-      Consumer<Request.Result> caller) {
+      Consumer<InvokeRequest.Result> caller) {
     this.id = id;
     this.request = request;
     this.origin = origin;

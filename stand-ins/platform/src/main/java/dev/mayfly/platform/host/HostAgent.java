@@ -1,7 +1,7 @@
 package dev.mayfly.platform.host;
 
 import dev.mayfly.platform.admin.Ending;
-import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.link.SelectorLoop;
 import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.link.ToPlatform;
 import java.io.IOException;
@@ -25,16 +25,16 @@ final class HostAgent implements Sandbox.Owner {
 
   private record Watched(Sandbox sandbox, WorkerProcess process) {}
 
-  private final Loop loop;
+  private final SelectorLoop loop;
   private final Launcher launcher;
   private final StartGate gate;
   private final WorkerLog log;
   private final Map<String, Sandbox> sandboxes = new HashMap<>();
-  private final Map<String, Invocation> invocations = new HashMap<>();
+  private final Map<String, HostedRun> invocations = new HashMap<>();
   private Consumer<ToPlatform> platform = _ -> {};
   private boolean linked;
 
-  HostAgent(Loop loop, HostSettings settings) throws IOException {
+  HostAgent(SelectorLoop loop, HostSettings settings) throws IOException {
     this.loop = loop;
     Files.createDirectories(settings.folder());
     launcher = new Launcher(settings);
@@ -46,7 +46,7 @@ final class HostAgent implements Sandbox.Owner {
   void linked(Consumer<ToPlatform> link) {
     platform = link;
     linked = true;
-    invocations.values().forEach(Invocation::introduce);
+    invocations.values().forEach(HostedRun::introduce);
   }
 
   /** The platform forgets a lost host's warm sandboxes, so nothing would ever reap them. */
@@ -60,7 +60,7 @@ final class HostAgent implements Sandbox.Owner {
     switch (order) {
       case ToHost.Welcome _ -> LOG.info("Joined the platform");
       case ToHost.Invoke invoke -> {
-        Invocation invocation = new Invocation(loop, invoke, sandboxFor(invoke), this::report);
+        HostedRun invocation = new HostedRun(loop, invoke, sandboxFor(invoke), this::report);
         invocations.put(invoke.run(), invocation);
         invocation.sandbox.run(invocation);
       }
@@ -80,15 +80,15 @@ final class HostAgent implements Sandbox.Owner {
     platform.accept(message);
   }
 
-  private void ifRunning(String id, Consumer<Invocation> action) {
-    Invocation invocation = invocations.get(id);
+  private void ifRunning(String id, Consumer<HostedRun> action) {
+    HostedRun invocation = invocations.get(id);
     if (invocation != null) {
       action.accept(invocation);
     }
   }
 
   private void strike(ToHost.Strike strike) {
-    Invocation victim = invocations.get(strike.run());
+    HostedRun victim = invocations.get(strike.run());
     if (victim != null && (victim.activity.working() || !strike.onlyMidTask())) {
       victim.strike(strike.fault());
     } else {
@@ -110,7 +110,7 @@ final class HostAgent implements Sandbox.Owner {
   }
 
   @Override
-  public void finished(Invocation invocation, Ending ending, byte[] payload) {
+  public void finished(HostedRun invocation, Ending ending, byte[] payload) {
     invocations.remove(invocation.order.run());
     invocation.finish(ending, payload);
     if (!ending.keepsSandbox()) {
@@ -121,7 +121,7 @@ final class HostAgent implements Sandbox.Owner {
   }
 
   @Override
-  public void neverTook(Invocation invocation) {
+  public void neverTook(HostedRun invocation) {
     invocation.sandbox = sandboxFor(invocation.order);
     invocation.sandbox.run(invocation);
   }

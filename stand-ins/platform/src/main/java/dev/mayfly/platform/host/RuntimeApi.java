@@ -3,12 +3,12 @@ package dev.mayfly.platform.host;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.http.Exchange;
-import dev.mayfly.http.Handler;
 import dev.mayfly.http.HttpServer;
+import dev.mayfly.http.RequestHandler;
 import dev.mayfly.http.Response;
 import dev.mayfly.platform.admin.Ending;
-import dev.mayfly.platform.link.Loop;
 import dev.mayfly.platform.link.Payloads;
+import dev.mayfly.platform.link.SelectorLoop;
 import dev.mayfly.platform.link.ToHost;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
  * Lambda's Runtime API for one sandbox, on a loopback port of its own. The port is what identifies
  * the sandbox, so no request on it can reach another's invocation.
  */
-final class RuntimeApi implements Handler {
+final class RuntimeApi implements RequestHandler {
   static final String REGION = "us-east-1";
   private static final String ROOT = "/2018-06-01/runtime/";
   private static final Pattern RESULT =
@@ -35,7 +35,7 @@ final class RuntimeApi implements Handler {
     this.sandbox = sandbox;
   }
 
-  static CompletableFuture<HttpServer> listen(Loop loop, Sandbox sandbox) {
+  static CompletableFuture<HttpServer> listen(SelectorLoop loop, Sandbox sandbox) {
     HttpServer.Options options =
         HttpServer.Options.of("the Runtime API", "127.0.0.1", 0)
             .withMaxBodyBytes(Payloads.MAX_BYTES)

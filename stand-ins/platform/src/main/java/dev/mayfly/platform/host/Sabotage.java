@@ -1,6 +1,6 @@
 package dev.mayfly.platform.host;
 
-import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.link.SelectorLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,10 +9,10 @@ import java.util.List;
 final class Sabotage {
   private static final Duration SLOW_CYCLE = Duration.ofMillis(100);
 
-  private final Loop loop;
+  private final SelectorLoop loop;
   private final List<Runnable> repairs = new ArrayList<>();
 
-  Sabotage(Loop loop) {
+  Sabotage(SelectorLoop loop) {
     this.loop = loop;
   }
 

@@ -2,8 +2,8 @@ package dev.mayfly.platform.host;
 
 import dev.mayfly.http.Exchange;
 import dev.mayfly.platform.admin.Ending;
-import dev.mayfly.platform.link.Loop;
 import dev.mayfly.platform.link.SandboxSpec;
+import dev.mayfly.platform.link.SelectorLoop;
 import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.link.ToPlatform;
 import java.io.IOException;
@@ -26,10 +26,10 @@ final class Sandbox {
 
   /** Hears when a sandbox is done with an invocation, or done altogether. */
   interface Owner {
-    void finished(Invocation invocation, Ending ending, byte[] payload);
+    void finished(HostedRun invocation, Ending ending, byte[] payload);
 
     /** A warm sandbox died before it took the invocation, which another can still run. */
-    void neverTook(Invocation invocation);
+    void neverTook(HostedRun invocation);
 
     void gone(Sandbox sandbox);
   }
@@ -39,7 +39,7 @@ final class Sandbox {
   final String id;
   final SandboxSpec spec;
   private final String folderName = UUID.randomUUID().toString();
-  private final Loop loop;
+  private final SelectorLoop loop;
   private final Launcher launcher;
   private final StartGate gate;
   private final WorkerLog log;
@@ -47,7 +47,7 @@ final class Sandbox {
   private final List<Runnable> closers = new ArrayList<>();
   private @Nullable WorkerProcess process;
   private @Nullable Relay controlRelay;
-  private @Nullable Invocation invocation;
+  private @Nullable HostedRun invocation;
 
   /** The worker's unanswered {@code invocation/next}. It is frozen for as long as this is set. */
   private @Nullable Exchange waiting;
@@ -55,7 +55,7 @@ final class Sandbox {
   /** Set when the host decides to end the process, to what its invocation's caller will be told. */
   private @Nullable Doom doom;
 
-  private Loop.Timer deadline = Loop.Timer.NONE;
+  private SelectorLoop.Timer deadline = SelectorLoop.Timer.NONE;
   private boolean used;
   private Runnable leaveGate = () -> {};
 
@@ -64,7 +64,7 @@ final class Sandbox {
 
   Sandbox(
       ToHost.Invoke first,
-      Loop loop,
+      SelectorLoop loop,
       Launcher launcher,
       StartGate gate,
       WorkerLog log,
@@ -99,7 +99,7 @@ final class Sandbox {
     return controlRelay;
   }
 
-  void run(Invocation next) {
+  void run(HostedRun next) {
     invocation = next;
     if (process == null) {
       loop.after(next.order.coldStart(), () -> gate.enter(leave -> listen(next, leave)));
@@ -109,7 +109,7 @@ final class Sandbox {
     }
   }
 
-  private void listen(Invocation first, Runnable leave) {
+  private void listen(HostedRun first, Runnable leave) {
     leaveGate = leave;
     var _ =
         RuntimeApi.listen(loop, this)
@@ -125,7 +125,7 @@ final class Sandbox {
                 loop);
   }
 
-  private void launch(Invocation first, int runtimePort) {
+  private void launch(HostedRun first, int runtimePort) {
     Map<String, String> addresses = new HashMap<>();
     addresses.put("AWS_LAMBDA_RUNTIME_API", loopback(runtimePort));
     try {
@@ -164,7 +164,7 @@ final class Sandbox {
     return "127.0.0.1:" + port;
   }
 
-  private void launched(Invocation first, WorkerProcess spawned) {
+  private void launched(HostedRun first, WorkerProcess spawned) {
     process = spawned;
     first.report(new ToPlatform.Started(spawned.pid(), true));
     // Lambda gives an initialisation that overruns a second chance, within the function's timeout.
@@ -180,11 +180,11 @@ final class Sandbox {
 
   /** Runs on the thread that reads the worker's output. */
   private void printed(String line) {
-    int mark = line.indexOf(Activity.MARK);
+    int mark = line.indexOf(WorkTracker.MARK);
     if (mark < 0) {
       lastLine = line;
     } else {
-      String[] words = line.substring(mark + Activity.MARK.length()).split(" ", 6);
+      String[] words = line.substring(mark + WorkTracker.MARK.length()).split(" ", 6);
       loop.execute(
           () -> {
             if (invocation != null) {
@@ -230,7 +230,7 @@ final class Sandbox {
   }
 
   void answered(Ending ending, byte[] payload) {
-    Invocation done = invocation;
+    HostedRun done = invocation;
     if (done != null && done.delivered && doom == null) {
       invocation = null;
       expireAfter(TIME_TO_ASK);
@@ -275,7 +275,7 @@ final class Sandbox {
     closers.forEach(Runnable::run);
     launcher.deleteFolder(folderName);
     owner.gone(this);
-    Invocation last = invocation;
+    HostedRun last = invocation;
     invocation = null;
     if (last == null) {
       return;

@@ -1,6 +1,6 @@
 package dev.mayfly.platform.host;
 
-import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.link.SelectorLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -16,7 +16,7 @@ final class StartGate {
   /** A process that hangs while it starts holds up the others for no longer than this. */
   private static final Duration LONGEST_TURN = Duration.ofSeconds(2);
 
-  private final Loop loop;
+  private final SelectorLoop loop;
   private final int width;
   private final Set<Object> turns = new HashSet<>();
 
@@ -24,7 +24,7 @@ final class StartGate {
   private final Queue<Consumer<Runnable>> waiting = new ArrayDeque<>();
 
   /** A width of zero is no limit. */
-  StartGate(Loop loop, int width) {
+  StartGate(SelectorLoop loop, int width) {
     this.loop = loop;
     this.width = width == 0 ? Integer.MAX_VALUE : width;
   }

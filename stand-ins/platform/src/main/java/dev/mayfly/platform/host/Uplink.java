@@ -1,9 +1,9 @@
 package dev.mayfly.platform.host;
 
 import dev.mayfly.platform.admin.PlatformClient;
-import dev.mayfly.platform.link.Link;
+import dev.mayfly.platform.link.HostLink;
 import dev.mayfly.platform.link.LinkTicket;
-import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.link.SelectorLoop;
 import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.link.ToPlatform;
 import dev.mayfly.storage.Tls;
@@ -31,7 +31,7 @@ public final class Uplink {
   private static final Duration FIRST_PAUSE = Duration.ofMillis(50);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
 
-  private final Loop loop = new Loop("host");
+  private final SelectorLoop loop = new SelectorLoop("host");
   private final URI platform;
   private final PlatformClient client;
   private final Tls tls;
@@ -114,13 +114,13 @@ public final class Uplink {
       closed.countDown();
       return;
     }
-    Link<ToHost, ToPlatform> link =
-        new Link<>(channel, ticket.timeout(), ToHost.class, new Orders(closed));
+    HostLink<ToHost, ToPlatform> link =
+        new HostLink<>(channel, ticket.timeout(), ToHost.class, new Orders(closed));
     link.send(hello);
     agent.linked(link::send);
   }
 
-  private final class Orders implements Link.Listener<ToHost> {
+  private final class Orders implements HostLink.Listener<ToHost> {
     private final CountDownLatch closed;
 
     Orders(CountDownLatch closed) {

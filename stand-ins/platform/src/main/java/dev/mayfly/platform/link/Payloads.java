@@ -1,6 +1,6 @@
 package dev.mayfly.platform.link;
 
-import dev.mayfly.platform.profile.Json;
+import dev.mayfly.platform.profile.PlatformJson;
 import java.util.Map;
 
 /** Lambda's payload limits, and the body with which it reports that a function failed. */
@@ -11,7 +11,8 @@ public final class Payloads {
   private Payloads() {}
 
   public static byte[] error(String type, String message) {
-    return Json.MAPPER.writeValueAsBytes(Map.of("errorType", type, "errorMessage", message));
+    return PlatformJson.MAPPER.writeValueAsBytes(
+        Map.of("errorType", type, "errorMessage", message));
   }
 
   public static byte[] error(String type, String requestId, String cause) {

@@ -45,7 +45,7 @@ public final class FaultMix {
   static FaultMix fromJson(JsonNode json) {
     return json.isObject()
         ? new FaultMix(
-            Json.MAPPER.treeToValue(json, new TypeReference<Map<FaultKind, Double>>() {}))
+            PlatformJson.MAPPER.treeToValue(json, new TypeReference<Map<FaultKind, Double>>() {}))
         : parse(json.asString());
   }
 

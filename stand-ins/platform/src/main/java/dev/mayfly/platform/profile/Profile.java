@@ -93,7 +93,7 @@ public record Profile(
 
   /** A copy with one field set as JSON would set it, such as {@code with("faults", "5%")}. */
   public Profile with(String field, Object value) {
-    return with(Json.MAPPER.<JsonNode>valueToTree(Map.of(field, value)));
+    return with(PlatformJson.MAPPER.<JsonNode>valueToTree(Map.of(field, value)));
   }
 
   /**
@@ -103,16 +103,16 @@ public record Profile(
    */
   public Profile with(JsonNode changes) {
     require(changes.isObject(), "a profile is a JSON object");
-    ObjectNode merged = Json.MAPPER.valueToTree(this);
+    ObjectNode merged = PlatformJson.MAPPER.valueToTree(this);
     for (Map.Entry<String, JsonNode> change : changes.properties()) {
       require(merged.has(change.getKey()), "a profile has no field '" + change.getKey() + "'");
       require(!change.getValue().isNull(), change.getKey() + " can't be null");
       merged.set(change.getKey(), change.getValue());
     }
     try {
-      return Objects.requireNonNull(Json.MAPPER.treeToValue(merged, Profile.class));
+      return Objects.requireNonNull(PlatformJson.MAPPER.treeToValue(merged, Profile.class));
     } catch (JacksonException e) {
-      throw new IllegalArgumentException(Json.explain(e), e);
+      throw new IllegalArgumentException(PlatformJson.explain(e), e);
     }
   }
 

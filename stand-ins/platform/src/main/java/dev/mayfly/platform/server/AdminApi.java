@@ -5,8 +5,8 @@ import dev.mayfly.http.Response;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.dispatch.Dispatcher;
 import dev.mayfly.platform.link.LinkTicket;
-import dev.mayfly.platform.link.Loop;
-import dev.mayfly.platform.profile.Json;
+import dev.mayfly.platform.link.SelectorLoop;
+import dev.mayfly.platform.profile.PlatformJson;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +19,11 @@ import tools.jackson.databind.JsonNode;
 final class AdminApi {
   private static final Logger LOG = LoggerFactory.getLogger(AdminApi.class);
 
-  private final Loop loop;
+  private final SelectorLoop loop;
   private final Dispatcher dispatcher;
   private final LinkServer links;
 
-  AdminApi(Loop loop, Dispatcher dispatcher, LinkServer links) {
+  AdminApi(SelectorLoop loop, Dispatcher dispatcher, LinkServer links) {
     this.loop = loop;
     this.dispatcher = dispatcher;
     this.links = links;
@@ -39,16 +39,16 @@ final class AdminApi {
     try {
       CompletableFuture<?> result = start(route, exchange.body());
       return result == null
-          ? Errors.of(404, "ResourceNotFoundException", "There is no route " + route)
-          : Response.json(200, Json.MAPPER.writeValueAsBytes(result.join()));
+          ? LambdaErrors.of(404, "ResourceNotFoundException", "There is no route " + route)
+          : Response.json(200, PlatformJson.MAPPER.writeValueAsBytes(result.join()));
     } catch (JacksonException e) {
-      return Errors.invalid(Json.explain(e));
+      return LambdaErrors.invalid(PlatformJson.explain(e));
     } catch (CompletionException e) {
       if (e.getCause() instanceof IllegalArgumentException invalid) {
-        return Errors.invalid(String.valueOf(invalid.getMessage()));
+        return LambdaErrors.invalid(String.valueOf(invalid.getMessage()));
       }
       LOG.error("{} failed", route, e);
-      return Errors.of(500, "ServiceException", "The platform's log has the cause");
+      return LambdaErrors.of(500, "ServiceException", "The platform's log has the cause");
     }
   }
 
@@ -60,11 +60,11 @@ final class AdminApi {
       case "GET /admin/invocations" -> loop.call(dispatcher::invocations);
       case "GET /admin/profile" -> loop.call(dispatcher::profile);
       case "PUT /admin/profile" -> {
-        JsonNode changes = Json.MAPPER.readTree(body);
+        JsonNode changes = PlatformJson.MAPPER.readTree(body);
         yield loop.call(() -> dispatcher.use(dispatcher.profile().with(changes)));
       }
       case "POST /admin/inject" -> {
-        Injection injection = Json.MAPPER.readValue(body, Injection.class);
+        Injection injection = PlatformJson.MAPPER.readValue(body, Injection.class);
         yield CompletableFuture.completedFuture(injection)
             .thenComposeAsync(dispatcher::inject, loop);
       }

@@ -3,11 +3,11 @@ package dev.mayfly.platform.server;
 import dev.mayfly.http.Exchange;
 import dev.mayfly.http.Response;
 import dev.mayfly.platform.dispatch.Dispatcher;
-import dev.mayfly.platform.dispatch.Request;
-import dev.mayfly.platform.dispatch.Throttle;
-import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.dispatch.InvokeRequest;
+import dev.mayfly.platform.dispatch.ThrottleCause;
 import dev.mayfly.platform.link.Payloads;
-import dev.mayfly.platform.profile.Json;
+import dev.mayfly.platform.link.SelectorLoop;
+import dev.mayfly.platform.profile.PlatformJson;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.UUID;
@@ -24,10 +24,10 @@ final class InvokeApi {
       Pattern.compile(
           "/2015-03-31/functions/(?:[\\w:-]*:function:)?([\\w.-]{1,170})(?::[\\w$.-]+)?/invocations");
 
-  private final Loop loop;
+  private final SelectorLoop loop;
   private final Dispatcher dispatcher;
 
-  InvokeApi(Loop loop, Dispatcher dispatcher) {
+  InvokeApi(SelectorLoop loop, Dispatcher dispatcher) {
     this.loop = loop;
     this.dispatcher = dispatcher;
   }
@@ -39,7 +39,7 @@ final class InvokeApi {
   }
 
   static Response tooLarge(int limit) {
-    return Errors.of(
+    return LambdaErrors.of(
         413, "RequestTooLargeException", "The request may hold at most " + limit + " bytes");
   }
 
@@ -47,7 +47,7 @@ final class InvokeApi {
   void invoke(Exchange exchange, String function) {
     byte[] payload =
         exchange.body().length == 0 ? "{}".getBytes(StandardCharsets.UTF_8) : exchange.body();
-    Request request = new Request(UUID.randomUUID().toString(), function, payload);
+    InvokeRequest request = new InvokeRequest(UUID.randomUUID().toString(), function, payload);
     Consumer<Response> answer =
         response -> exchange.respond(response.withHeader("x-amzn-RequestId", request.id()));
     String type =
@@ -62,7 +62,7 @@ final class InvokeApi {
       case "RequestResponse" -> loop.execute(() -> call(request, answer));
       case "Event" -> loop.execute(() -> enqueue(request, answer));
       case "DryRun" -> answer.accept(Response.empty(204));
-      default -> answer.accept(Errors.invalid("Unknown invocation type '" + type + "'"));
+      default -> answer.accept(LambdaErrors.invalid("Unknown invocation type '" + type + "'"));
     }
   }
 
@@ -71,28 +71,30 @@ final class InvokeApi {
       return tooLarge(limit);
     }
     try {
-      Json.MAPPER.readTree(payload);
+      PlatformJson.MAPPER.readTree(payload);
       return null;
     } catch (JacksonException e) {
-      return Errors.of(
-          400, "InvalidRequestContentException", "The payload is not JSON: " + Json.explain(e));
+      return LambdaErrors.of(
+          400,
+          "InvalidRequestContentException",
+          "The payload is not JSON: " + PlatformJson.explain(e));
     }
   }
 
-  private void call(Request request, Consumer<Response> answer) {
-    Throttle throttle = dispatcher.call(request, result -> answer.accept(responseTo(result)));
+  private void call(InvokeRequest request, Consumer<Response> answer) {
+    ThrottleCause throttle = dispatcher.call(request, result -> answer.accept(responseTo(result)));
     if (throttle != null) {
-      answer.accept(Errors.throttled(throttle));
+      answer.accept(LambdaErrors.throttled(throttle));
     }
   }
 
-  private void enqueue(Request request, Consumer<Response> answer) {
-    Throttle throttle = dispatcher.enqueue(request);
-    answer.accept(throttle == null ? Response.empty(202) : Errors.throttled(throttle));
+  private void enqueue(InvokeRequest request, Consumer<Response> answer) {
+    ThrottleCause throttle = dispatcher.enqueue(request);
+    answer.accept(throttle == null ? Response.empty(202) : LambdaErrors.throttled(throttle));
   }
 
   /** A function error says that the run is over. Where that is not known, the answer is a 500. */
-  private static Response responseTo(Request.Result result) {
+  private static Response responseTo(InvokeRequest.Result result) {
     Response ran =
         Response.json(200, result.payload()).withHeader("X-Amz-Executed-Version", "$LATEST");
     return switch (result.ending()) {
@@ -100,7 +102,7 @@ final class InvokeApi {
       case FUNCTION_ERROR, TIMED_OUT, OUT_OF_MEMORY, KILLED, EXITED, NOT_STARTED, HOST_LOST ->
           ran.withHeader("X-Amz-Function-Error", "Unhandled");
       case DROPPED, HOST_SILENT ->
-          Errors.of(500, "ServiceException", "The platform lost track of the invocation");
+          LambdaErrors.of(500, "ServiceException", "The platform lost track of the invocation");
     };
   }
 }

@@ -2,9 +2,9 @@ package dev.mayfly.platform.server;
 
 import dev.mayfly.platform.dispatch.Dispatcher;
 import dev.mayfly.platform.dispatch.Host;
-import dev.mayfly.platform.link.Link;
+import dev.mayfly.platform.link.HostLink;
 import dev.mayfly.platform.link.LinkTicket;
-import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.link.SelectorLoop;
 import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.link.ToPlatform;
 import dev.mayfly.storage.SigV4;
@@ -35,7 +35,7 @@ final class LinkServer {
   private static final Duration TICKET_LIFE = Duration.ofSeconds(30);
   private static final int ACCEPT_BACKLOG = 4096;
 
-  private final Loop loop;
+  private final SelectorLoop loop;
   private final Dispatcher dispatcher;
   private final Duration hostTimeout;
   private final SecureRandom random = new SecureRandom();
@@ -45,7 +45,8 @@ final class LinkServer {
 
   private final int port;
 
-  LinkServer(Loop loop, Dispatcher dispatcher, PlatformSettings settings, @Nullable SSLContext tls)
+  LinkServer(
+      SelectorLoop loop, Dispatcher dispatcher, PlatformSettings settings, @Nullable SSLContext tls)
       throws IOException {
     this.loop = loop;
     this.dispatcher = dispatcher;
@@ -100,9 +101,9 @@ final class LinkServer {
   }
 
   private final class TicketCheck extends ByteToMessageDecoder {
-    private final Loop.Timer deadline;
+    private final SelectorLoop.Timer deadline;
 
-    TicketCheck(Loop.Timer deadline) {
+    TicketCheck(SelectorLoop.Timer deadline) {
       this.deadline = deadline;
     }
 
@@ -129,12 +130,12 @@ final class LinkServer {
     }
   }
 
-  private final class Session implements Link.Listener<ToPlatform> {
-    private final Link<ToPlatform, ToHost> link;
+  private final class Session implements HostLink.Listener<ToPlatform> {
+    private final HostLink<ToPlatform, ToHost> link;
     private @Nullable Host host;
 
     Session(Channel channel) {
-      link = new Link<>(channel, hostTimeout, ToPlatform.class, this);
+      link = new HostLink<>(channel, hostTimeout, ToPlatform.class, this);
     }
 
     @Override

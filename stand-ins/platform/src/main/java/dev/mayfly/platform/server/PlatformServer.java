@@ -2,13 +2,13 @@ package dev.mayfly.platform.server;
 
 import dev.mayfly.http.BodySink;
 import dev.mayfly.http.Exchange;
-import dev.mayfly.http.Handler;
 import dev.mayfly.http.HttpServer;
+import dev.mayfly.http.RequestHandler;
 import dev.mayfly.http.SigV4Verifier;
 import dev.mayfly.platform.admin.PlatformClient;
 import dev.mayfly.platform.dispatch.Dispatcher;
-import dev.mayfly.platform.link.Loop;
 import dev.mayfly.platform.link.Payloads;
+import dev.mayfly.platform.link.SelectorLoop;
 import dev.mayfly.platform.profile.Profile;
 import java.io.IOException;
 import java.net.URI;
@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A running platform. */
 public final class PlatformServer implements AutoCloseable {
-  private final Loop loop;
+  private final SelectorLoop loop;
   private final HttpServer http;
 
-  private PlatformServer(Loop loop, HttpServer http) {
+  private PlatformServer(SelectorLoop loop, HttpServer http) {
     this.loop = loop;
     this.http = http;
   }
@@ -31,7 +31,7 @@ public final class PlatformServer implements AutoCloseable {
       throws IOException {
     Files.createDirectories(settings.folder());
     SSLContext tls = settings.tls().serverContext();
-    Loop loop = new Loop("dispatcher");
+    SelectorLoop loop = new SelectorLoop("dispatcher");
     try {
       Dispatcher dispatcher =
           loop.call(() -> new Dispatcher(loop, profile, settings.folder().resolve("faults.jsonl")))
@@ -64,7 +64,7 @@ public final class PlatformServer implements AutoCloseable {
   }
 
   private record Routes(SigV4Verifier verifier, InvokeApi invokes, AdminApi admin)
-      implements Handler {
+      implements RequestHandler {
 
     /** Refuses an oversized body before the HTTP server does, since its 413 is not Lambda's. */
     @Override
@@ -81,7 +81,8 @@ public final class PlatformServer implements AutoCloseable {
       try {
         verifier.verify(exchange);
       } catch (SigV4Verifier.Denied denied) {
-        exchange.respond(Errors.of(403, errorType(denied), String.valueOf(denied.getMessage())));
+        exchange.respond(
+            LambdaErrors.of(403, errorType(denied), String.valueOf(denied.getMessage())));
         return;
       }
       String function = InvokeApi.functionOf(exchange);

@@ -2,7 +2,7 @@ package dev.mayfly.platform.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mayfly.platform.link.Loop;
+import dev.mayfly.platform.link.SelectorLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class StartGateTest {
   @Test
   void aTurnThatEndsTwiceLetsInOneMore() throws Exception {
-    try (Loop loop = new Loop("test")) {
+    try (SelectorLoop loop = new SelectorLoop("test")) {
       StartGate gate = new StartGate(loop, 2);
       List<Runnable> started = new ArrayList<>();
       CompletableFuture<List<Integer>> counts =
@@ -32,7 +32,7 @@ class StartGateTest {
 
   @Test
   void aProcessThatHangsLosesItsTurn() {
-    try (Loop loop = new Loop("test")) {
+    try (SelectorLoop loop = new SelectorLoop("test")) {
       StartGate gate = new StartGate(loop, 1);
       CompletableFuture<Runnable> second = new CompletableFuture<>();
       loop.execute(() -> gate.enter(_ -> {}));

@@ -16,7 +16,9 @@ final class ProfileTest {
         Map.of("kill", 1.5, "duplicate", 1.5, "cut-reset", 0.75, "cut-silent", 0.75, "freeze", 0.5);
     assertThat(profile).isEqualTo(Profile.DEFAULT.with("faults", spelledOut));
     assertThat(profile.relaysControl()).isTrue();
-    assertThat(Json.MAPPER.readValue(Json.MAPPER.writeValueAsString(profile), Profile.class))
+    assertThat(
+            PlatformJson.MAPPER.readValue(
+                PlatformJson.MAPPER.writeValueAsString(profile), Profile.class))
         .isEqualTo(profile);
   }
 
@@ -36,7 +38,7 @@ final class ProfileTest {
           []                             | JSON object
           """)
   void aMistakeIsNamed(String json, String message) {
-    assertThatThrownBy(() -> Profile.DEFAULT.with(Json.MAPPER.readTree(json)))
+    assertThatThrownBy(() -> Profile.DEFAULT.with(PlatformJson.MAPPER.readTree(json)))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining(message);
   }

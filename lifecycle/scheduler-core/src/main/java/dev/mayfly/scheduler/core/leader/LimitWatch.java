@@ -2,7 +2,7 @@ package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.report.Costs;
+import dev.mayfly.scheduler.core.report.JobCosts;
 import dev.mayfly.scheduler.core.state.Job;
 import java.math.BigDecimal;
 import java.util.function.Function;
@@ -42,7 +42,7 @@ final class LimitWatch {
                     wait == null ? "" : " while it waited for " + wait));
       } else if (maxDollars > 0
           && !job.readyToSeal()
-          && Costs.of(job, context.wallMs()).dollars() >= maxDollars) {
+          && JobCosts.of(job, context.wallMs()).dollars() >= maxDollars) {
         context.failJob(
             job,
             "the job reached its cost limit of $%s; --max-cost allows more"

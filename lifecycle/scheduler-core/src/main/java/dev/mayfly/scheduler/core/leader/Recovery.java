@@ -9,7 +9,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.leader.placement.Stages;
+import dev.mayfly.scheduler.core.leader.placement.StageOpener;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import java.util.HashSet;
@@ -26,11 +26,11 @@ final class Recovery {
   private static final int KEYS_PER_RECORD = 20_000;
 
   private final LeaderContext context;
-  private final Stages stages;
+  private final StageOpener stages;
   private final Chores chores;
   private final Set<Job> auditing = new HashSet<>();
 
-  Recovery(LeaderContext context, Stages stages, Chores chores) {
+  Recovery(LeaderContext context, StageOpener stages, Chores chores) {
     this.context = context;
     this.stages = stages;
     this.chores = chores;

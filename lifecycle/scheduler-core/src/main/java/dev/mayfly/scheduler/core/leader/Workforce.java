@@ -11,7 +11,7 @@ import dev.mayfly.scheduler.core.leader.failures.Setbacks;
 import dev.mayfly.scheduler.core.leader.fleet.Fleet;
 import dev.mayfly.scheduler.core.leader.placement.Hosts;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
-import dev.mayfly.scheduler.core.leader.placement.Stages;
+import dev.mayfly.scheduler.core.leader.placement.StageOpener;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.Preemption;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
@@ -28,7 +28,7 @@ final class Workforce {
 
   final Executors executors;
   final FairQueue queue;
-  final Stages stages;
+  final StageOpener stages;
   final Hosts hosts;
   final Setbacks setbacks;
   final Budgets budgets;
@@ -49,7 +49,7 @@ final class Workforce {
     this.context = context;
     executors = new Executors(context);
     queue = new FairQueue(context);
-    stages = new Stages(queue, chores);
+    stages = new StageOpener(queue, chores);
     hosts = new Hosts(context);
 
     placement = new Placement(context, queue, stages, hosts);

@@ -40,7 +40,7 @@ public final class Reports {
         job.pruned(),
         false,
         counts(job),
-        Costs.of(job, nowMs));
+        JobCosts.of(job, nowMs));
   }
 
   private static JobLimits limits(JobSpec spec) {
@@ -64,7 +64,7 @@ public final class Reports {
         finished || stage.job().state().ended() ? stage.lastEndedAtMs() : 0,
         stage.tally(Tally.ROWS),
         stage.tally(Tally.BYTES),
-        Costs.of(stage, nowMs),
+        JobCosts.of(stage, nowMs),
         stage.plannedAtRunTime() ? "planned while the job ran" : null);
   }
 

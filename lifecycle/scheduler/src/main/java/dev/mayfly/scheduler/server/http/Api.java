@@ -2,7 +2,7 @@ package dev.mayfly.scheduler.server.http;
 
 import dev.mayfly.http.BodySink;
 import dev.mayfly.http.Exchange;
-import dev.mayfly.http.Handler;
+import dev.mayfly.http.RequestHandler;
 import dev.mayfly.http.Response;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.JobLimits;
@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * Routes and admits requests. A request shows its token and its size before a byte of its body is
  * kept, and then runs on a virtual thread.
  */
-public final class Api implements Handler, AutoCloseable {
+public final class Api implements RequestHandler, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Api.class);
   private static final int SMALL_BODY = 16 << 10;
   private static final int PLAN_BODY = 64 << 20;

@@ -129,7 +129,7 @@ final class JobRoutes {
   }
 
   JobStatus submit(Call call) {
-    JobSpec spec = Plans.encode(call.json(SubmitRequest.class), defaultLimits);
+    JobSpec spec = SubmittedPlans.encode(call.json(SubmitRequest.class), defaultLimits);
     // A repeat of a submit that was accepted gets its answer even on a full disk.
     if (log.diskShortage().isPresent() && job(call.job()).state() == JobState.RESERVED) {
       requireDiskSpace();

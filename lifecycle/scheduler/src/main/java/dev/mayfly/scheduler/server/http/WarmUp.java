@@ -32,7 +32,8 @@ final class WarmUp {
   static void run(OutputCheck outputs) {
     Json.read("{}".getBytes(UTF_8), ReserveRequest.class);
     var _ =
-        Plans.encode(Json.read(PLAN.getBytes(UTF_8), SubmitRequest.class), JobLimits.DEFAULTS)
+        SubmittedPlans.encode(
+                Json.read(PLAN.getBytes(UTF_8), SubmitRequest.class), JobLimits.DEFAULTS)
             .toByteArray();
     Json.ok(Json.read(STATUS.getBytes(UTF_8), JobStatus.class));
     try {

@@ -71,7 +71,7 @@ public final class LambdaInvoker implements AutoCloseable {
   private static final int DETAIL_CHARACTERS = 2000;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
-  private final PlatformSettings platform;
+  private final InvokerSettings platform;
   private final LongFunction<Invocation> payloads;
   private final AtomicLong turn = new AtomicLong();
 
@@ -88,7 +88,7 @@ public final class LambdaInvoker implements AutoCloseable {
    * @param payloads makes the payload for an invocation's number, just before it is sent
    */
   public LambdaInvoker(
-      PlatformSettings platform, Settings settings, LongFunction<Invocation> payloads) {
+      InvokerSettings platform, Settings settings, LongFunction<Invocation> payloads) {
     this.platform = platform;
     this.payloads = payloads;
     client = CompletableFuture.supplyAsync(() -> connect(platform, settings), callers);
@@ -108,7 +108,7 @@ public final class LambdaInvoker implements AutoCloseable {
                 });
   }
 
-  private static LambdaAsyncClient connect(PlatformSettings platform, Settings settings) {
+  private static LambdaAsyncClient connect(InvokerSettings platform, Settings settings) {
     Duration longestCall =
         platform.asEvent()
             ? settings.dialTimeout()

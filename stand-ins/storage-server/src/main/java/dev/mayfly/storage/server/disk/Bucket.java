@@ -27,7 +27,7 @@ public final class Bucket {
   private static final String SHARDS = "0123456789abcdef";
 
   private final Path objects;
-  private final Uploads uploads;
+  private final MultipartUploads uploads;
   private final NavigableMap<String, Description> index =
       new ConcurrentSkipListMap<>(Keys::compare);
   private final List<Object> keyLocks = Stream.generate(Object::new).limit(1024).toList();
@@ -41,10 +41,10 @@ public final class Bucket {
         index.put(description.key(), description);
       }
     }
-    uploads = new Uploads(Folders.create(folder.resolve("uploads")));
+    uploads = new MultipartUploads(Folders.create(folder.resolve("uploads")));
   }
 
-  public Uploads uploads() {
+  public MultipartUploads uploads() {
     return uploads;
   }
 

@@ -56,7 +56,7 @@ public final class FaultInjector {
   public void serve(Exchange exchange, Pending operation) {
     long number = requests.incrementAndGet();
     SplittableRandom random = new SplittableRandom(seed + number);
-    Fault fault = draw(random.nextDouble(), operation.isWrite());
+    RequestFault fault = draw(random.nextDouble(), operation.isWrite());
     if (fault != null) {
       fired.merge(fault.label(), 1L, Long::sum);
       LOG.info(
@@ -91,18 +91,18 @@ public final class FaultInjector {
         : Objects.requireNonNullElse(exchange.query("prefix"), "");
   }
 
-  private @Nullable Fault draw(double lot, boolean write) {
+  private @Nullable RequestFault draw(double lot, boolean write) {
     double threshold = 0;
-    for (Fault fault : Fault.values()) {
+    for (RequestFault fault : RequestFault.values()) {
       threshold += profile.rates().getOrDefault(fault, 0.0);
       if (lot < threshold) {
-        return fault == Fault.LATE_WRITE && !write ? null : fault;
+        return fault == RequestFault.LATE_WRITE && !write ? null : fault;
       }
     }
     return null;
   }
 
-  private void apply(@Nullable Fault fault, Exchange exchange, Pending operation) {
+  private void apply(@Nullable RequestFault fault, Exchange exchange, Pending operation) {
     switch (fault) {
       case null -> operation.run(exchange::respond);
       case SLOW_DOWN -> exchange.respond(operation.refuse());

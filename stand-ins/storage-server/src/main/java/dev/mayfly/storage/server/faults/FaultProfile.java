@@ -23,7 +23,7 @@ import tools.jackson.databind.json.JsonMapper;
 public record FaultProfile(
     Duration latency,
     Duration jitter,
-    Map<Fault, Double> rates,
+    Map<RequestFault, Double> rates,
     Duration stallFor,
     Duration lateBy) {
   public static final FaultProfile NONE =
@@ -55,7 +55,7 @@ public record FaultProfile(
   /** Reads a JSON object such as {@code {"latency": "5ms", "slowDown": 0.02}}. */
   public static FaultProfile parse(String json) {
     Map<String, Duration> durations = new HashMap<>();
-    Map<Fault, Double> rates = new EnumMap<>(Fault.class);
+    Map<RequestFault, Double> rates = new EnumMap<>(RequestFault.class);
     try {
       JsonNode root = JsonMapper.shared().readTree(json);
       if (!root.isObject()) {
@@ -65,7 +65,7 @@ public record FaultProfile(
         if (DURATIONS.contains(field.getKey())) {
           durations.put(field.getKey(), Durations.parse(field.getValue().asString()));
         } else {
-          rates.put(Fault.named(field.getKey()), field.getValue().doubleValue());
+          rates.put(RequestFault.named(field.getKey()), field.getValue().doubleValue());
         }
       }
     } catch (JacksonException e) {

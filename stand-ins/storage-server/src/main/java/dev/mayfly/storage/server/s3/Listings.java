@@ -4,7 +4,7 @@ import dev.mayfly.http.Response;
 import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.UrlText;
 import dev.mayfly.storage.server.disk.Description;
-import dev.mayfly.storage.server.disk.Uploads.Upload;
+import dev.mayfly.storage.server.disk.MultipartUploads.Upload;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -27,7 +27,7 @@ final class Listings {
     return new XmlReply("ListAllMyBucketsResult").add(buckets).ok();
   }
 
-  static Response objects(Call call) throws S3Error {
+  static Response objects(BucketCall call) throws S3Error {
     String prefix = call.parameter("prefix");
     String delimiter = call.parameter("delimiter");
     int pageSize = call.pageSize("max-keys");
@@ -58,7 +58,7 @@ final class Listings {
     return reply.add("KeyCount", count).add("MaxKeys", pageSize).add("IsTruncated", truncated).ok();
   }
 
-  static Response uploads(Call call) throws S3Error {
+  static Response uploads(BucketCall call) throws S3Error {
     String keyMarker = call.parameter("key-marker");
     String idMarker = call.parameter("upload-id-marker");
     int pageSize = call.pageSize("max-uploads");
@@ -88,7 +88,7 @@ final class Listings {
     return order > 0 || (order == 0 && !idMarker.isEmpty() && upload.id().compareTo(idMarker) > 0);
   }
 
-  private static String resumeAfter(Call call) throws S3Error {
+  private static String resumeAfter(BucketCall call) throws S3Error {
     try {
       return call.has("continuation-token")
           ? UrlText.decode(call.parameter("continuation-token"))
@@ -111,7 +111,7 @@ final class Listings {
     return at < 0 ? -1 : at + delimiter.length();
   }
 
-  private static XmlReply contents(Call call, Description object) {
+  private static XmlReply contents(BucketCall call, Description object) {
     return new XmlReply("Contents")
         .add("Key", call.listed(object.key()))
         .add("LastModified", time(object))

@@ -3,8 +3,8 @@ package dev.mayfly.storage.server.s3;
 import dev.mayfly.http.Response;
 import dev.mayfly.storage.SigV4;
 import dev.mayfly.storage.server.disk.Description;
+import dev.mayfly.storage.server.disk.MultipartUploads.Upload;
 import dev.mayfly.storage.server.disk.StagedFile;
-import dev.mayfly.storage.server.disk.Uploads.Upload;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.time.Instant;
@@ -21,12 +21,12 @@ final class MultipartOperations {
 
   private MultipartOperations() {}
 
-  static Response create(Call call) throws IOException {
+  static Response create(BucketCall call) throws IOException {
     Upload upload = call.bucket().uploads().start(call.key(), call.metadata());
     return about(call, "InitiateMultipartUploadResult").add("UploadId", upload.id()).ok();
   }
 
-  static Operation putPart(Call call) throws S3Error {
+  static Operation putPart(BucketCall call) throws S3Error {
     int number = partNumber(call.parameter("partNumber"));
     Upload upload = find(call);
     StagedFile staged = upload.stagePart(number);
@@ -44,7 +44,7 @@ final class MultipartOperations {
         });
   }
 
-  static Response complete(Call call, Payload body) throws IOException {
+  static Response complete(BucketCall call, Payload body) throws IOException {
     List<XmlRequest> listed = XmlRequest.parse(body.bytes()).all("Part", MAX_PARTS);
     Upload upload = find(call);
     String etag = upload.unlessEnded(() -> join(call, upload, checkedParts(upload, listed)));
@@ -54,7 +54,7 @@ final class MultipartOperations {
     return about(call, "CompleteMultipartUploadResult").add("ETag", etag).ok();
   }
 
-  static Response abort(Call call) throws IOException {
+  static Response abort(BucketCall call) throws IOException {
     find(call).end();
     return Response.empty(204);
   }
@@ -68,7 +68,8 @@ final class MultipartOperations {
         throw new S3Error(400, "InvalidPartOrder", "Parts must be listed in ascending order.");
       }
       Description part = upload.part(number);
-      if (part == null || !Call.unquoted(part.etag()).equals(Call.unquoted(entry.text("ETag")))) {
+      if (part == null
+          || !BucketCall.unquoted(part.etag()).equals(BucketCall.unquoted(entry.text("ETag")))) {
         throw new S3Error(
             400, "InvalidPart", "Part " + number + " is missing or has another ETag.");
       }
@@ -81,13 +82,13 @@ final class MultipartOperations {
     return parts;
   }
 
-  private static String join(Call call, Upload upload, Map<Integer, Description> parts)
+  private static String join(BucketCall call, Upload upload, Map<Integer, Description> parts)
       throws IOException {
     MessageDigest ofEtags = SigV4.digest("MD5");
     try (StagedFile staged = call.bucket().stage(call.key())) {
       for (Map.Entry<Integer, Description> part : parts.entrySet()) {
         upload.copyPart(part.getKey(), staged);
-        ofEtags.update(HexFormat.of().parseHex(Call.unquoted(part.getValue().etag()), 0, 32));
+        ofEtags.update(HexFormat.of().parseHex(BucketCall.unquoted(part.getValue().etag()), 0, 32));
       }
       String etag = '"' + HexFormat.of().formatHex(ofEtags.digest()) + "-" + parts.size() + '"';
       ObjectOperations.store(call, staged, etag, upload.description().headers());
@@ -96,7 +97,7 @@ final class MultipartOperations {
     }
   }
 
-  private static Upload find(Call call) throws S3Error {
+  private static Upload find(BucketCall call) throws S3Error {
     Upload upload = call.bucket().uploads().find(call.parameter("uploadId"));
     if (upload == null || !upload.description().key().equals(call.key())) {
       throw S3Error.noSuchUpload();
@@ -105,10 +106,10 @@ final class MultipartOperations {
   }
 
   private static int partNumber(String text) throws S3Error {
-    return (int) Call.number("The part number", text, 1, MAX_PARTS);
+    return (int) BucketCall.number("The part number", text, 1, MAX_PARTS);
   }
 
-  private static XmlReply about(Call call, String root) {
+  private static XmlReply about(BucketCall call, String root) {
     return new XmlReply(root).add("Bucket", call.bucketName()).add("Key", call.key());
   }
 }

@@ -26,7 +26,7 @@ final class ObjectOperations {
 
   private ObjectOperations() {}
 
-  static Operation put(Call call) throws S3Error {
+  static Operation put(BucketCall call) throws S3Error {
     Map<String, String> metadata = call.metadata();
     StagedFile staged = call.bucket().stage(call.key());
     return new Operation(
@@ -39,7 +39,7 @@ final class ObjectOperations {
         });
   }
 
-  static void store(Call call, StagedFile staged, String etag, Map<String, String> metadata)
+  static void store(BucketCall call, StagedFile staged, String etag, Map<String, String> metadata)
       throws IOException {
     var description = new Description(call.key(), staged.size(), etag, Instant.now(), metadata);
     if (!call.bucket().store(staged, description, call::mayReplace)) {
@@ -49,7 +49,7 @@ final class ObjectOperations {
     }
   }
 
-  static Response get(Call call) throws IOException {
+  static Response get(BucketCall call) throws IOException {
     OpenObject object = call.bucket().open(call.key());
     if (object == null) {
       throw S3Error.noSuchKey();
@@ -65,12 +65,12 @@ final class ObjectOperations {
     }
   }
 
-  static Response delete(Call call) throws IOException {
+  static Response delete(BucketCall call) throws IOException {
     call.bucket().delete(List.of(call.key()));
     return Response.empty(204);
   }
 
-  static Response deleteBatch(Call call, Payload body) throws IOException {
+  static Response deleteBatch(BucketCall call, Payload body) throws IOException {
     XmlRequest request = XmlRequest.parse(body.bytes());
     List<String> keys =
         request.all("Object", MAX_DELETE_BATCH).stream().map(object -> object.text("Key")).toList();
@@ -82,7 +82,7 @@ final class ObjectOperations {
     return reply.ok();
   }
 
-  private static Response answer(Call call, OpenObject object) throws S3Error {
+  private static Response answer(BucketCall call, OpenObject object) throws S3Error {
     Description description = object.description();
     if (!call.passesIfMatch(description.etag())) {
       throw S3Error.preconditionFailed();

@@ -148,7 +148,7 @@ final class Payload {
   private long declaredSize() throws S3Error {
     String text =
         exchange.header(chunks == null ? "content-length" : "x-amz-decoded-content-length");
-    return text == null ? -1 : Call.number("The length", text, 0, Long.MAX_VALUE);
+    return text == null ? -1 : BucketCall.number("The length", text, 0, Long.MAX_VALUE);
   }
 
   private void checkSize(long bytes) throws S3Error {

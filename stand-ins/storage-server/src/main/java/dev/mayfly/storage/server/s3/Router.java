@@ -52,7 +52,7 @@ record Router(DataFolder data) {
     if (bucket == null) {
       throw new S3Error(404, "NoSuchBucket", "The bucket does not exist.");
     }
-    Call call = new Call(exchange, name, bucket, key);
+    BucketCall call = new BucketCall(exchange, name, bucket, key);
     return key.isEmpty() ? onBucket(action, call) : onObject(action, call);
   }
 
@@ -70,7 +70,7 @@ record Router(DataFolder data) {
         });
   }
 
-  private static Operation onBucket(String action, Call call) throws S3Error {
+  private static Operation onBucket(String action, BucketCall call) throws S3Error {
     return switch (action) {
       case "HEAD" -> new Operation("headBucket", READ, _ -> Response.empty(200));
       case "GET list-type" -> new Operation("list", OTHER, _ -> Listings.objects(call));
@@ -81,7 +81,7 @@ record Router(DataFolder data) {
     };
   }
 
-  private static Operation onObject(String action, Call call) throws S3Error {
+  private static Operation onObject(String action, BucketCall call) throws S3Error {
     if (call.key().getBytes(UTF_8).length > Keys.MAX_BYTES) {
       throw new S3Error(400, "KeyTooLongError", "A key may have " + Keys.MAX_BYTES + " bytes.");
     }

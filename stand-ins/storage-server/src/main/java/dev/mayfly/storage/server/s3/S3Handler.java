@@ -2,7 +2,7 @@ package dev.mayfly.storage.server.s3;
 
 import dev.mayfly.http.BodySink;
 import dev.mayfly.http.Exchange;
-import dev.mayfly.http.Handler;
+import dev.mayfly.http.RequestHandler;
 import dev.mayfly.http.Response;
 import dev.mayfly.http.SigV4Verifier;
 import dev.mayfly.storage.Credentials;
@@ -29,7 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Takes a request through authentication, its body, the fault injector and its operation. Network
  * threads do only what the page cache can answer; whatever syncs goes to the disk threads.
  */
-public final class S3Handler implements Handler {
+public final class S3Handler implements RequestHandler {
   private static final Logger LOG = LoggerFactory.getLogger(S3Handler.class);
 
   /** No bucket can have this name. */

@@ -25,7 +25,7 @@ public final class Placement {
 
   private final LeaderContext context;
   private final FairQueue queue;
-  private final Stages stages;
+  private final StageOpener stages;
   private final Hosts hosts;
 
   /** The newest is used first, so that a surplus grows old and is let go. */
@@ -42,7 +42,7 @@ public final class Placement {
   /** The leases for which a backup waits in the queue. */
   private final Set<Lease> toBackUp = new HashSet<>();
 
-  public Placement(LeaderContext context, FairQueue queue, Stages stages, Hosts hosts) {
+  public Placement(LeaderContext context, FairQueue queue, StageOpener stages, Hosts hosts) {
     this.context = context;
     this.queue = queue;
     this.stages = stages;

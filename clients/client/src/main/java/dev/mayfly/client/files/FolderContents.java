@@ -1,0 +1,102 @@
+package dev.mayfly.client.files;
+
+import dev.mayfly.client.Parallel;
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.manifest.Manifests;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.api.OutputPaths;
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * What a folder of the bucket holds, as people think of it.
+ *
+ * @param inputs the files directly in it, and its subfolders that hold files, in key order
+ * @param outputs every output path at or under it, in key order
+ */
+public record FolderContents(List<Input> inputs, List<Output> outputs) {
+  /** A file, or all the files in a folder, whose path then ends in a slash. */
+  public record Input(String path, long files, long bytes) {}
+
+  /** An output path, as its newest version describes it. */
+  public record Output(
+      String path,
+      long version,
+      int versions,
+      String owner,
+      long publishedAt,
+      String format,
+      long rows,
+      long bytes) {}
+
+  /** Lists a file, a folder, or with an empty location the whole bucket. */
+  public static FolderContents of(ObjectStore store, String location) throws IOException {
+    String name = location.replaceAll("^/+|/+$", "");
+    String folder = name.isEmpty() ? "" : name + "/";
+    List<ObjectInfo> objects = new ArrayList<>(store.list(folder));
+    if (!name.isEmpty()) {
+      store.head(name).ifPresent(objects::addFirst);
+    }
+    objects.removeIf(object -> object.key().startsWith(Layout.ROOT) || object.key().endsWith("/"));
+    Map<String, Input> inputs = new TreeMap<>();
+    Map<String, Integer> versions = new TreeMap<>();
+    for (ObjectInfo object : objects) {
+      Optional<ManifestKey> manifest = ManifestKey.parse(object.key());
+      if (manifest.isPresent()) {
+        versions.merge(manifest.get().path(), 1, Integer::sum);
+      } else {
+        int slash = object.key().indexOf('/', folder.length());
+        String path = slash < 0 ? object.key() : object.key().substring(0, slash + 1);
+        inputs.merge(
+            path,
+            new Input(path, 1, object.size()),
+            (a, b) -> new Input(path, a.files + b.files, a.bytes + b.bytes));
+      }
+    }
+    return new FolderContents(
+        List.copyOf(inputs.values()),
+        Parallel.map(
+            List.copyOf(versions.entrySet()),
+            Parallel.TRANSFERS,
+            path -> describe(Downloads.newest(store, path.getKey()), path.getValue())));
+  }
+
+  /** The output at a path, or else every output under it. There must be one. */
+  public static List<String> outputsAt(ObjectStore store, String location) throws IOException {
+    String path = OutputPaths.normalise(location);
+    if (!new Manifests(store).versions(path).isEmpty()) {
+      return List.of(path);
+    }
+    List<String> inside =
+        store.list(path + "/").stream()
+            .flatMap(object -> ManifestKey.parse(object.key()).stream())
+            .map(ManifestKey::path)
+            .distinct()
+            .sorted()
+            .toList();
+    if (inside.isEmpty()) {
+      throw new IOException(
+          "nothing is published at '" + path + "': no manifest is in it or under it");
+    }
+    return inside;
+  }
+
+  private static Output describe(Manifest newest, int versions) {
+    return new Output(
+        newest.path(),
+        newest.version(),
+        versions,
+        newest.owner(),
+        newest.sealedAt(),
+        newest.format(),
+        newest.rows(),
+        newest.bytes());
+  }
+}

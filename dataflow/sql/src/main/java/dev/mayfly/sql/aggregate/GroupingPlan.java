@@ -1,0 +1,92 @@
+package dev.mayfly.sql.aggregate;
+
+import static dev.mayfly.api.plan.Aggregation.Function.COUNT;
+import static dev.mayfly.api.plan.Aggregation.Function.MAX;
+
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.scalar.Coercion;
+import dev.mayfly.operators.scalar.Scalars;
+import dev.mayfly.sql.subquery.Relations;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * Groups an input in one scan. Distinct measures and percentiles need each value once, so their
+ * values are first grouped as further keys. Where several measures cannot share that grouping, each
+ * gets its own copy of the rows.
+ */
+public final class GroupingPlan {
+  private GroupingPlan() {}
+
+  /** Yields the keys, and then a column for each measure. */
+  public static Plan of(Plan input, List<Expr> keys, List<SqlAggregate> measures) {
+    if (measures.stream().anyMatch(GroupingPlan::isByValue)) {
+      return byValue(input, keys, measures);
+    }
+    Pass pass = new Pass(input, keys);
+    return pass.yielding(measures.stream().map(pass::add).toList());
+  }
+
+  private static boolean isByValue(SqlAggregate measure) {
+    return measure instanceof SqlAggregate.Distinct || measure instanceof SqlAggregate.Percentile;
+  }
+
+  private static Plan byValue(Plan input, List<Expr> keys, List<SqlAggregate> measures) {
+    List<Expr> values =
+        measures.stream()
+            .filter(GroupingPlan::isByValue)
+            .map(SqlAggregate::value)
+            .distinct()
+            .toList();
+    boolean halved = Halves.existFor(measures.stream().filter(each -> !isByValue(each)).toList());
+    // Other measures ride on the last copy. If that has no value of its own, each key is one group.
+    Copies copies = Copies.of(input, values.size() + (halved ? 0 : 1));
+    UnaryOperator<Expr> inOwnCopy =
+        value -> copies.onlyIn(copy -> copy == values.indexOf(value), value);
+    Pass first =
+        new Pass(copies.plan(), Relations.concat(keys, values.stream().map(inOwnCopy).toList()));
+    List<Expr> partials = new ArrayList<>();
+    for (SqlAggregate measure : measures) {
+      Expr value = copies.onlyIn(copy -> copy == copies.count() - 1, measure.value());
+      partials.add(
+          switch (measure) {
+            case SqlAggregate.Distinct _ -> Coercion.NULL;
+            case SqlAggregate.Percentile _ ->
+                first.add(Aggregation.of(COUNT, inOwnCopy.apply(measure.value())));
+            default ->
+                halved
+                    ? first.add(Halves.of(measure).orElseThrow().first().withArgument(value))
+                    : first.add(measure.of(value));
+          });
+    }
+    Plan grouped = first.yielding(partials);
+    List<Expr> columns = Relations.columns(grouped);
+    Pass second = new Pass(grouped, columns.subList(0, keys.size()));
+    List<Expr> results = new ArrayList<>();
+    for (SqlAggregate measure : measures) {
+      Expr partial = columns.get(keys.size() + values.size() + results.size());
+      results.add(
+          switch (isByValue(measure)
+              ? measure.of(columns.get(keys.size() + values.indexOf(measure.value())))
+              : measure) {
+            case SqlAggregate.Distinct(SqlAggregate inner) -> second.add(inner);
+            case SqlAggregate.Percentile percentile -> second.add(percentile, partial);
+            default -> {
+              Expr result =
+                  second.add(
+                      halved
+                          ? Halves.of(measure).orElseThrow().second(partial)
+                          : Aggregation.of(MAX, partial));
+              yield measure.counts()
+                  ? Scalars.apply("coalesce", result, Exprs.literal(0L))
+                  : result;
+            }
+          });
+    }
+    return second.yielding(results);
+  }
+}

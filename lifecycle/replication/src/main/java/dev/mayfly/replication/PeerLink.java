@@ -1,0 +1,74 @@
+package dev.mayfly.replication;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Calls one other member, dialling as needed. One thread calls; any thread may close it. */
+final class PeerLink implements AutoCloseable {
+  /** The limit for calls that touch no disk. */
+  static final Duration QUICK = Duration.ofSeconds(2);
+
+  /** The limit for calls that carry bulk bytes or wait for a disk. */
+  static final Duration SLOW = Duration.ofSeconds(30);
+
+  private final String name;
+  private final AddressBook addresses;
+  private final Handshake handshake;
+  private volatile Socket socket = new Socket();
+  private volatile boolean closed;
+  private @Nullable Wire wire;
+  private @Nullable Member dialled;
+
+  PeerLink(String name, AddressBook addresses, Handshake handshake) {
+    this.name = name;
+    this.addresses = addresses;
+    this.handshake = handshake;
+  }
+
+  byte[] call(PeerCall call, byte[] request, Duration limit) throws IOException {
+    try {
+      Wire open = connect();
+      return Wire.within(
+          limit,
+          socket,
+          () -> {
+            open.send(call.ordinal(), request);
+            return open.receive(Wire.MAX_FRAME_BYTES).body();
+          });
+    } catch (IOException e) {
+      hangUp();
+      throw e;
+    }
+  }
+
+  boolean isConnected() {
+    return !socket.isClosed() && socket.isConnected();
+  }
+
+  private Wire connect() throws IOException {
+    Member target = addresses.other(name);
+    if (wire == null || !isConnected() || !target.equals(dialled)) {
+      hangUp();
+      socket = new Socket();
+      if (closed) {
+        throw new IOException("the link to " + name + " is closed");
+      }
+      wire = Wire.within(QUICK, socket, () -> handshake.dial(socket, target));
+      dialled = target;
+    }
+    return wire;
+  }
+
+  /** Fails the call in progress, if any. The next one dials again. */
+  void hangUp() {
+    Wire.close(socket);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    hangUp();
+  }
+}

@@ -1,0 +1,161 @@
+package dev.mayfly.scheduler.core.leader.placement;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.SegmentList;
+import dev.mayfly.proto.Slice;
+import dev.mayfly.protocol.Hashes;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.Limits;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.Task;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens each stage once its inputs have finished and their segment lists can be read. A long list
+ * goes to storage under its hash, so every leader writes the same object.
+ */
+public final class StageOpener {
+  private static final int LIST_FORMAT = 1;
+
+  private static final class Listing {
+    final Blob blob;
+
+    /** Until the list is known to be in storage. */
+    @Nullable ByteString unstored;
+
+    boolean storing;
+
+    Listing(Blob blob, @Nullable ByteString unstored) {
+      this.blob = blob;
+      this.unstored = unstored;
+    }
+  }
+
+  private final FairQueue queue;
+  private final Chores chores;
+  private final Map<Stage, Listing> listings = new HashMap<>();
+  private final Set<Stage> open = new HashSet<>();
+
+  public StageOpener(FairQueue queue, Chores chores) {
+    this.queue = queue;
+    this.chores = chores;
+  }
+
+  /** Whether the task may be granted now. */
+  boolean placeable(Task task) {
+    return open.contains(task.stage()) && task.runnable();
+  }
+
+  /** Queues the tasks of every stage that can now start. */
+  public void advance(Job job) {
+    if (job.state() != JobState.RUNNING) {
+      return;
+    }
+    for (Stage stage : job.stages()) {
+      if (open.contains(stage) || !stage.ready() || stage.finished()) {
+        continue;
+      }
+      if (stage.inputs().stream().filter(input -> !store(input)).toList().isEmpty()) {
+        open.add(stage);
+        stage.tasks().stream()
+            .filter(Task::runnable)
+            .forEach(task -> queue.add(task, task.head() != null));
+      }
+    }
+  }
+
+  /** Forgets the lists of these stages, and queues the job's tasks anew. */
+  public void reopen(Job job, List<Stage> changed) {
+    changed.forEach(listings::remove);
+    changed.forEach(open::remove);
+    job.stages().forEach(open::remove);
+    queue.clear(job);
+    advance(job);
+  }
+
+  /** Writes a segment list again if it is the object that was lost. */
+  public boolean rewriteIfList(Job job, String lostKey) {
+    for (Stage stage : job.stages()) {
+      Listing listing = listings.get(stage);
+      if (listing != null && listing.blob.hasStored() && keyOf(stage, listing).equals(lostKey)) {
+        if (!listing.storing) {
+          reopen(job, List.of(stage));
+        }
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The lists that a grant for this stage carries. Its inputs have finished. */
+  public List<Blob> inputsOf(Stage stage) {
+    return stage.inputs().stream().map(input -> listing(input).blob).toList();
+  }
+
+  private Listing listing(Stage stage) {
+    return listings.computeIfAbsent(stage, StageOpener::list);
+  }
+
+  private static Listing list(Stage stage) {
+    ByteString bytes =
+        SegmentList.newBuilder()
+            .setFormatVersion(LIST_FORMAT)
+            .addAllSegments(stage.segments())
+            .build()
+            .toByteString();
+    if (bytes.size() <= mostInline(stage.job())) {
+      return new Listing(Blob.newBuilder().setInline(bytes).build(), null);
+    }
+    byte[] hash = Hashes.sha256().digest(bytes.toByteArray());
+    Slice.Builder slice =
+        Slice.newBuilder()
+            .setName(Layout.listName(stage.index(), HexFormat.of().formatHex(hash)))
+            .setLength(bytes.size())
+            .setSha256(ByteString.copyFrom(hash));
+    return new Listing(Blob.newBuilder().setStored(slice).build(), bytes);
+  }
+
+  /** Keeps the grants of the stage with the most inputs within a frame. */
+  private static int mostInline(Job job) {
+    int inputs =
+        job.stages().stream().mapToInt(each -> each.spec().getInputsCount()).reduce(1, Math::max);
+    return Math.min(Limits.INLINE_BLOB, Limits.INLINE_LISTS / inputs);
+  }
+
+  /** Returns whether workers can read the stage's list, and starts to store it if not. */
+  private boolean store(Stage stage) {
+    Listing listing = listing(stage);
+    if (listing.unstored == null) {
+      return true;
+    }
+    if (!listing.storing) {
+      listing.storing = true;
+      chores.run(
+          stage.job(),
+          new Effect.Put(keyOf(stage, listing), listing.unstored),
+          () -> listing.equals(listings.get(stage)),
+          _ -> {
+            listing.unstored = null;
+            listing.storing = false;
+            advance(stage.job());
+          });
+    }
+    return false;
+  }
+
+  private static String keyOf(Stage stage, Listing listing) {
+    return Layout.jobFolder(stage.job().id()) + listing.blob.getStored().getName();
+  }
+}

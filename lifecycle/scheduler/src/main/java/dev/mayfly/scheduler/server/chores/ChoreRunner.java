@@ -1,0 +1,164 @@
+package dev.mayfly.scheduler.server.chores;
+
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.manifest.Manifests;
+import dev.mayfly.proto.BadFile;
+import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.S3Store;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Does the core's work in storage. Clean-up has threads of its own, so that a large sweep never
+ * stands between a job and its manifest.
+ */
+public final class ChoreRunner implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ChoreRunner.class);
+  private static final int QUEUE = 8192;
+
+  private final ObjectStore store;
+  private final OutputCheck outputCheck;
+  private final ExecutorService awaited = pool("chore-", 32);
+  private final ExecutorService cleanUp = pool("clean-up-", 4);
+
+  public ChoreRunner(ObjectStore store) {
+    this.store = store;
+    outputCheck = new OutputCheck(store);
+  }
+
+  private static ExecutorService pool(String name, int threads) {
+    return new ThreadPoolExecutor(
+        threads,
+        threads,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(QUEUE),
+        Thread.ofPlatform().name(name, 1).daemon().factory());
+  }
+
+  /** Starts a chore, and reports its end exactly once. */
+  public void start(Effect.Chore chore, Consumer<Event> report) {
+    ExecutorService pool =
+        switch (chore.work()) {
+          case Effect.Put _,
+              Effect.CheckOutput _,
+              Effect.WriteManifest _,
+              Effect.FindManifest _,
+              Effect.ListMarkers _ ->
+              awaited;
+          case Effect.ListKeys _, Effect.Delete _, Effect.AbortUploads _ -> cleanUp;
+        };
+    Consumer<Event.ChoreResult> end =
+        result -> report.accept(new Event.ChoreEnded(chore.chore(), result));
+    try {
+      pool.execute(() -> end.accept(attempt(chore.work())));
+    } catch (RejectedExecutionException e) {
+      end.accept(new Event.Failed("too much work is waiting for storage"));
+    }
+  }
+
+  private Event.ChoreResult attempt(Effect.StorageWork work) {
+    try {
+      return run(work);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("{} failed: {}", work.getClass().getSimpleName(), e.toString());
+      return new Event.Failed(Objects.requireNonNullElse(e.getMessage(), e.toString()));
+    }
+  }
+
+  private Event.ChoreResult run(Effect.StorageWork work) throws IOException {
+    switch (work) {
+      case Effect.CheckOutput(var path, var files) -> {
+        return new Event.Checked(outputCheck.lost(files), outputCheck.published(path));
+      }
+      case Effect.FindManifest(var path, var job) -> {
+        return outputCheck.publishedBy(job, path);
+      }
+      case Effect.ListMarkers(var expected) -> {
+        return new Event.Listed(markers(expected));
+      }
+      case Effect.ListKeys(var prefix) -> {
+        return new Event.Listed(store.list(prefix).stream().map(ObjectInfo::key).toList());
+      }
+      case Effect.Put(var key, var bytes) -> store.put(key, bytes.toByteArray());
+      case Effect.WriteManifest sealed -> new Manifests(store).write(manifestOf(sealed));
+      case Effect.Delete(var keys) -> store.delete(keys);
+      case Effect.AbortUploads(var prefix) -> store.abortUploads(prefix);
+    }
+    return new Event.Done();
+  }
+
+  /** A store that is healing can leave an object out of a listing, so a miss is asked by name. */
+  private List<String> markers(@Nullable MarkerKey expected) throws IOException {
+    SortedSet<String> keys = new TreeSet<>();
+    try {
+      store.list(MarkerKey.PREFIX).forEach(marker -> keys.add(marker.key()));
+    } catch (IOException e) {
+      // A store that comes back with an empty disk has no bucket at all.
+      if (expected != null && S3Store.lacksBucket(e)) {
+        return List.of();
+      }
+      throw e;
+    }
+    if (expected != null && !keys.contains(expected.toString())) {
+      store.head(expected.toString()).ifPresent(marker -> keys.add(marker.key()));
+    }
+    return List.copyOf(keys);
+  }
+
+  private static Manifest manifestOf(Effect.WriteManifest sealed) {
+    return new Manifest(
+        sealed.format(),
+        sealed.path(),
+        sealed.version(),
+        sealed.job(),
+        sealed.owner(),
+        sealed.sealedAtMs(),
+        sealed.output().getFormat(),
+        sealed.output().getColumnsList().stream()
+            .map(column -> new Manifest.Column(column.getName(), column.getType()))
+            .toList(),
+        sealed.files().stream()
+            .map(
+                file ->
+                    new Manifest.DataFile(
+                        file.getKey(),
+                        file.getSize(),
+                        file.getRows(),
+                        Integer.toUnsignedLong(file.getCrc32C()),
+                        file.getBlockCrc32CList().stream().map(Integer::toUnsignedLong).toList()))
+            .toList(),
+        sealed.badFiles().stream().flatMap(ChoreRunner::badRecords).toList());
+  }
+
+  private static Stream<Manifest.BadRecord> badRecords(BadFile file) {
+    return file.getRecordsList().stream()
+        .map(
+            record ->
+                new Manifest.BadRecord(
+                    file.getFile(), record.getLine(), record.getOffset(), record.getProblem()));
+  }
+
+  @Override
+  public void close() {
+    awaited.shutdownNow();
+    cleanUp.shutdownNow();
+  }
+}

@@ -1,0 +1,176 @@
+package dev.mayfly.scheduler.server.http;
+
+import static dev.mayfly.scheduler.server.http.Json.check;
+import static dev.mayfly.scheduler.server.http.Json.required;
+import static dev.mayfly.scheduler.server.http.Json.text;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.ColumnSpec;
+import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.OutputSpec;
+import dev.mayfly.proto.Slice;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.TaskSpec;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.Limits;
+import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.server.loop.RefusedException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a submitted plan and encodes it for the log. Every member must be able to apply what
+ * passes, and every grant made from it must fit a frame. Code and payloads stay opaque bytes.
+ */
+final class SubmittedPlans {
+  private static final int NAME_CHARACTERS = 1000;
+  private static final int MAX_COLUMNS = 10_000;
+
+  private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
+  private static final Pattern UPLOAD = Pattern.compile(Layout.uploadName(SHA256.pattern()));
+
+  private SubmittedPlans() {}
+
+  static JobSpec encode(SubmitRequest plan, JobLimits defaults) {
+    List<SubmitRequest.Stage> stages = required(plan.stages(), "stages");
+    check(!stages.isEmpty(), "a job needs at least one stage");
+    limit(stages.size(), Limits.JOB_STAGES, "a job", "stages");
+    JobSpec.Builder spec =
+        JobSpec.newBuilder()
+            .setName(text(plan.name(), "name", NAME_CHARACTERS))
+            .setSource(
+                text(Objects.requireNonNullElse(plan.source(), ""), "source", Limits.JOB_SOURCE))
+            .setOutput(output(plan));
+    JobLimits limits = Objects.requireNonNullElse(plan.limits(), JobLimits.DEFAULTS);
+    limits.problem().ifPresent(problem -> check(false, problem));
+    for (JobLimits each : List.of(defaults, limits)) {
+      Optional.ofNullable(each.deadlineMs()).ifPresent(spec::setDeadlineMs);
+      Optional.ofNullable(each.maxDollars()).ifPresent(spec::setMaxDollars);
+      Optional.ofNullable(each.priority()).ifPresent(spec::setPriority);
+    }
+    if (plan.jar() != null) {
+      spec.setJar(blob(plan.jar(), "jar"));
+    }
+    long tasks = 0;
+    for (int index = 0; index < stages.size(); index++) {
+      String field = "stages[" + index + "]";
+      SubmitRequest.Stage stage = required(stages.get(index), field);
+      tasks += required(stage.tasks(), field + ".tasks").size();
+      limit(tasks, Limits.JOB_TASKS, "a job", "tasks");
+      spec.addStages(stage(stage, index, field));
+    }
+    JobSpec encoded = spec.build();
+    limit(encoded.getSerializedSize(), Limits.JOB_SPEC_BYTES, "an encoded plan", "bytes");
+    return encoded;
+  }
+
+  private static OutputSpec output(SubmitRequest plan) {
+    OutputSpec.Builder output =
+        OutputSpec.newBuilder().setFormat(text(plan.format(), "format", NAME_CHARACTERS));
+    List<SubmitRequest.Column> columns = required(plan.columns(), "columns");
+    limit(columns.size(), MAX_COLUMNS, "an output", "columns");
+    for (SubmitRequest.Column column : columns) {
+      String field = "columns[" + output.getColumnsCount() + "]";
+      required(column, field);
+      output.addColumns(
+          ColumnSpec.newBuilder()
+              .setName(text(column.name(), field + ".name", NAME_CHARACTERS))
+              .setType(text(column.type(), field + ".type", NAME_CHARACTERS)));
+    }
+    return output.build();
+  }
+
+  private static StageSpec stage(SubmitRequest.Stage stage, int index, String field) {
+    check(stage.minSplit() >= 0, field + ".minSplit is negative");
+    StageSpec.Builder spec =
+        StageSpec.newBuilder()
+            .setName(text(stage.name(), field + ".name", NAME_CHARACTERS))
+            .setCode(blob(required(stage.code(), field + ".code"), field + ".code"))
+            .setMinSplit(stage.minSplit());
+    limit(required(stage.inputs(), field + ".inputs").size(), Limits.JOB_STAGES, field, "inputs");
+    for (Integer input : stage.inputs()) {
+      check(
+          input != null && input >= 0 && input < index,
+          field + ".inputs names stage " + input + ", but a stage reads only earlier stages");
+      spec.addInputs(input);
+    }
+    for (SubmitRequest.Task task : stage.tasks()) {
+      String place = field + ".tasks[" + spec.getTasksCount() + "]";
+      spec.addTasks(task(required(task, place), place));
+    }
+    return spec.build();
+  }
+
+  private static TaskSpec task(SubmitRequest.Task task, String field) {
+    if (task.start() < 0 || task.end() < task.start() || task.weight() < 0) {
+      throw Json.invalid(
+          "%s needs 0 <= start <= end and 0 <= weight, but has start %d, end %d and weight %d"
+              .formatted(field, task.start(), task.end(), task.weight()));
+    }
+    TaskSpec.Builder spec =
+        TaskSpec.newBuilder().setStart(task.start()).setEnd(task.end()).setWeight(task.weight());
+    List<Long> uncut = task.uncut() == null ? List.of() : task.uncut();
+    check(
+        uncut.size() % 2 == 0 && uncut.size() <= 2 * Limits.UNCUT_SPANS,
+        field + ".uncut must be at most " + Limits.UNCUT_SPANS + " pairs of positions");
+    for (Long bound : uncut) {
+      check(
+          bound != null && (spec.getUncutCount() == 0 || bound >= spec.getUncutList().getLast()),
+          field + ".uncut must ascend");
+      spec.addUncut(bound);
+    }
+    if (task.payload() != null) {
+      spec.setPayload(blob(task.payload(), field + ".payload"));
+    }
+    return spec.build();
+  }
+
+  private static Blob blob(SubmitRequest.Part part, String field) {
+    byte[] inline = part.inline();
+    SubmitRequest.Stored stored = part.stored();
+    if (stored == null) {
+      byte[] bytes = required(inline, field + ".inline");
+      limit(bytes.length, Limits.INLINE_BLOB, field, "inline bytes");
+      return Blob.newBuilder().setInline(ByteString.copyFrom(bytes)).build();
+    }
+    check(inline == null, field + " is both inline and stored");
+    check(
+        matches(UPLOAD, stored.name()),
+        field + ".stored.name must be " + Layout.uploadName("") + " and a SHA-256 in lower case");
+    check(matches(SHA256, stored.sha256()), field + ".stored.sha256 must be 64 digits of 0-9a-f");
+    check(
+        stored.offset() >= 0 && stored.length() >= 0 && stored.offset() + stored.length() >= 0,
+        field + ".stored has a negative or overflowing range");
+    Slice.Builder slice =
+        Slice.newBuilder()
+            .setName(stored.name())
+            .setOffset(stored.offset())
+            .setLength(stored.length())
+            .setSha256(ByteString.copyFrom(HexFormat.of().parseHex(stored.sha256())));
+    Long crc32c = stored.crc32c();
+    if (crc32c != null) {
+      check(crc32c >>> 32 == 0, field + ".stored.crc32c must be from 0 to 4294967295");
+      slice.setCrc32C(crc32c.intValue());
+    }
+    return Blob.newBuilder().setStored(slice).build();
+  }
+
+  private static boolean matches(Pattern pattern, @Nullable String text) {
+    return text != null && pattern.matcher(text).matches();
+  }
+
+  private static void limit(long count, int max, String whole, String parts) {
+    if (count > max) {
+      throw new RefusedException(
+          Refusal.Reason.TOO_LARGE,
+          "%s may have at most %d %s, not %d".formatted(whole, max, parts, count));
+    }
+  }
+}

@@ -1,0 +1,16 @@
+package dev.mayfly.worker.runner;
+
+import dev.mayfly.proto.Failure;
+import dev.mayfly.worker.lease.Saved;
+
+/** Hears how attempts fare, from the task thread and from upload threads. */
+public interface AttemptListener {
+  void restored(long token);
+
+  void saved(long token, Saved saved);
+
+  void failed(long token, Failure failure);
+
+  /** The task thread is free again. */
+  void stopped(long token);
+}

@@ -1,0 +1,135 @@
+package dev.mayfly.worker.runner;
+
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.worker.lease.Saved;
+import dev.mayfly.worker.lease.Saved.Sequel;
+import dev.mayfly.worker.task.Attempt;
+import dev.mayfly.worker.task.Failures;
+import dev.mayfly.worker.task.HeapReserve;
+import dev.mayfly.worker.task.Sandbox;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Takes an attempt from its grant to its last checkpoint or failure, on the task thread. */
+public final class AttemptRunner {
+  private final Sandbox sandbox;
+  private final Attempt attempt;
+  private final long token;
+  private final Console console;
+  private final PrintedOutput printed;
+  private final AttemptListener reports;
+  private final AtomicBoolean saveAsked = new AtomicBoolean();
+  private volatile boolean lastSaveAsked;
+  private volatile boolean abandoned;
+
+  /**
+   * Completes once the latest periodic checkpoint is reported, so that reports keep their order.
+   */
+  private CompletableFuture<?> periodic = CompletableFuture.completedFuture(null);
+
+  public AttemptRunner(
+      Sandbox sandbox, Grant grant, String workerId, Console console, AttemptListener reports) {
+    this.sandbox = sandbox;
+    this.attempt = new Attempt(sandbox, grant, workerId);
+    this.token = grant.getLease().getToken();
+    this.console = console;
+    this.printed = new PrintedOutput(sandbox, grant.getLease(), workerId);
+    this.reports = reports;
+  }
+
+  public long token() {
+    return token;
+  }
+
+  /** The attempt, to watch its progress. */
+  public Attempt attempt() {
+    return attempt;
+  }
+
+  /** Asks for a checkpoint after the current step. */
+  public void requestSave(boolean last) {
+    if (last) {
+      lastSaveAsked = true;
+    } else {
+      saveAsked.set(true);
+    }
+  }
+
+  void abandon() {
+    abandoned = true;
+    attempt.abandon();
+  }
+
+  void reportStopped() {
+    reports.stopped(token);
+  }
+
+  void execute() {
+    console.capture(printed);
+    try {
+      if (!abandoned) {
+        attempt.restore();
+        reports.restored(token);
+        finish(stepUntilDone());
+      }
+    } catch (Throwable thrown) {
+      fail(thrown);
+    } finally {
+      attempt.close();
+      console.release();
+    }
+  }
+
+  private Sequel stepUntilDone() throws Exception {
+    while (attempt.step()) {
+      HeapReserve.check();
+      if (lastSaveAsked) {
+        return Sequel.STOPS;
+      }
+      if (saveAsked.get() && saveAsked.getAndSet(false)) {
+        periodic =
+            attempt
+                .save(Sequel.CONTINUES)
+                .thenCombine(printed.flush(), (saved, _) -> saved)
+                .whenComplete(
+                    (saved, thrown) -> {
+                      if (thrown == null) {
+                        reports.saved(token, saved);
+                      } else {
+                        reports.failed(token, Failures.describe(thrown).build());
+                      }
+                    });
+      }
+    }
+    return Sequel.FINISHES;
+  }
+
+  private void finish(Sequel sequel) throws Exception {
+    CompletableFuture<Saved> last = attempt.save(sequel);
+    attempt.closeTask();
+    printed.flush().get();
+    periodic.get();
+    reports.saved(token, last.get());
+  }
+
+  private void fail(Throwable thrown) {
+    // First, since after an OutOfMemoryError the task's memory is needed to say so.
+    if (thrown instanceof OutOfMemoryError || thrown.getCause() instanceof OutOfMemoryError) {
+      HeapReserve.release();
+      sandbox.forgetStage();
+    }
+    attempt.closeTask();
+    CompletableFuture<?> flushed = printed.flush();
+    if (!abandoned) {
+      Failure failure;
+      try {
+        failure = attempt.explain(thrown);
+      } catch (RuntimeException unprintable) {
+        failure = Failures.describe(unprintable).build();
+      }
+      flushed.join();
+      reports.failed(token, failure);
+    }
+  }
+}
