@@ -38,3 +38,11 @@ setting: a window much shorter than the invocations keeps the faults near their 
 The benchmark caps concurrency at its slots. A duplicate that waited for a slot would not run beside
 its original, and one that was never counted would hand the job free capacity. So it starts at once
 and then counts against the limit. The excess lasts until any invocation ends.
+
+## Faults before a task runs
+
+Counting only time inside tasks meant that no profile fault ever hit a worker that was dialling,
+fetching or restoring. Counting all of an invocation's time would not have helped: those phases are
+about 0.3 s of 180, so one fault in 600 would land there. Every fifth fault is therefore aimed at them.
+A kill that early loses no work, so it is cheaper than the fault that it replaces. A freeze or a silent
+cut may be dearer, since it holds a slot and there is no lease to expire.

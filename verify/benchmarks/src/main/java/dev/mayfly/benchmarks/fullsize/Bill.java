@@ -43,6 +43,6 @@ record Bill(Run run, Traffic traffic, int workers) {
   }
 
   private double gigabytes(Count count) {
-    return (double) traffic.get(count) / 1e9;
+    return Math.rint((double) traffic.get(count) / 1e6) / 1e3;
   }
 }

@@ -158,8 +158,8 @@ public final class FullSizeBench implements Callable<Integer> {
     report.figure("workers", slots);
     report.figure(
         "input",
-        "%d bytes in %d %s files, from a pool with keys varied"
-            .formatted(clicks.bytes(), clicks.files(), format));
+        "%d bytes in %d %s files, %s"
+            .formatted(clicks.bytes(), clicks.files(), format, origin(clicks)));
     if (idle != null) {
       report.figure("CPU-seconds", Processors.of(bed.local()).since(idle));
     }
@@ -170,5 +170,11 @@ public final class FullSizeBench implements Callable<Integer> {
     stages.addTo(report);
     bill.addTo(report, ideal);
     run.addHeadline(report);
+  }
+
+  private static String origin(ClickFiles clicks) {
+    return clicks.format().isPlainText()
+        ? "repeating a pool of 3.3 million rows with the keys varied"
+        : "repeating " + clicks.withoutRepeats().files() + " different ones, keys and all";
   }
 }

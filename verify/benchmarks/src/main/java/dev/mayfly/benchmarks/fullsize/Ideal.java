@@ -1,20 +1,41 @@
 package dev.mayfly.benchmarks.fullsize;
 
 import dev.mayfly.benchmarks.pool.ClickFiles;
+import dev.mayfly.benchmarks.pool.Format;
 import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.scheduler.api.Prices;
 import dev.mayfly.storage.server.faults.S3Limits;
 
-/** The time and price of a job whose workers' links are full from its first moment to its last. */
+/**
+ * The time and price of a job whose workers' links, or else cores, are full from its first moment
+ * to its last.
+ */
 record Ideal(double seconds, double dollars) {
   private static final double LINK_BYTES_PER_SECOND = Profile.AWS.bandwidthMbit() * 1e6 / 8;
   private static final double WORKER_GB = Profile.AWS.memoryMb() / 1024.0;
 
   /** The time is never less than one read of each file at its prefix's rate. */
   static Ideal of(Shape shape, ClickFiles clicks, int workers) {
-    double work = shape.leastBytes(clicks, workers) / LINK_BYTES_PER_SECOND;
+    double work =
+        Math.max(
+            shape.leastBytes(clicks, workers) / LINK_BYTES_PER_SECOND,
+            (double) clicks.rows() / rowsPerSecond(clicks.format()));
     return new Ideal(
         Math.max(work / workers, (double) clicks.files() / S3Limits.READS_PER_SECOND),
         Prices.ofWorkers(work * WORKER_GB, 0) + Prices.ofRequests(clicks.files(), 0));
+  }
+
+  /**
+   * How fast DuckDB 1.5.1 sums three columns of these files on one core of an AMD EPYC. Only for
+   * gzip is that slower than the link.
+   */
+  private static double rowsPerSecond(Format format) {
+    return switch (format) {
+      case CSV -> 5.7e6;
+      case JSONL -> 4.7e6;
+      case CSV_GZ -> 2.2e6;
+      case JSONL_GZ -> 1.7e6;
+      case PARQUET -> 35e6;
+    };
   }
 }

@@ -12,6 +12,7 @@ import dev.mayfly.benchmarks.pool.ClickFiles;
 import dev.mayfly.benchmarks.pool.Dimension;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -61,10 +62,7 @@ enum Shape {
   }
 
   String sql(ClickFiles clicks) {
-    String columns =
-        "ts BIGINT, account_id BIGINT, user_id BIGINT, url VARCHAR, bytes BIGINT, duration_ms"
-            + " BIGINT";
-    return declare("clicks", columns, clicks.folder())
+    return declare("clicks", Click.COLUMNS, clicks.folder())
         + dimensions().stream()
             .map(table -> declare(table.table(), table.columns(), table.folder()))
             .collect(Collectors.joining())
@@ -115,8 +113,20 @@ enum Shape {
     };
   }
 
+  /** Those of the clicks that it reads. */
+  private Set<String> columns() {
+    return switch (this) {
+      case NIGHTLY -> Set.of("ts", "account_id", "bytes");
+      case TINY -> Set.of("bytes", "duration_ms");
+      case FILTERED -> Set.of("ts", "account_id", "bytes", "duration_ms");
+      case DISTINCT -> Set.of("account_id", "user_id", "bytes");
+      case LARGE_JOIN -> Set.of("account_id", "bytes");
+      case DIMENSIONS -> Set.of("account_id", "user_id", "bytes", "duration_ms");
+    };
+  }
+
   boolean looksAtUsers() {
-    return this == DISTINCT || this == DIMENSIONS;
+    return columns().contains("user_id");
   }
 
   int groups() {
@@ -201,7 +211,7 @@ enum Shape {
             yield (joined + Math.min(rows / workers * USER_BYTES, bitmaps)) * workers;
           }
         };
-    return (double) clicks.bytes() + besidesClicks;
+    return (double) clicks.bytesOf(columns()) + besidesClicks;
   }
 
   @Override

@@ -3,6 +3,10 @@ package dev.mayfly.benchmarks.pool;
 /** One row of the clickstream. */
 public record Click(
     long ts, int account, int user, int category, int item, int bytes, int durationMs) {
+  /** As {@code CREATE EXTERNAL TABLE} lists them. */
+  public static final String COLUMNS =
+      "ts BIGINT, account_id BIGINT, user_id BIGINT, url VARCHAR, bytes BIGINT, duration_ms BIGINT";
+
   public static final int DAYS = 7;
   public static final long DAY_MS = 86_400_000;
   public static final long FIRST_DAY = 20_454;
@@ -19,6 +23,10 @@ public record Click(
   /** From 0. */
   public int day() {
     return (int) (ts / DAY_MS - FIRST_DAY);
+  }
+
+  String url() {
+    return "https://shop.example/c/" + category + "/item/" + item;
   }
 
   boolean shiftsAccount() {

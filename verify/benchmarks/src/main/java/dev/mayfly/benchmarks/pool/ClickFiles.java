@@ -5,23 +5,36 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The start of the endless clickstream, cut into files of equally many rows. */
+/**
+ * The start of the endless clickstream, cut into files of equally many rows. Compressed files can't
+ * be varied as they are served, so the first few repeat.
+ */
 public record ClickFiles(Format format, Dimension billing, int blocksPerFile, int files)
     implements Table {
   /** The mean size of a block as CSV. */
   private static final double BLOCK_BYTES = 309_000;
+
+  /** The most blocks that the different files of a compressed table hold, unless one holds more. */
+  private static final int PACKED_BLOCKS = 8 * 809;
+
+  /** A compressed file is held in one array. */
+  private static final long LARGEST_PACKED = 4_000_000_000L;
 
   private static final Pattern FOLDER =
       Pattern.compile(PREFIX + "clicks-([a-z.]+)-([0-9]{1,9})-([0-9]{1,6})-([0-9]{1,9})/");
 
   /** About as many rows as make these sizes in CSV. */
   public static ClickFiles sized(Format format, Dimension billing, long bytes, long bytesPerFile) {
+    if (!format.isPlainText() && bytesPerFile > LARGEST_PACKED) {
+      throw new IllegalArgumentException("a " + format + " file can hold at most 4GB of CSV");
+    }
     int blocks =
         Math.clamp(Math.round((double) Math.min(bytes, bytesPerFile) / BLOCK_BYTES), 1, 999_999);
     int files = Math.clamp(Math.round((double) bytes / BLOCK_BYTES / blocks), 1, 999_999_999);
@@ -69,13 +82,38 @@ public record ClickFiles(Format format, Dimension billing, int blocksPerFile, in
 
   @Override
   public long size(int file) {
-    return text().size(firstBlock(file), firstBlock(file + 1));
+    return format.isPlainText()
+        ? text().size(firstBlock(file), firstBlock(file + 1))
+        : PackedPool.file(this, file).length;
   }
 
   @Override
   public void send(int file, long from, long to, ByteBuffer scratch, WritableByteChannel out)
       throws IOException {
-    text().send(firstBlock(file), from, to, scratch, out);
+    if (format.isPlainText()) {
+      text().send(firstBlock(file), from, to, scratch, out);
+    } else {
+      Table.writeRange(PackedPool.file(this, file), from, to, scratch, out);
+    }
+  }
+
+  /** The bytes that a query of these columns must read. */
+  public long bytesOf(Set<String> columns) {
+    if (format != Format.PARQUET) {
+      return bytes();
+    }
+    long[] each =
+        IntStream.range(0, withoutRepeats().files)
+            .mapToLong(file -> PackedPool.columnBytes(PackedPool.file(this, file), columns))
+            .toArray();
+    return IntStream.range(0, files).mapToLong(file -> each[file % each.length]).sum();
+  }
+
+  /** The first files, of which any later ones are copies. */
+  public ClickFiles withoutRepeats() {
+    int different =
+        format.isPlainText() ? files : Math.clamp(PACKED_BLOCKS / blocksPerFile, 1, files);
+    return new ClickFiles(format, billing, blocksPerFile, different);
   }
 
   /**
@@ -84,7 +122,9 @@ public record ClickFiles(Format format, Dimension billing, int blocksPerFile, in
    */
   public void forEach(boolean withUsers, ObjLongConsumer<Click> rows) {
     int[][] uses = new int[Clicks.BLOCKS][Click.SHIFTS];
-    for (long block = 0; block < firstBlock(files); block++) {
+    long period = firstBlock(withoutRepeats().files);
+    for (long place = 0; place < firstBlock(files); place++) {
+      long block = place % period;
       uses[Clicks.inPool(block)][Clicks.shiftOf(block)]++;
     }
     for (int block = 0; block < Clicks.BLOCKS; block++) {
@@ -109,15 +149,15 @@ public record ClickFiles(Format format, Dimension billing, int blocksPerFile, in
     }
   }
 
-  private long firstBlock(int file) {
+  long firstBlock(int file) {
     return (long) file * blocksPerFile;
   }
 
-  private Clicks clicks() {
+  Clicks clicks() {
     return new Clicks(billing.rows());
   }
 
-  private TextPool text() {
-    return TextPool.of(clicks(), format.syntax);
+  TextPool text() {
+    return TextPool.of(clicks(), format.syntax());
   }
 }

@@ -98,10 +98,7 @@ public enum Dimension implements Table {
   @Override
   public void send(int file, long from, long to, ByteBuffer scratch, WritableByteChannel out)
       throws IOException {
-    for (int at = (int) from; at < to; at += scratch.limit()) {
-      int length = (int) Math.min(scratch.capacity(), to - at);
-      Table.writeFully(scratch.clear().put(text(file), at, length).flip(), out);
-    }
+    Table.writeRange(text(file), from, to, scratch, out);
   }
 
   private boolean isBilling() {

@@ -4,13 +4,19 @@ import java.util.Locale;
 
 /** The kinds of file that clicks come in. */
 public enum Format {
-  CSV(Syntax.CSV),
-  JSONL(Syntax.JSON);
+  CSV,
+  JSONL,
+  CSV_GZ,
+  JSONL_GZ,
+  PARQUET;
 
-  final Syntax syntax;
+  /** Whether ids can be rewritten as a file is served. Otherwise whole files repeat. */
+  public boolean isPlainText() {
+    return this == CSV || this == JSONL;
+  }
 
-  Format(Syntax syntax) {
-    this.syntax = syntax;
+  Syntax syntax() {
+    return this == JSONL || this == JSONL_GZ ? Syntax.JSON : Syntax.CSV;
   }
 
   /** Its extension. */

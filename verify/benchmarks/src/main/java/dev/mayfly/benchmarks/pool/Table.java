@@ -42,6 +42,16 @@ public interface Table {
     return IntStream.range(0, files()).mapToLong(this::size).sum();
   }
 
+  /** Goes through the buffer, since a channel would first copy the whole range off the heap. */
+  static void writeRange(
+      byte[] file, long from, long to, ByteBuffer scratch, WritableByteChannel out)
+      throws IOException {
+    for (int at = (int) from; at < to; at += scratch.limit()) {
+      int length = (int) Math.min(scratch.capacity(), to - at);
+      writeFully(scratch.clear().put(file, at, length).flip(), out);
+    }
+  }
+
   static void writeFully(ByteBuffer bytes, WritableByteChannel out) throws IOException {
     while (bytes.hasRemaining()) {
       out.write(bytes);

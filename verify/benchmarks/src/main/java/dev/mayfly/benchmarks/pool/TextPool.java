@@ -106,8 +106,7 @@ final class TextPool {
       }
       text.append(punctuation[2]).append(row.user());
       ids.add((text.length() - 3) << VALUE_BITS | row.user() % Click.SHIFTS);
-      text.append(punctuation[3]).append("https://shop.example/c/").append(row.category());
-      text.append("/item/").append(row.item()).append(punctuation[4]).append(row.bytes());
+      text.append(punctuation[3]).append(row.url()).append(punctuation[4]).append(row.bytes());
       text.append(punctuation[5]).append(row.durationMs()).append(punctuation[6]);
     }
     return new Block(ByteBuffer.wrap(text.toString().getBytes(US_ASCII)), ids.build().toArray());

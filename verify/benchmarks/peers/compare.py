@@ -1,0 +1,50 @@
+"""Runs each query on each warm engine in turn, checks the last round's answers, and prints a table."""
+import argparse
+import os
+import shutil
+import sys
+from collections import defaultdict
+from contextlib import ExitStack, closing
+from itertools import product
+from pathlib import Path
+from statistics import median
+
+from engines import Mayfly, Trino
+from workload import FORMATS, QUERIES, Workload
+
+parser = argparse.ArgumentParser(description=__doc__)
+parser.add_argument("trino", type=Path)
+parser.add_argument("work", type=Path, help="a folder that does not exist yet")
+for option, usual in {"cores": 16, "rounds": 5, "warmups": 3, "rows": 40_000_000}.items():
+    parser.add_argument("--" + option, type=int, default=usual)
+options = parser.parse_args()
+work = options.work.resolve()
+os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:options.cores])
+cases = list(product(QUERIES, FORMATS))
+seconds = defaultdict(lambda: defaultdict(list))
+
+work.mkdir()
+with ExitStack() as stack:
+    stack.callback(shutil.rmtree, work)
+    workload = Workload(work / "tables", options.rows)
+    engines = [stack.enter_context(closing(Mayfly(work / "mayfly", workload, options.cores)))]
+    for retries in (False, True):
+        trino = Trino(work / f"trino-{retries}", workload, options.cores, options.trino.resolve(), retries)
+        engines.append(stack.enter_context(closing(trino)))
+    for number in range(-options.warmups, options.rounds):
+        last = number == options.rounds - 1
+        for case, engine in product(cases, engines):
+            times, files = engine.run(*case, keep=last)
+            print(number, *case, times, file=sys.stderr)
+            if last:
+                workload.check(case[0], files)
+            for label, time in times.items():
+                seconds[label][case] += [time] * (number >= 0)
+
+print("| Seconds: median (range) |", " | ".join(", ".join(case) for case in cases), "|")
+print("|---" * (1 + len(cases)) + "|")
+for label, runs in seconds.items():
+    print("|", label, "|", " | ".join(f"{median(t):.2f} ({min(t):.2f}-{max(t):.2f})" for t in runs.values()), "|")
+ratios = [min(median(runs[case]) for label, runs in seconds.items() if label.startswith("Trino"))
+          / median(seconds["Mayfly"][case]) for case in cases]
+print("| The faster Trino against Mayfly |", " | ".join(f"{ratio:.2f}" for ratio in ratios), "|")

@@ -1,0 +1,81 @@
+package dev.mayfly.benchmarks.front;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.benchmarks.front.Traffic.Count;
+import dev.mayfly.benchmarks.pool.ClickFiles;
+import dev.mayfly.benchmarks.pool.Dimension;
+import dev.mayfly.benchmarks.pool.Format;
+import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.server.StorageServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FrontTest {
+  private static final Credentials KEYS = new Credentials("test", "secret");
+
+  @AutoClose private final StorageServer server;
+  @AutoClose private final Front front;
+  @AutoClose private final S3Store store;
+
+  FrontTest(@TempDir Path folder) throws IOException {
+    server = StorageServer.start(folder, KEYS);
+    server.createBucket("bucket");
+    List<URI> nodes = List.of(server.uri());
+    front =
+        new Front(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, () -> nodes);
+    store = new S3Store(new StorageSettings(List.of(front.uri()), "bucket", KEYS));
+  }
+
+  @Test
+  void anyRangeOfAListedFileIsThatPartOfTheWhole() throws IOException {
+    ClickFiles clicks = new ClickFiles(Format.CSV, Dimension.BILLING, 3, 2_500);
+    List<ObjectInfo> listed = store.list(clicks.folder());
+    assertThat(listed).hasSize(2_500).doesNotHaveDuplicates();
+
+    // This one spans two passes over the pool.
+    ObjectInfo file = listed.get(266);
+    byte[] whole = store.get(file.key());
+    assertThat(whole).hasSize((int) file.size());
+    SplittableRandom random = new SplittableRandom(1);
+    for (int from = 0; from < whole.length; from = 2 * from + 7) {
+      int to = random.nextInt(from, whole.length) + 1;
+      try (InputStream in = store.read(file.key(), from, to - from, file.etag())) {
+        assertThat(Arrays.mismatch(in.readAllBytes(), Arrays.copyOfRange(whole, from, to)))
+            .isEqualTo(-1);
+      }
+    }
+    assertThat(store.head(clicks.folder() + "other.csv")).isEmpty();
+  }
+
+  @Test
+  void otherRequestsReachTheStoreAndAreCountedApart() throws IOException {
+    byte[] bytes = new byte[3 << 20];
+    new SplittableRandom(1).nextBytes(bytes);
+    Fronts before = Fronts.ask(List.of(front.uri()), List.of(Dimension.SPEEDS));
+
+    store.put("state", bytes);
+    assertThat(store.get(Dimension.SPEEDS.key(0))).isNotEmpty();
+    assertThat(Arrays.mismatch(store.get("state"), bytes)).isEqualTo(-1);
+
+    Traffic traffic = before.growth();
+    assertThat(server.statistics().requests()).containsOnlyKeys("put", "get");
+    assertThat(List.of(Count.WRITES, Count.READS, Count.INPUT_READS))
+        .map(traffic::get)
+        .containsOnly(1L);
+    assertThat(traffic.get(Count.BYTES_WRITTEN)).isEqualTo(bytes.length);
+  }
+}
