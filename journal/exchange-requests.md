@@ -49,3 +49,39 @@ read. Dropping the first fix reopened the empty entry for those, which a third c
 entry is now confirmed by its object's checksum. Doing that for every old read would multiply a running
 job's bytes by its partitions, and calling them lost would rerun committed tasks. So misplaced
 rows of the same partition can still pass there, until the job ends.
+
+## At the real size
+
+All of the above was tuned on a job whose bytes were scaled down 1,800 times, and it did not survive
+real ones. The merge stage was added only for pieces under 1 MB and for few mergers, judged by a guess
+that was many times too large. So at 3.6 TB it was left out, and the last stage needed 14 million reads.
+
+Three things replaced it.
+
+**The index moved from the segment to its note in the log.** I had rejected that above because the
+scheduler would hold producers times consumers of offsets. With one task for each slot and 256 buckets
+it is 1.1 KB for each of about 4,500 segments. In return any range of buckets is one read, slots and
+their padding are gone, and the planner sees the size of every bucket, so it can even out the readers
+and find hot keys. A job that shuffles all of 40 TB row by row would hold about 80 MB of notes in each
+scheduler. That was not run.
+
+**Levels are chosen by a model of time,** not by thresholds. By arithmetic, for 3,000 partial results
+of 37 MB:
+
+| Plan | Reads | Seconds |
+|---|---|---|
+| 256 readers take every segment | 768,000 | 140 at S3's rate |
+| A tree of mergers that each read 4 whole segments | 4,000 | 6 levels of about 3 |
+| Every worker merges one of 16 ranges | 48,000 | 9 for the requests alone |
+| 512 mergers in 4 ranges, 128 more, then 64 readers | About 22,000 | About 8 |
+
+My first thought was to keep all the workers busy. The rate limit makes that slower than using a sixth
+of them. `RequestBudgetTest` runs the planner over sizes alone, from 100 GB to 40 TB, and counts 13 to
+40 requests a worker.
+
+**A sketch of 128 bytes** in each note counts the groups. Without it the planner can't tell totals that
+merge 400 to 1 from distinct values that don't merge at all, and a level is wasted on the second.
+
+Overlapping the merge with the scan was not built. In the first run on 256 workers, nine tenths of the
+mergers ended 3.5 s after they began and the last stage took 1.3 s. The rest of the tail was silent
+workers, which backups address.

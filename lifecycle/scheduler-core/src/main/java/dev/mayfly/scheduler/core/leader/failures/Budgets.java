@@ -22,7 +22,7 @@ public final class Budgets {
   private static final int SAME_HOST_DISCOUNT = 4;
 
   /** Until losses are seen, assume that a worker lasts this long. */
-  private static final long ASSUMED_TIME_TO_LOSS_MS = 600_000;
+  private static final long ASSUMED_TIME_TO_LOSS_MS = 3_600_000;
 
   private final Hosts hosts;
   private final Setbacks setbacks;
