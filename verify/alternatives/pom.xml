@@ -31,6 +31,15 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-testkit</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.duckdb</groupId>
+      <artifactId>duckdb_jdbc</artifactId>
+    </dependency>
+    <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
       <version>4.4.0</version>

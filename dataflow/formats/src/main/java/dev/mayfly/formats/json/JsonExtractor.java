@@ -9,10 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
-import tools.jackson.core.ObjectReadContext;
-import tools.jackson.core.json.JsonFactory;
 
 /**
  * Finds the value at one path in JSON text. It passes over other values by their quotes and
@@ -24,6 +20,7 @@ public final class JsonExtractor {
 
   private final List<byte @Nullable []> keys = new ArrayList<>();
   private final int[] indexes;
+  private final Escapes escapes = new Escapes();
 
   /** How text starts if each key is the first of its object, as in Parquet read for this path. */
   private final byte[] shortcut;
@@ -83,7 +80,8 @@ public final class JsonExtractor {
     } else if (!plain || bytes[at] != '"') {
       out.appendUtf8(bytes, at, after - at);
     } else if (escaped) {
-      out.appendString(decode(at, after));
+      require(escapes.decode(bytes, at + 1, after - 1));
+      out.appendUtf8(escapes.bytes(), 0, escapes.length());
     } else {
       out.appendUtf8(bytes, at + 1, after - at - 2);
     }
@@ -105,7 +103,7 @@ public final class JsonExtractor {
         int after = pastString(at);
         found =
             escaped
-                ? Arrays.equals(decode(at, after).getBytes(UTF_8), key)
+                ? decodesTo(at, after, key)
                 : Arrays.equals(bytes, at + 1, after - 1, key, 0, key.length);
         at = past(':', pastSpaces(after));
       }
@@ -190,21 +188,9 @@ public final class JsonExtractor {
     out.appendUtf8(compact, 0, length);
   }
 
-  private String decode(int from, int to) {
-    try (JsonParser json =
-        Strings.JSON.createParser(ObjectReadContext.empty(), bytes, from, to - from)) {
-      json.nextToken();
-      String text = json.getString();
-      require(text.codePoints().noneMatch(each -> Character.getType(each) == Character.SURROGATE));
-      return text;
-    } catch (JacksonException e) {
-      throw malformed();
-    }
-  }
-
-  /** Loads the library only once some string has an escape. */
-  private static final class Strings {
-    static final JsonFactory JSON = new JsonFactory();
+  private boolean decodesTo(int from, int to, byte[] key) {
+    require(escapes.decode(bytes, from + 1, to - 1));
+    return Arrays.equals(escapes.bytes(), 0, escapes.length(), key, 0, key.length);
   }
 
   private static boolean isSpace(byte b) {

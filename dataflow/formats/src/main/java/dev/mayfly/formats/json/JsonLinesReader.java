@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
-import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.file.ColumnNames;
@@ -15,9 +14,8 @@ import dev.mayfly.formats.text.TextReader;
 import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.Utf8;
 import dev.mayfly.formats.value.ValueParser;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
+import java.util.Objects;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -25,23 +23,14 @@ import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.json.JsonReadFeature;
-import tools.jackson.core.util.JsonRecyclerPools;
 
 /**
  * Reads objects that each lie within a line. An absent key is null, and a key that names no column
  * is skipped.
  */
 public final class JsonLinesReader extends TextReader {
-  private static final JsonFactory JSON =
-      JsonFactory.builder()
-          // DuckDB writes NaN and .5, which JSON itself forbids.
-          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-          .enable(JsonReadFeature.ALLOW_LEADING_DECIMAL_POINT_FOR_NUMBERS)
-          .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
-          .recyclerPool(JsonRecyclerPools.threadLocalPool())
-          .build();
-  private static final int MOST_REMEMBERED_KEYS = 10_000;
   private static final int LARGEST_STRAY_FILE = 1 << 20;
+  private static final int QUOTED_BYTES = 40;
   private static final String SHAPE = " JSON Lines has one whole object on each line.";
 
   private final Schema declared;
@@ -51,13 +40,10 @@ public final class JsonLinesReader extends TextReader {
   /** JSON fixes how a number is spelled, whatever the table's options say. */
   private final ValueParser[] numberParsers;
 
-  private final Map<String, Integer> columnsByKey = new LinkedHashMap<>();
-
-  /** For each declared column, the number of the last object that gave it, or zero. */
-  private final long[] lastSeen;
-
+  private final ObjectScanner scanner;
+  private final Escapes escapes = new Escapes();
+  private final byte[] nullText;
   private final String key;
-  private long objects;
 
   private JsonLinesReader(FileRange range, TableFormat format, Findings findings) {
     super(range, format, findings);
@@ -66,7 +52,8 @@ public final class JsonLinesReader extends TextReader {
     this.needed = format.needed();
     this.stringParsers = ValueParser.forNeeded(format, false);
     this.numberParsers = ValueParser.forNeeded(format, true);
-    this.lastSeen = new long[declared.size()];
+    this.scanner = new ObjectScanner(declared);
+    this.nullText = Objects.requireNonNullElse(format.options().nullText(), "").getBytes(UTF_8);
   }
 
   public static RowReader open(FileRange range, TableFormat format, Findings findings) {
@@ -87,7 +74,7 @@ public final class JsonLinesReader extends TextReader {
       if (headNamesAColumn()) {
         return;
       }
-      if (whole && !columnsByKey.isEmpty()) {
+      if (whole && !scanner.names().isEmpty()) {
         throw file.error(
             0,
             "none of the file's keys, which are %s, names a column of the table. Leave it out with a glob in the location, or declare one of them."
@@ -96,11 +83,15 @@ public final class JsonLinesReader extends TextReader {
     }
   }
 
+  /** Such a file's object often spans lines, so this takes a general parser. */
   private boolean headNamesAColumn() {
-    try (JsonParser json = parser(window.position(), window.limit())) {
+    int from = window.position();
+    try (JsonParser json =
+        Library.JSON.createParser(
+            ObjectReadContext.empty(), window.bytes(), from, window.limit() - from)) {
       while (json.nextToken() == JsonToken.START_OBJECT) {
         for (String name = json.nextName(); name != null; name = json.nextName()) {
-          if (columnOf(name) >= 0) {
+          if (scanner.columnOf(name) >= 0) {
             return true;
           }
           json.nextToken();
@@ -128,7 +119,9 @@ public final class JsonLinesReader extends TextReader {
   protected void readRows(Batch batch, int maxRows) {
     while (batch.size() < maxRows && window.offset() < end) {
       int start = window.position();
-      int stop = ObjectBreaks.end(window, start);
+      int after = scanner.scan(window.bytes(), JsonSyntax.pastSpaces(window.bytes(), start));
+      // No break lies inside a well-formed object.
+      int stop = ObjectBreaks.end(window, after < 0 ? start : after - 1);
       int next = ObjectBreaks.next(window, stop);
       if (next < 0) {
         break;
@@ -136,10 +129,14 @@ public final class JsonLinesReader extends TextReader {
       window.checkRecordSize(start, stop);
       int before = batch.size();
       try {
-        readRecord(batch, start, stop);
+        readRecord(batch, start, after, stop);
       } catch (BadValueException e) {
         truncate(batch, before);
-        reject(start, e.getMessage());
+        reject(
+            start,
+            Utf8.isValid(window.bytes(), start, stop)
+                ? e.getMessage()
+                : "the line is not UTF-8. Set the table option encoding.");
       }
       if (batch.size() > maxRows && before > 0) {
         truncate(batch, before);
@@ -148,7 +145,7 @@ public final class JsonLinesReader extends TextReader {
       window.moveTo(next);
     }
     for (int index = 0; index < needed.length && batch.size() > 0; index++) {
-      if (lastSeen[needed[index]] > 0) {
+      if (scanner.hasEverSeen(needed[index])) {
         findings.found(declared.name(needed[index]));
       } else {
         findings.absent(
@@ -158,7 +155,7 @@ public final class JsonLinesReader extends TextReader {
   }
 
   private String keysSeen() {
-    return ColumnNames.show(List.copyOf(columnsByKey.keySet()));
+    return ColumnNames.show(scanner.names());
   }
 
   private static void truncate(Batch batch, int rows) {
@@ -168,116 +165,105 @@ public final class JsonLinesReader extends TextReader {
     batch.setSize(rows);
   }
 
-  private JsonParser parser(int from, int to) {
-    return JSON.createParser(ObjectReadContext.empty(), window.bytes(), from, to - from);
-  }
-
-  /** A record is nearly always one object, but no break can be found before an empty one. */
-  private void readRecord(Batch batch, int start, int stop) {
-    if (!Utf8.isValid(window.bytes(), start, stop)) {
-      throw new BadValueException("the line is not UTF-8. Set the table option encoding.");
-    }
+  /**
+   * A record is nearly always one object, but no break can be found before an empty one.
+   *
+   * @param scanned what the scanner returned for the first
+   */
+  private void readRecord(Batch batch, int start, int scanned, int stop) {
+    byte[] bytes = window.bytes();
     int first = batch.size();
-    try (JsonParser json = parser(start, stop)) {
-      for (JsonToken token = json.nextToken(); token != null; token = json.nextToken()) {
-        if (token != JsonToken.START_OBJECT) {
-          throw new BadValueException("the line holds something other than a JSON object." + SHAPE);
-        }
-        if (batch.size() - first == Batch.ROWS) {
-          throw new BadValueException("the line has too many empty objects in a row." + SHAPE);
-        }
-        noteRow(batch.size(), start);
-        readObject(json, batch, start);
+    int after = scanned;
+    for (int at = JsonSyntax.pastSpaces(bytes, start); at < stop; ) {
+      if (after < 0) {
+        throw new BadValueException(malformed(at, ~after, stop) + SHAPE);
       }
-    } catch (JacksonException e) {
-      throw new BadValueException(
-          "the line is not valid JSON (" + e.getOriginalMessage() + ")." + SHAPE);
+      if (batch.size() - first == Batch.ROWS) {
+        throw new BadValueException("the line has too many empty objects in a row." + SHAPE);
+      }
+      noteRow(batch.size(), start);
+      appendObject(batch);
+      at = JsonSyntax.pastSpaces(bytes, after);
+      after = at < stop ? scanner.scan(bytes, at) : after;
     }
   }
 
-  private void readObject(JsonParser json, Batch batch, int start) {
-    long object = ++objects;
-    String stranger = null;
-    boolean matched = declared.size() == 0;
-    for (String name = json.nextName(); name != null; name = json.nextName()) {
-      JsonToken token = json.nextToken();
-      int column = columnOf(name);
-      if (column < 0) {
-        stranger = name;
-      } else if (lastSeen[column] == object) {
-        throw new BadValueException(
-            "the object has more than one key named " + declared.name(column) + ".");
-      } else {
-        lastSeen[column] = object;
-        matched = true;
-        readValue(json, token, column, batch, start);
-      }
-      json.skipChildren();
+  private String malformed(int object, int fault, int stop) {
+    if (fault == object) {
+      return "the line holds something other than a JSON object.";
+    } else if (fault >= stop) {
+      return "the line is not valid JSON (it ends inside an object).";
     }
-    if (!matched && stranger != null && !format.options().missingColumnsAreNull()) {
+    String rest = new String(window.bytes(), fault, Math.min(stop - fault, QUOTED_BYTES), UTF_8);
+    byte first = window.bytes()[fault];
+    String cause =
+        first >= 0 && first < ' '
+            ? "a control character with no escape"
+            : first == '{' || first == '['
+                ? "a bracket out of place, or over " + JsonSyntax.DEEPEST + " levels deep,"
+                : "unexpected text";
+    return "the line is not valid JSON (%s at %s).".formatted(cause, ColumnNames.quote(rest));
+  }
+
+  private void appendObject(Batch batch) {
+    if (scanner.repeated() != ObjectScanner.NONE) {
+      throw new BadValueException(
+          "the object has more than one key named " + declared.name(scanner.repeated()) + ".");
+    }
+    String stranger = scanner.stranger();
+    if (stranger != null && declared.size() > 0 && !format.options().missingColumnsAreNull()) {
       throw new BadValueException(
           "no key of the object, such as %s, names a column of the table, such as %s. To read it as nulls, set the table option missing_columns = 'null'."
               .formatted(ColumnNames.quote(stranger), declared.name(0)));
     }
-    batch.setSize(batch.size() + 1);
-    for (int column = 0; column < needed.length; column++) {
-      if (batch.column(column).size() < batch.size()) {
-        batch.column(column).appendNull();
-      }
-    }
-  }
-
-  private int columnOf(String key) {
-    Integer column = columnsByKey.get(key);
-    if (column == null) {
-      column = declared.find(key) >= 0 ? declared.find(key) : declared.find(key.strip());
-      if (columnsByKey.size() < MOST_REMEMBERED_KEYS) {
-        columnsByKey.put(key, column);
-      }
-    }
-    return column;
-  }
-
-  private void readValue(JsonParser json, JsonToken token, int column, Batch batch, int start) {
-    Vector first = null;
-    for (int index = 0; index < needed.length && token != JsonToken.VALUE_NULL; index++) {
-      if (needed[index] != column) {
-        continue;
-      }
-      Vector vector = batch.column(index);
-      if (first != null) {
-        vector.appendFrom(first, batch.size());
-        continue;
-      }
-      first = vector;
-      String text = token.isStructStart() ? source(json, start) : json.getString();
-      if (!vector.isText() && text.equals(format.options().nullText())) {
-        vector.appendNull();
+    for (int index = 0; index < needed.length; index++) {
+      int column = needed[index];
+      if (scanner.has(column)) {
+        appendValue(index, scanner.start(column), scanner.end(column), batch.column(index));
       } else {
-        byte[] value = encode(text, declared.columns().get(column));
-        (token.isNumeric() ? numberParsers : stringParsers)
-            [index].append(value, 0, value.length, vector);
+        batch.column(index).appendNull();
       }
+    }
+    batch.setSize(batch.size() + 1);
+  }
+
+  /** An array or an object is read as the file spells it. */
+  private void appendValue(int index, int from, int to, Vector vector) {
+    byte[] bytes = window.bytes();
+    byte first = bytes[from];
+    if (first == 'n') {
+      vector.appendNull();
+    } else if (first != '"') {
+      append((first < '[' ? numberParsers : stringParsers)[index], bytes, from, to, vector);
+    } else if (JsonValues.plainEnd(bytes, from + 1, to) == to - 1) {
+      append(stringParsers[index], bytes, from + 1, to - 1, vector);
+    } else if (escapes.decode(bytes, from + 1, to - 1)) {
+      append(stringParsers[index], escapes.bytes(), 0, escapes.length(), vector);
+    } else {
+      throw new BadValueException(
+          declared.columns().get(needed[index]),
+          new String(bytes, from + 1, to - from - 2, UTF_8),
+          "holds half of a surrogate pair.");
     }
   }
 
-  /** Skips an array or an object, and returns it as the file spells it. */
-  private String source(JsonParser json, int start) {
-    int from = (int) json.currentTokenLocation().getByteOffset();
-    json.skipChildren();
-    int to = (int) json.currentLocation().getByteOffset();
-    return new String(window.bytes(), start + from, to - from, UTF_8);
+  private void append(ValueParser parser, byte[] bytes, int from, int to, Vector vector) {
+    if (vector.isText()) {
+      vector.appendUtf8(bytes, from, to - from);
+    } else if (Arrays.equals(bytes, from, to, nullText, 0, nullText.length)) {
+      vector.appendNull();
+    } else {
+      parser.append(bytes, from, to, vector);
+    }
   }
 
-  private static byte[] encode(String text, Column column) {
-    for (int index = 0; index < text.length(); index++) {
-      if (Character.isSurrogate(text.charAt(index))) {
-        if (!Character.isSupplementaryCodePoint(text.codePointAt(index))) {
-          throw new BadValueException(column, text, "holds half of a surrogate pair.");
-        }
-        index++;
-      }
-    }
-    return text.getBytes(UTF_8);
+  /** Loads only when it is needed. */
+  private static final class Library {
+    static final JsonFactory JSON =
+        JsonFactory.builder()
+            .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+            .enable(JsonReadFeature.ALLOW_LEADING_DECIMAL_POINT_FOR_NUMBERS)
+            .disable(TokenStreamFactory.Feature.CHARSET_DETECTION)
+            .build();
   }
 }

@@ -1,5 +1,7 @@
 package dev.mayfly.formats.json;
 
+import static dev.mayfly.formats.json.JsonSyntax.pastSpaces;
+
 import dev.mayfly.formats.text.TextWindow;
 import dev.mayfly.formats.value.Words;
 
@@ -51,13 +53,5 @@ final class ObjectBreaks {
     }
     int quote = pastSpaces(bytes, brace + 1);
     return bytes[quote] == '"' && ",:}]\r\n".indexOf(bytes[pastSpaces(bytes, quote + 1)]) < 0;
-  }
-
-  private static int pastSpaces(byte[] bytes, int from) {
-    int index = from;
-    while (bytes[index] == ' ' || bytes[index] == '\t') {
-      index++;
-    }
-    return index;
   }
 }
