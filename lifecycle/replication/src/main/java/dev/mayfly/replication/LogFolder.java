@@ -7,14 +7,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +27,9 @@ import org.slf4j.LoggerFactory;
 final class LogFolder implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
   private static final long FULL_BYTES = 1 << 20;
+
+  /** A segment's name ends in its last index, or in its first while it is open. */
+  private static final Pattern SEGMENT = Pattern.compile("log_(?:inprogress_|\\d+-)(\\d+)");
 
   private final LogSettings settings;
   private final FileChannel lock;
@@ -67,20 +74,38 @@ final class LogFolder implements AutoCloseable {
   }
 
   private void recover() throws IOException {
-    for (Path path : SyncedFiles.tree(ratisDir(settings))) {
-      if (isOpenSegment(path)) {
-        cutTornTail(path);
+    List<Path> files = SyncedFiles.tree(ratisDir(settings));
+    long covered = SnapshotStore.latestOf(files).map(SnapshotInfo::getIndex).orElse(-1L);
+    List<Path> outdated = new ArrayList<>();
+    for (Path path : files) {
+      Matcher name = SEGMENT.matcher(path.getFileName().toString());
+      if (name.matches()) {
+        long last =
+            isOpenSegment(path)
+                ? Long.parseLong(name.group(1)) - 1 + cutTornTail(path)
+                : Long.parseLong(name.group(1));
+        if (last < covered) {
+          outdated.add(path);
+        }
       }
     }
     // After kill -9 the last entries may be only in the page cache, yet Ratis counts them synced.
     SyncedFiles.syncTree(ratisDir(settings));
+    // Ratis purges in the background after it installs a snapshot. A crash or a second install
+    // cancels that, and it can neither open nor extend a log with a gap before the snapshot.
+    for (Path segment : outdated) {
+      Files.delete(segment);
+    }
   }
 
   /**
    * A power cut can leave any part of the last, unacknowledged write. Only the open segment is
    * repaired: damage in an older one is not a torn write, and stops the start.
+   *
+   * @return how many entries are left
    */
-  private void cutTornTail(Path segment) throws IOException {
+  private long cutTornTail(Path segment) throws IOException {
+    AtomicLong entries = new AtomicLong();
     AtomicLong intact = new AtomicLong();
     try {
       LogSegment.readSegmentFile(
@@ -89,7 +114,10 @@ final class LogFolder implements AutoCloseable {
           RatisOptions.MAX_RECORD,
           CorruptionPolicy.EXCEPTION,
           null,
-          entry -> intact.addAndGet(storedSize(entry)));
+          entry -> {
+            entries.incrementAndGet();
+            intact.addAndGet(storedSize(entry));
+          });
     } catch (IOException | IllegalStateException e) {
       Path copy = settings.dir().resolve("torn-segment");
       Files.copy(segment, copy, StandardCopyOption.REPLACE_EXISTING);
@@ -100,6 +128,7 @@ final class LogFolder implements AutoCloseable {
       LOG.warn(
           "Cut {} at byte {} and kept a copy in {}: {}", segment, length, copy, e.getMessage());
     }
+    return entries.get();
   }
 
   /** A length, the entry and a checksum. */

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SnapshotStore implements StateMachineStorage {
   /** Ratis's name for the folder of snapshots. */
-  static final String FOLDER = "sm";
+  private static final String FOLDER = "sm";
 
   private static final Pattern NAME = Pattern.compile("snapshot\\.(\\d+)_(\\d+)");
   private static final int MAGIC = 0x4d46534e;
@@ -78,8 +79,16 @@ final class SnapshotStore implements StateMachineStorage {
     }
   }
 
+  /** The latest snapshot among the files of a member's folder. */
+  static Optional<SingleFileSnapshotInfo> latestOf(List<Path> files) {
+    return files.stream()
+        .filter(file -> file.resolveSibling("").endsWith(FOLDER))
+        .flatMap(file -> describe(file).stream())
+        .max(Comparator.comparingLong(SingleFileSnapshotInfo::getIndex));
+  }
+
   /** The place in the log that a file's name gives, if it is a snapshot's. */
-  static Optional<SingleFileSnapshotInfo> describe(Path file) {
+  private static Optional<SingleFileSnapshotInfo> describe(Path file) {
     Matcher parts = NAME.matcher(file.getFileName().toString());
     return parts.matches()
         ? Optional.of(

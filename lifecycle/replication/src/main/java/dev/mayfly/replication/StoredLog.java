@@ -25,12 +25,7 @@ public final class StoredLog {
       throws IOException {
     Path folder = LogFolder.ratisDir(settings);
     List<Path> files = Files.exists(folder) ? SyncedFiles.tree(folder) : List.of();
-    SingleFileSnapshotInfo latest =
-        files.stream()
-            .filter(file -> file.resolveSibling("").endsWith(SnapshotStore.FOLDER))
-            .flatMap(file -> SnapshotStore.describe(file).stream())
-            .max(Comparator.comparingLong(SingleFileSnapshotInfo::getIndex))
-            .orElse(null);
+    SingleFileSnapshotInfo latest = SnapshotStore.latestOf(files).orElse(null);
     if (latest != null) {
       snapshot.accept(SnapshotStore.read(latest));
     }

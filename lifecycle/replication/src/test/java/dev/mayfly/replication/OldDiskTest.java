@@ -10,6 +10,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members that come back with an old or empty disk. */
 @Timeout(90)
@@ -61,6 +63,41 @@ class OldDiskTest {
       members.commit(10);
       members.stopAll();
       members.startAll();
+    }
+  }
+
+  /** Ratis purges the log some time after it has installed a snapshot, and may forget to. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLogThatOutlivesAnInstalledSnapshotIsDropped(boolean wentOn) throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.startAll();
+      members.commit(10);
+      members.awaitAgreement();
+      String follower = members.followers().getFirst();
+      members.stop(follower);
+      Path segment = members.files(follower, "log_inprogress_0").getFirst();
+      byte[] oldLog = Files.readAllBytes(segment);
+      members.commit(100, 20_000);
+      Path leaderDir = members.dir(members.leader().name());
+      Members.await("the start of the log to be purged", () -> !hasFirstSegment(leaderDir));
+      members.start(follower);
+      members.commit(10);
+      members.awaitAgreement();
+      assertThat(members.node(follower).ledger().restored).isTrue();
+
+      members.stop(follower);
+      if (wentOn) {
+        Files.write(segment.resolveSibling("log_0-10"), oldLog);
+      } else {
+        for (Path later : members.files(follower, "log_")) {
+          Files.delete(later);
+        }
+        Files.write(segment, oldLog);
+      }
+      members.start(follower);
+      members.commit(10);
+      members.awaitAgreement();
     }
   }
 
