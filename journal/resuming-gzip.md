@@ -23,6 +23,17 @@ The parser lags the inflater, so the state at a checkpoint is too new. Saving th
 add 16 MiB. So the inflater leaves a mark for each MiB, and a checkpoint takes the last one before its
 cursor. A mark holds the CRC so far, so a member is still checked across resumes.
 
+One JSON file of 2.08 GB, under `--profile aws` on a shared machine, took 80 s and 84 s with no cap.
+
+| Lifetime of 10 s | Attempts | Seconds | Bytes sent ÷ the file's |
+|---|---|---|---|
+| Reading ahead by a 32nd of the past, no fault fired | 12 | 85 | 1.09 |
+| The same, one worker lost | 13 | 94 | 1.14 |
+| By a 64th, as now, no fault fired | 11 | 79 | 1.07 |
+
+What is read twice is mostly what sockets' buffers held at each hand-off, about 10 MB. The bundled store
+first reported 5.6 times the file, because it counted the ranges asked for and not the bytes sent.
+
 ## zstd
 
 A frame's start is a mark that needs no state. Inside a frame a resume would need a window of megabytes,
