@@ -75,7 +75,17 @@ class BackupTest {
   }
 
   @Test
-  void aWrongGuessCostsTheHolderNothing() {
+void aBackupThatHangsTooIsReplacedLessAndLessOften() {
+holder.stuck = true;
+for (int second = 0; second < 300; second++) {
+rig.passSeconds(1);
+rig.dial(rig.invocations.size(), 0).forEach(backup -> backup.stuck = true);
+}
+assertThat(holder.working).isTrue();
+assertThat(rig.status(job).counts().grants() - 4).isBetween(4L, 8L);
+}
+
+@Test void aWrongGuessCostsTheHolderNothing() {
     holder.silent = true;
     ScriptedWorker backup = awaitBackup();
     holder.silent = false;

@@ -208,6 +208,10 @@ public final class Stragglers {
       }
     } else if (runner.connected() && !runner.responsive()) {
       runner.revoke(Ending.WITHDRAWN, "the backup went silent too");
+    } else if (holder.responsive() && doubtMs(runner, second) > 0 && 2 * second.headway.stillMs() > first.headway.stillMs()) {
+      // What blocks both may pass. Each further backup waits twice as long, on the same bet.
+      refundBackup(backup.task());
+      runner.revoke(Ending.WITHDRAWN, "the backup stood still too");
     }
   }
 
