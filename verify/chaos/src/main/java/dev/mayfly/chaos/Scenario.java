@@ -92,7 +92,7 @@ final class Scenario {
     spec.profile(Files.writeString(folder.resolve("platform.json"), ZOMBIE_PROFILE));
     duration = Duration.ofSeconds(35);
     makeZombies();
-    expect("resumes", "splits", "jobs swept");
+    expect("resumes", "splits", "backups promoted", "jobs swept");
   }
 
   private void makeZombies() {

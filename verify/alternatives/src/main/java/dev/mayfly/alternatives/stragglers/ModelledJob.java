@@ -78,7 +78,7 @@ final class ModelledJob {
             .setSubmit(
                 SubmitJob.newBuilder()
                     .setJob(JOB)
-                    .setSpec(shape.spec())
+                    .setSpec(shape.spec(trouble == Trouble.ONE_STALLS_IN_OWN_CODE || trouble == Trouble.ONE_LONG_CALL))
                     .setMaxTasks(Long.MAX_VALUE)
                     .setMaxPlanBytes(Long.MAX_VALUE))
             .build());
@@ -163,7 +163,7 @@ final class ModelledJob {
     switch (trouble) {
       case ONE_FREEZES, ONE_FREEZES_LATE -> victim.freeze(random.nextLong(5000, 60_000));
       case ONE_CRAWLS -> victim.slowDown(0.1);
-      case ONE_STALLS -> victim.slowDown(0);
+      case ONE_STALLS, ONE_STALLS_IN_OWN_CODE -> victim.slowDown(0);
       default -> {}
     }
   }

@@ -25,8 +25,10 @@ public record Estimate(
   public enum Sign {
     /** Its worker is not heard from. */
     SILENT,
-    /** Its heartbeats show no progress at all, as in a long call. */
-    STILL,
+    /** Its heartbeats show no progress, and the job's own code may be in a long call. */
+BLOCKED,
+/** Its heartbeats show no progress, and no call of the job's own code can explain that. */
+STALLED,
     /** It moves, at a fraction of its stage's pace. */
     SLOW
   }

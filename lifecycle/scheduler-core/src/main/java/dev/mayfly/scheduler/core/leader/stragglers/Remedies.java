@@ -5,8 +5,8 @@ public final class Remedies implements StragglerPolicy {
   /** Less doubt than this is the jitter of heartbeats. */
   private static final double LEAST_DOUBT = 0.5;
 
-  /** A silence tends to go on for several times as long as it has lasted. */
-  private static final int SILENCE_TO_COME = 4;
+  /** A silence or a stall tends to go on for several times as long as it has lasted. */
+  private static final int OUTAGE_TO_COME = 4;
 
   @Override
   public Remedy choose(Estimate attempt) {
@@ -16,13 +16,13 @@ public final class Remedies implements StragglerPolicy {
     Remedy backUp = attempt.critical() ? Remedy.BACK_UP : Remedy.WAIT;
     return switch (attempt.sign()) {
       // It may be in a call that takes as long anywhere, so only a backup is safe.
-      case STILL -> backUp;
-      case SILENT -> {
+      case BLOCKED -> backUp;
+      case SILENT, STALLED -> {
         if (attempt.sharedRedo() + attempt.move() >= attempt.redo()) {
           yield backUp;
         }
         // A backup cannot be split, so it would be the slower way.
-        yield SILENCE_TO_COME * attempt.doubt() >= attempt.sharedRedo()
+        yield OUTAGE_TO_COME * attempt.doubt() >= attempt.sharedRedo()
             ? Remedy.GIVE_UP
             : Remedy.WAIT;
       }

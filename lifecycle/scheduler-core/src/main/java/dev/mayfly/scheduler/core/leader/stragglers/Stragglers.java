@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.stragglers;
 
+import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.proto.Ending;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
@@ -18,7 +19,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Keeps slow, still and silent attempts from setting a stage's end. It makes an {@link Estimate} of
+ * Keeps slow, blocked and silent attempts from setting a stage's end. It makes an {@link Estimate} of
  * each that has fallen behind, and carries out the remedy that the {@link StragglerPolicy} chooses.
  */
 public final class Stragglers {
@@ -133,14 +134,14 @@ public final class Stragglers {
       ExecutorProxy holder, LiveAttempt attempt, StageForecast forecast, double even) {
     Task task = attempt.lease.task();
     long doubtMs = doubtMs(holder, attempt);
-    Estimate.Sign heard = attempt.headway.stillMs() > 0 ? Estimate.Sign.STILL : Estimate.Sign.SLOW;
+    
     boolean lastWave = isLastWave(task.stage(), forecast.spare());
     double move = forecast.pace().moveSeconds();
     double redo = forecast.secondsLeft(task);
     // A lease that this leader inherited may only be slow to find it.
     boolean shares = task.stage().spec().getMinSplit() > 0 && lastWave && holder.invocation() != 0;
     return new Estimate(
-        doubtMs == forecast.pace().unusualSilenceMs(holder) ? Estimate.Sign.SILENT : heard,
+        doubtMs == forecast.pace().unusualSilenceMs(holder) ? Estimate.Sign.SILENT : signOf(attempt),
         (double) doubtMs / 1000,
         attempt.headway.speed() > 0 ? forecast.secondsLeft(attempt) : Double.POSITIVE_INFINITY,
         redo,
@@ -150,7 +151,15 @@ public final class Stragglers {
         lastWave || doubtMs > context.settings.lease().toMillis());
   }
 
-  private void tend(LiveAttempt attempt, StageForecast forecast, double even) {
+  private static Estimate.Sign signOf(LiveAttempt attempt) {
+if (attempt.headway.stillMs() == 0) {
+return Estimate.Sign.SLOW;
+}
+boolean ownCode = OwnCode.isIn(attempt.lease.task().job().spec().getJar());
+return ownCode && attempt.blockedMs() > 0 ? Estimate.Sign.BLOCKED : Estimate.Sign.STALLED;
+}
+
+private void tend(LiveAttempt attempt, StageForecast forecast, double even) {
     Lease lease = attempt.lease;
     Task task = lease.task();
     ExecutorProxy holder = executors.holder(lease);
@@ -162,26 +171,36 @@ public final class Stragglers {
     Watch watch = watch(task.stage());
     Bets bets = estimate.sign() == Estimate.Sign.SILENT ? watch.onSilence() : watch.onSlowness();
     StragglerPolicy.Remedy remedy = policy.choose(estimate);
-    if (remedy == StragglerPolicy.Remedy.WAIT
-        || (estimate.sign() == Estimate.Sign.SLOW && bets.on(task) >= MOST_MOVES)
-        || !bets.allow(task.stage())) {
+    if (estimate.sign() == Estimate.Sign.SLOW && bets.on(task) >= MOST_MOVES) {
       return;
     }
-    if (remedy == StragglerPolicy.Remedy.BACK_UP) {
-      if (placement.requestBackup(lease)) {
-        bets.place(task);
+    if (remedy != StragglerPolicy.Remedy.WAIT && bets.allow(task.stage()) && apply(remedy, holder, lease)) {
+      bets.place(task);
+      if (remedy == StragglerPolicy.Remedy.BACK_UP) {
         backedUp.put(task, bets);
       }
-    } else if (remedy == StragglerPolicy.Remedy.MOVE) {
-      bets.place(task);
-      holder.enter(ExecutorProxy.State.RETIRING);
-      holder.requestYield();
-    } else {
-      bets.place(task);
-      holder.revoke(
-          estimate.sign() == Estimate.Sign.SILENT ? Ending.EXPIRED : Ending.STUCK,
-          "the end of its stage was waiting for it");
     }
+  }
+
+  /** Returns whether it did anything. */
+  private boolean apply(StragglerPolicy.Remedy remedy, ExecutorProxy holder, Lease lease) {
+    return switch (remedy) {
+      case WAIT -> false;
+      case BACK_UP -> placement.requestBackup(lease);
+      case MOVE -> {
+        // Its checkpoint would end a backup, which may be far ahead.
+        boolean alone = lease.task().backup() == null;
+        if (alone) {
+          holder.enter(ExecutorProxy.State.RETIRING);
+          holder.requestYield();
+        }
+        yield alone;
+      }
+      case GIVE_UP -> {
+        holder.revoke(holder.silenceMs() > 0 ? Ending.EXPIRED : Ending.STUCK, "the end of its stage was waiting for it");
+        yield true;
+      }
+    };
   }
 
   /** Ends the race between a backup and its task's holder, once one of them has won it. */
@@ -193,7 +212,9 @@ public final class Stragglers {
     if (first == null || second == null || !first.running() || !second.running()) {
       return;
     }
-    if (second.headway.position() > first.headway.position() && doubtMs(holder, first) > 0) {
+    // Two attempts that stop at the same call may still report slightly different positions.
+double lead = backup.task().weightOf(second.headway.position() - first.headway.position());
+if (lead > watch(backup.task().stage()).pace().speed() && doubtMs(holder, first) > 0) {
       overtake(backup);
     } else if (first.headway.lagMs() == 0
         && first.headway.pace().progress() > 0
