@@ -24,7 +24,8 @@ import picocli.CommandLine.Parameters;
     mixinStandardHelpOptions = true,
     subcommands = {LoadCommand.class, CheckCommand.class})
 public final class ChaosMain implements Callable<Integer> {
-  private static final String SCENARIOS = "zombies, cutoffs, failover, disks, storage, refusals, everything";
+  private static final String SCENARIOS =
+      "zombies, cutoffs, failover, disks, storage, refusals, everything";
 
   @Parameters(arity = "0..1", paramLabel = "SCENARIO", description = "One of " + SCENARIOS + ".")
   Scenario.@Nullable Name name;

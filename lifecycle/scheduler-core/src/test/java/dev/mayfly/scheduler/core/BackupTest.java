@@ -54,7 +54,7 @@ class BackupTest {
     rig.passSeconds(1);
     assertThat(holder.working).isTrue();
     rig.passSeconds(4);
-assertThat(backup.got(ToWorker.MessageCase.SAVE_NOW)).isTrue();
+    assertThat(backup.got(ToWorker.MessageCase.SAVE_NOW)).isTrue();
     assertThat(holder.got(ToWorker.MessageCase.DISMISS)).isTrue();
 
     holder.dial(false);
@@ -74,17 +74,18 @@ assertThat(backup.got(ToWorker.MessageCase.SAVE_NOW)).isTrue();
   }
 
   @Test
-void aBackupThatHangsTooIsReplacedLessAndLessOften() {
-holder.stuck = true;
-for (int second = 0; second < 300; second++) {
-rig.passSeconds(1);
-rig.dial(rig.invocations.size(), 0).forEach(backup -> backup.stuck = true);
-}
-assertThat(holder.working).isTrue();
-assertThat(rig.status(job).counts().grants() - 4).isBetween(4L, 8L);
-}
+  void aBackupThatHangsTooIsReplacedLessAndLessOften() {
+    holder.stuck = true;
+    for (int second = 0; second < 300; second++) {
+      rig.passSeconds(1);
+      rig.dial(rig.invocations.size(), 0).forEach(backup -> backup.stuck = true);
+    }
+    assertThat(holder.working).isTrue();
+    assertThat(rig.status(job).counts().grants() - 4).isBetween(4L, 8L);
+  }
 
-@Test void aWrongGuessCostsTheHolderNothing() {
+  @Test
+  void aWrongGuessCostsTheHolderNothing() {
     holder.silent = true;
     ScriptedWorker backup = awaitBackup();
     holder.silent = false;

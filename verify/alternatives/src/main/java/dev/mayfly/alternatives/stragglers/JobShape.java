@@ -1,7 +1,7 @@
 package dev.mayfly.alternatives.stragglers;
 
-import dev.mayfly.proto.Blob;
 import com.google.protobuf.ByteString;
+import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
@@ -56,10 +56,10 @@ enum JobShape {
   JobSpec spec(boolean ownCode) {
     JobSpec.Builder job = JobSpec.newBuilder().setName(name());
     if (ownCode) {
-job.setJar(Blob.newBuilder().setInline(ByteString.copyFromUtf8("a JAR")));
-}
-for (Work work : stages) {
-StageSpec.Builder stage = StageSpec.newBuilder().setName("stage");
+      job.setJar(Blob.newBuilder().setInline(ByteString.copyFromUtf8("a JAR")));
+    }
+    for (Work work : stages) {
+      StageSpec.Builder stage = StageSpec.newBuilder().setName("stage");
       if (job.getStagesCount() > 0) {
         stage.addInputs(job.getStagesCount() - 1);
       }

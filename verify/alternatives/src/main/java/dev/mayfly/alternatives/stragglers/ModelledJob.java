@@ -78,7 +78,10 @@ final class ModelledJob {
             .setSubmit(
                 SubmitJob.newBuilder()
                     .setJob(JOB)
-                    .setSpec(shape.spec(trouble == Trouble.ONE_STALLS_IN_OWN_CODE || trouble == Trouble.ONE_LONG_CALL))
+                    .setSpec(
+                        shape.spec(
+                            trouble == Trouble.ONE_STALLS_IN_OWN_CODE
+                                || trouble == Trouble.ONE_LONG_CALL))
                     .setMaxTasks(Long.MAX_VALUE)
                     .setMaxPlanBytes(Long.MAX_VALUE))
             .build());

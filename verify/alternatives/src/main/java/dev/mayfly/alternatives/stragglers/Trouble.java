@@ -13,8 +13,8 @@ enum Trouble {
   ONE_CRAWLS,
   /** One worker's task stands still, and its heartbeats go on. */
   ONE_STALLS,
-/** The same in a job with code of its own, where it could be a long call. */
-ONE_STALLS_IN_OWN_CODE,
+  /** The same in a job with code of its own, where it could be a long call. */
+  ONE_STALLS_IN_OWN_CODE,
   /** One worker takes 20 s to fetch each task. */
   ONE_FETCHES_SLOWLY,
   /** One call in one task blocks for 30 s, wherever it runs, so nothing can help. */

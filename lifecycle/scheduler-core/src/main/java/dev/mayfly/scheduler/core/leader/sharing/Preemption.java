@@ -128,15 +128,18 @@ public final class Preemption {
   }
 
   /**
-   * Whether a blocked attempt has been waited for long enough. A small job waits only for a moment,
-   * and another for as long as the work that would be lost, up to a lease.
+   * Whether a blocked attempt has been waited for long enough: as long as the work that would be
+   * lost, up to a lease. A small job does not wait for one that was blocked before it was asked.
    */
   private boolean outstays(LiveAttempt attempt, boolean urgent) {
-    long unsavedMs = attempt.enteredAtMs() - attempt.savedAtMs();
-    return attempt.state() == LiveAttempt.State.YIELDING
-        && attempt.blockedMs() >= SHORTEST_TURN_MS
-        && context.since(attempt.enteredAtMs())
-            >= (urgent ? URGENT_TURN_MS : Math.min(unsavedMs, context.settings.lease().toMillis()));
+    if (attempt.state() != LiveAttempt.State.YIELDING || attempt.blockedMs() < SHORTEST_TURN_MS) {
+      return false;
+    }
+    long waitedMs = context.since(attempt.enteredAtMs());
+    long worthMs =
+        Math.min(attempt.enteredAtMs() - attempt.savedAtMs(), context.settings.lease().toMillis());
+    return Math.min(waitedMs, attempt.blockedMs()) >= worthMs
+        || (urgent && waitedMs >= URGENT_TURN_MS && attempt.blockedMs() > waitedMs);
   }
 
   /** A guide to what it costs to move a task. */

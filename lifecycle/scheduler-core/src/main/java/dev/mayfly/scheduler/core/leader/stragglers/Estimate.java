@@ -26,9 +26,9 @@ public record Estimate(
     /** Its worker is not heard from. */
     SILENT,
     /** Its heartbeats show no progress, and the job's own code may be in a long call. */
-BLOCKED,
-/** Its heartbeats show no progress, and no call of the job's own code can explain that. */
-STALLED,
+    BLOCKED,
+    /** Its heartbeats show no progress, and no call of the job's own code can explain that. */
+    STALLED,
     /** It moves, at a fraction of its stage's pace. */
     SLOW
   }

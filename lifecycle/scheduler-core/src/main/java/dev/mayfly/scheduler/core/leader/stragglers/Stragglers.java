@@ -1,7 +1,7 @@
 package dev.mayfly.scheduler.core.leader.stragglers;
 
-import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.proto.Ending;
+import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
@@ -19,8 +19,9 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
- * Keeps slow, blocked and silent attempts from setting a stage's end. It makes an {@link Estimate} of
- * each that has fallen behind, and carries out the remedy that the {@link StragglerPolicy} chooses.
+ * Keeps slow, blocked and silent attempts from setting a stage's end. It makes an {@link Estimate}
+ * of each that has fallen behind, and carries out the remedy that the {@link StragglerPolicy}
+ * chooses.
  */
 public final class Stragglers {
   /** If a task is slow on this many workers, it is the task that is slow. */
@@ -134,14 +135,16 @@ public final class Stragglers {
       ExecutorProxy holder, LiveAttempt attempt, StageForecast forecast, double even) {
     Task task = attempt.lease.task();
     long doubtMs = doubtMs(holder, attempt);
-    
+
     boolean lastWave = isLastWave(task.stage(), forecast.spare());
     double move = forecast.pace().moveSeconds();
     double redo = forecast.secondsLeft(task);
     // A lease that this leader inherited may only be slow to find it.
-    boolean shares = task.stage().spec().getMinSplit() > 0 && lastWave && holder.invocation() != 0;
+    boolean shares = task.canBeCut() && lastWave && holder.invocation() != 0;
     return new Estimate(
-        doubtMs == forecast.pace().unusualSilenceMs(holder) ? Estimate.Sign.SILENT : signOf(attempt),
+        doubtMs == forecast.pace().unusualSilenceMs(holder)
+            ? Estimate.Sign.SILENT
+            : signOf(attempt),
         (double) doubtMs / 1000,
         attempt.headway.speed() > 0 ? forecast.secondsLeft(attempt) : Double.POSITIVE_INFINITY,
         redo,
@@ -152,14 +155,14 @@ public final class Stragglers {
   }
 
   private static Estimate.Sign signOf(LiveAttempt attempt) {
-if (attempt.headway.stillMs() == 0) {
-return Estimate.Sign.SLOW;
-}
-boolean ownCode = OwnCode.isIn(attempt.lease.task().job().spec().getJar());
-return ownCode && attempt.blockedMs() > 0 ? Estimate.Sign.BLOCKED : Estimate.Sign.STALLED;
-}
+    if (attempt.headway.stillMs() == 0) {
+      return Estimate.Sign.SLOW;
+    }
+    boolean ownCode = OwnCode.isIn(attempt.lease.task().job().spec().getJar());
+    return ownCode && attempt.blockedMs() > 0 ? Estimate.Sign.BLOCKED : Estimate.Sign.STALLED;
+  }
 
-private void tend(LiveAttempt attempt, StageForecast forecast, double even) {
+  private void tend(LiveAttempt attempt, StageForecast forecast, double even) {
     Lease lease = attempt.lease;
     Task task = lease.task();
     ExecutorProxy holder = executors.holder(lease);
@@ -174,7 +177,9 @@ private void tend(LiveAttempt attempt, StageForecast forecast, double even) {
     if (estimate.sign() == Estimate.Sign.SLOW && bets.on(task) >= MOST_MOVES) {
       return;
     }
-    if (remedy != StragglerPolicy.Remedy.WAIT && bets.allow(task.stage()) && apply(remedy, holder, lease)) {
+    if (remedy != StragglerPolicy.Remedy.WAIT
+        && bets.allow(task.stage())
+        && apply(remedy, holder, lease)) {
       bets.place(task);
       if (remedy == StragglerPolicy.Remedy.BACK_UP) {
         backedUp.put(task, bets);
@@ -197,7 +202,9 @@ private void tend(LiveAttempt attempt, StageForecast forecast, double even) {
         yield alone;
       }
       case GIVE_UP -> {
-        holder.revoke(holder.silenceMs() > 0 ? Ending.EXPIRED : Ending.STUCK, "the end of its stage was waiting for it");
+        holder.revoke(
+            holder.silenceMs() > 0 ? Ending.EXPIRED : Ending.STUCK,
+            "the end of its stage was waiting for it");
         yield true;
       }
     };
@@ -213,8 +220,8 @@ private void tend(LiveAttempt attempt, StageForecast forecast, double even) {
       return;
     }
     // Two attempts that stop at the same call may still report slightly different positions.
-double lead = backup.task().weightOf(second.headway.position() - first.headway.position());
-if (lead > watch(backup.task().stage()).pace().speed() && doubtMs(holder, first) > 0) {
+    double lead = backup.task().weightOf(second.headway.position() - first.headway.position());
+    if (lead > watch(backup.task().stage()).pace().speed() && doubtMs(holder, first) > 0) {
       overtake(backup);
     } else if (first.headway.lagMs() == 0
         && first.headway.pace().progress() > 0
@@ -229,7 +236,9 @@ if (lead > watch(backup.task().stage()).pace().speed() && doubtMs(holder, first)
       }
     } else if (runner.connected() && !runner.responsive()) {
       runner.revoke(Ending.WITHDRAWN, "the backup went silent too");
-    } else if (holder.responsive() && doubtMs(runner, second) > 0 && 2 * second.headway.stillMs() > first.headway.stillMs()) {
+    } else if (holder.responsive()
+        && doubtMs(runner, second) > 0
+        && 2 * second.headway.stillMs() > first.headway.stillMs()) {
       // What blocks both may pass. Each further backup waits twice as long, on the same bet.
       refundBackup(backup.task());
       runner.revoke(Ending.WITHDRAWN, "the backup stood still too");
