@@ -1,6 +1,6 @@
 # The baseline
 
-`v0.1-baseline` is commit `fca5422`, the first at which the demo and both benchmarks ran with their
+The baseline is commit `fca5422`, the first at which the demo and both benchmarks ran with their
 answers checked. The workloads of `bench join` and `bench nightly` have not changed since.
 
 It is not a naive version. The parts were built side by side against one set of contracts, so it
@@ -8,7 +8,7 @@ already has the vote floor, splitting, and grouping below the join. Later gains 
 because of that, not because the early work was free.
 
 First runs, one each, on a 32-core machine that was also building and testing (load average 3 for the
-join, up to 68 for the nightly run), a few commits before the tag:
+join, up to 68 for the nightly run), a few commits before it:
 
 | Run | Seconds to manifest | Billed seconds |
 |---|---|---|
