@@ -10,6 +10,8 @@ import java.util.zip.CRC32C;
 
 /** A request that can be signed and sent any number of times. It does not change once sent. */
 final class S3Request {
+  static final String IF_ABSENT = "if-none-match";
+
   final String method;
 
   /** Empty for a request about the bucket. */
@@ -33,6 +35,21 @@ final class S3Request {
   /** Whether S3 bills it as a read. A listing is not. */
   boolean isRead() {
     return method.equals("HEAD") || (method.equals("GET") && !key.isEmpty());
+  }
+
+  /**
+   * Whether two copies may be under way at once, and the slower be cut off. Parts and completions
+   * may not, since the slower one could undo the other.
+   */
+  boolean mayRace() {
+    return method.equals("GET")
+        || method.equals("HEAD")
+        || createsOnly()
+        || query.equals("uploads=");
+  }
+
+  boolean createsOnly() {
+    return headers.containsKey(IF_ABSENT);
   }
 
   boolean isDelete() {

@@ -82,10 +82,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   @Override
   public String put(String key, byte[] bytes) throws IOException {
-    return transport
-        .call(new S3Request("PUT", Keys.check(key)).data(bytes, bytes.length))
-        .reply()
-        .header("etag");
+    return S3Put.send(transport, Keys.check(key), bytes, bytes.length);
   }
 
   @Override

@@ -35,9 +35,6 @@ final class S3Transport {
   private final Lateness lateReads = new Lateness();
   private final Lateness lateWrites = new Lateness();
 
-  /** Under KMS each copy of a part gets its own ETag, so a late one would spoil its upload. */
-  private volatile boolean etagsVary;
-
   /** One copy of a request. The first is number 1. */
   private record Try(
       S3Request request, Endpoint endpoint, Retries retries, Race race, int number) {}
@@ -206,7 +203,8 @@ final class S3Transport {
     Try copy = new Try(late.request(), endpoint, newRetries(), late.race(), late.number() + 1);
     try {
       Reply reply = exchange(copy);
-      if (reply.status / 100 == 2) {
+      // The store may have taken the first copy, and be late only with its reply.
+      if (reply.status / 100 == 2 || (reply.status == 412 && copy.request().createsOnly())) {
         copy.race().finish(reply);
       } else {
         reply.connection.close();
@@ -255,7 +253,7 @@ final class S3Transport {
   private Reply awaitReply(HttpConnection connection, Try attempt) throws IOException {
     S3Request request = attempt.request();
     boolean toHead = request.method.equals("HEAD");
-    if (!patience.repeatsLate() || request.isDelete() || (etagsVary && !request.isRead())) {
+    if (!patience.repeatsLate() || !request.mayRace()) {
       return new Reply(attempt.endpoint(), connection, toHead);
     }
     Lateness lateness = request.isRead() ? lateReads : lateWrites;
@@ -267,11 +265,7 @@ final class S3Transport {
       Thread.ofPlatform().name("storage-repeat").daemon().start(() -> repeat(attempt));
     }
     try {
-      Reply reply = new Reply(attempt.endpoint(), connection, toHead);
-      if (reply.header("x-amz-server-side-encryption").startsWith("aws:kms") && !request.isRead()) {
-        etagsVary = true;
-      }
-      return reply;
+      return new Reply(attempt.endpoint(), connection, toHead);
     } finally {
       lateness.answeredAfter((System.nanoTime() - dueNanos) / 1_000_000);
     }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Buffers one part at a time. An object that fits in one is a single PUT. Used by one thread. */
@@ -18,12 +17,9 @@ final class S3Upload extends ObjectStore.Upload {
   /** Completion copies the parts on some stores. This allows 50 MB/s. */
   private static final long COMPLETION_BYTES_PER_MILLI = 50_000;
 
-  /** Marks the object as this upload's, for when the reply to the completion is lost. */
-  private static final String MARK_HEADER = "x-amz-meta-mayfly-upload";
-
   private final S3Transport transport;
   private final String key;
-  private final String mark = Long.toHexString(ThreadLocalRandom.current().nextLong());
+  private final String mark = S3Put.newMark();
   private final StringBuilder partList = new StringBuilder();
   private byte[] buffer = new byte[8 << 10];
   private int buffered;
@@ -74,8 +70,7 @@ final class S3Upload extends ObjectStore.Upload {
     if (uploadId == null) {
       checkOpen();
       ended = true;
-      etag =
-          transport.call(new S3Request("PUT", key).data(buffer, buffered)).reply().header("etag");
+      etag = S3Put.send(transport, key, buffer, buffered);
     } else {
       if (!staged) {
         stage();
@@ -140,7 +135,7 @@ final class S3Upload extends ObjectStore.Upload {
     String id = uploadId;
     if (id == null) {
       S3Request create = new S3Request("POST", key).parameter("uploads", "");
-      create.header("x-amz-checksum-algorithm", "CRC32C").header(MARK_HEADER, mark);
+      create.header("x-amz-checksum-algorithm", "CRC32C").header(S3Put.MARK_HEADER, mark);
       id = Xml.required(transport.call(create).text(), "UploadId");
       uploadId = id;
     }
@@ -186,7 +181,7 @@ final class S3Upload extends ObjectStore.Upload {
   private Optional<String> storedEtag() throws IOException {
     try {
       return Optional.of(transport.call(new S3Request("HEAD", key)).reply())
-          .filter(reply -> reply.header(MARK_HEADER).equals(mark))
+          .filter(reply -> reply.header(S3Put.MARK_HEADER).equals(mark))
           .map(reply -> reply.header("etag"));
     } catch (S3Exception refused) {
       return Optional.empty();

@@ -75,6 +75,36 @@ class LateAnswersTest {
   }
 
   @Test
+  void aCopyOfAWriteNeverOverwritesTheFirstAndReturnsItsEtag() throws IOException {
+    AtomicReference<String> mark = new AtomicReference<>();
+    List<String> conditions = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/bucket/once",
+        exchange -> {
+          if (exchange.getRequestMethod().equals("HEAD")) {
+            exchange.getResponseHeaders().add(S3Put.MARK_HEADER, mark.get());
+            exchange.getResponseHeaders().add("etag", "first");
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
+            return;
+          }
+          conditions.add(exchange.getRequestHeaders().getFirst("if-none-match"));
+          if (!mark.compareAndSet(null, exchange.getRequestHeaders().getFirst(S3Put.MARK_HEADER))) {
+            exchange.sendResponseHeaders(412, -1);
+            exchange.close();
+          }
+        });
+    assertThat(store.put("once", new byte[1])).isEqualTo("first");
+    assertThat(conditions).hasSizeGreaterThan(1).containsOnly("*");
+  }
+
+  @Test
+  void partsAndCompletionsAreNeverRaced() {
+    assertThat(new S3Request("PUT", "k").parameter("partNumber", "1").mayRace()).isFalse();
+    assertThat(new S3Request("POST", "k").parameter("uploadId", "u").mayRace()).isFalse();
+  }
+
+  @Test
   void aReadThatGoesSilentHalfwayAsksForTheRest() throws IOException {
     script.add(
         exchange -> {

@@ -1,5 +1,6 @@
 package dev.mayfly.storage.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mayfly.storage.S3Store;
@@ -50,6 +51,14 @@ class MinioNodeLossTest {
     Minio.writeAndCheck(store, "", 8, 16);
     signal("-CONT");
     Minio.writeAndCheck(store, "", 16, 24);
+  }
+
+  /** One process has no such fault: it takes disks that are reached over the network. */
+  @Test
+  void aWriteThatIsCutOffNeverUndoesItsTwin() throws Exception {
+    RacingWrites.Outcome outcome = RacingWrites.run(store, 600);
+    assertThat(outcome.lost()).isEmpty();
+    assertThat(outcome.cutOff()).isPositive();
   }
 
   private void signal(String signal) throws Exception {

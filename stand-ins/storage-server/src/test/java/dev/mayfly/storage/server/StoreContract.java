@@ -27,6 +27,15 @@ abstract class StoreContract {
   abstract ObjectStore store();
 
   @Test
+  void aPutOfTheSameBytesKeepsTheObjectAndOneOfOthersReplacesIt() throws IOException {
+    String etag = store().put("again", new byte[] {1});
+    assertThat(store().put("again", new byte[] {1})).isEqualTo(etag);
+    String replaced = store().put("again", new byte[] {2});
+    assertThat(store().head("again").orElseThrow().etag()).isEqualTo(replaced).isNotEqualTo(etag);
+    assertThat(store().get("again")).containsExactly(2);
+  }
+
+  @Test
   void aStagedUploadOfAnySizeAppearsOnlyOnCommit() throws IOException {
     for (int size : new int[] {0, 5}) {
       try (ObjectStore.Upload upload = store().upload("staged/" + size)) {
