@@ -39,13 +39,26 @@ public final class AotCache {
    */
   public static Optional<Path> ensure(List<String> jvm, Path jar, String name, String training)
       throws IOException {
-    Path cache = jar.resolveSibling(name + "-" + fingerprint(jvm, jar) + ".aot");
-    if (!Files.exists(cache) && Files.isWritable(jar.resolveSibling(""))) {
+    Path cache = path(jvm, jar, name);
+    if (isDue(cache)) {
       synchronized (TRAINERS.computeIfAbsent(jar.resolveSibling(name), _ -> new Object())) {
         train(jvm, jar, name, training, cache);
       }
     }
     return Optional.of(cache).filter(Files::exists);
+  }
+
+  /** Whether {@link #ensure} would have to train the cache, which takes several seconds. */
+  public static boolean isDue(List<String> jvm, Path jar, String name) throws IOException {
+    return isDue(path(jvm, jar, name));
+  }
+
+  private static boolean isDue(Path cache) {
+    return !Files.exists(cache) && Files.isWritable(cache.resolveSibling(""));
+  }
+
+  private static Path path(List<String> jvm, Path jar, String name) throws IOException {
+    return jar.resolveSibling(name + "-" + fingerprint(jvm, jar) + ".aot");
   }
 
   private static void train(List<String> jvm, Path jar, String name, String training, Path cache)

@@ -27,11 +27,18 @@ public final class PrepareCommand extends Subcommand {
    * loads every class in its cache, so {@code sql} has one of its own for Calcite's.
    */
   static List<Optional<Path>> cacheCommands() throws IOException {
-    List<String> jvm =
-        List.of(
-            Installation.jdkTool("java"), "-XX:+UseSerialGC", "--enable-native-access=ALL-UNNAMED");
     Path jar = Installation.find().jar("cli");
     return Parallel.map(
-        List.of("cache", "sql"), 2, name -> AotCache.ensure(jvm, jar, name, "--train=" + name));
+        List.of("cache", "sql"), 2, name -> AotCache.ensure(jvm(), jar, name, "--train=" + name));
+  }
+
+  /** Whether this installation has yet to be prepared, and can be. */
+  static boolean isDue() throws IOException {
+    return AotCache.isDue(jvm(), Installation.find().jar("cli"), "cache");
+  }
+
+  private static List<String> jvm() {
+    return List.of(
+        Installation.jdkTool("java"), "-XX:+UseSerialGC", "--enable-native-access=ALL-UNNAMED");
   }
 }

@@ -96,6 +96,9 @@ public final class UpCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     ClusterSpec spec = spec();
+    if (PrepareCommand.isDue()) {
+      terminal().note("training the start-up caches, once; this can take half a minute");
+    }
     Thread caching = Thread.startVirtualThread(this::cacheThisCommand);
     LocalCluster cluster = LocalCluster.up(folder(), spec);
     List<NodeStatus> nodes = cluster.nodes();
