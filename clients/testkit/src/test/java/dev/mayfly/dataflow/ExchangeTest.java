@@ -1,6 +1,8 @@
 package dev.mayfly.dataflow;
 
 import static dev.mayfly.api.dataflow.Measure.count;
+import static dev.mayfly.api.dataflow.Measure.sum;
+import static dev.mayfly.api.dataflow.Term.column;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.data.Row;
@@ -37,6 +39,21 @@ class ExchangeTest {
     tables.check(tables.tester, flow.plan(), new Tuning(Tuning.TASK_PER_FILE, 16));
 
     assertThat(segmentReads).hasValue(2 * 16);
+  }
+
+  @Test
+  void aReaderResumesInsideASegment() throws IOException {
+    Dataflow facts = tables.random("facts/", 20_000, 5000, 1, random);
+    Dataflow others = tables.random("others/", 20, 5000, 1, random).select("k");
+    Dataflow even = facts.groupBy("id", "s").aggregate(count(), sum(column("wide")));
+    Dataflow skewed = facts.leftJoin(others, On.columns("k").partitioned());
+
+    for (Dataflow flow : List.of(even, skewed)) {
+      JobOutput output =
+          tables.check(
+              tables.tester.withFaults(1), flow.plan(), new Tuning(Tuning.TASK_PER_FILE, 2));
+      assertThat(output.faults().resumes()).isPositive();
+    }
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Wherever a range is cut or resumed, the rows are the same. */
 class SplitAndResumeTest {
@@ -73,6 +75,23 @@ class SplitAndResumeTest {
         assertThat(table.rowsCutAt(cut)).as("seed %d, cut %d", seed, cut).isEqualTo(sample.rows());
       }
     }
+  }
+
+  /** With no options, some of these files are refused as unclear. */
+  @Test
+  void anUnclearFileIsReadExactlyOrRefusedWhereverItIsCut() throws IOException {
+    int refused = 0;
+    for (int seed = 0; seed < 150; seed++) {
+      Sample sample = randomCsv(new Random(seed), seed % 25);
+      MemoryTable table = new MemoryTable(COLUMNS).with("a.csv", sample.text());
+      List<Row> whole = attempt(table, table.size());
+      refused += whole == null ? 1 : 0;
+      assertThat(whole).as("seed %d", seed).isIn(null, sample.rows());
+      for (long size = 1; size < table.size(); size += 1 + size / 4) {
+        assertThat(attempt(table, size)).as("seed %d, size %d", seed, size).isEqualTo(whole);
+      }
+    }
+    assertThat(refused).isBetween(10, 140);
   }
 
   @Test
@@ -208,12 +227,18 @@ class SplitAndResumeTest {
     }
   }
 
-  @Test
-  void aSplitOfAFileWithoutQuotesReadsLittleElse() throws IOException {
+  /**
+   * It must be longer than a quoted value may be, to prove by itself that it starts outside one.
+   */
+  @ParameterizedTest
+  @CsvSource({"65536, 1000000", "1048576, 2000000"})
+  void aSplitOfAFileWithoutQuotesReadsLittleElse(String maxQuotedSize, int length)
+      throws IOException {
     MemoryTable table =
-        new MemoryTable(COLUMNS).with("a.csv", "a,b\n" + "1234,6789\n".repeat(400_000));
-    assertThat(table.rows(1_000_000, 3_000_000)).hasSize(200_000);
-    assertThat(table.requestedBytes.get()).isLessThan(2_003_000);
+        new MemoryTable(COLUMNS, "max_quoted_size", maxQuotedSize)
+            .with("a.csv", "a,b\n" + "1234,6789\n".repeat(200_000 + length / 10));
+    assertThat(table.rows(1_000_000, 1_000_000 + length)).hasSize(length / 10);
+    assertThat(table.requestedBytes.get()).isLessThan(length + 3000);
   }
 
   @Test
