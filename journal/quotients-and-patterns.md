@@ -25,8 +25,8 @@ that repeats over 60 KB, and takes exponential time on `^(a+)+$`.
 | Option | Why not |
 |---|---|
 | Translate POSIX classes for Java's engine | It leaves the other two faults |
-| Java's engine with a budget of steps, then RE2/J | Two engines must agree on every pattern |
-| RE2/J | Chosen. It has DuckDB's syntax and no dependencies |
+| RE2/J alone | It has DuckDB's syntax and no dependencies, and was our first choice. It proved too slow, as below |
+| RE2/J, after a try on Java's engine with a budget | Chosen |
 
 Look-around, back-references and possessive repeats are now refused, before the job is submitted if
 the pattern is a constant. RE2/J writes counted repeats out with no limit, so we refuse a pattern that
@@ -41,5 +41,18 @@ each on a shared machine. The scan alone took 2.6 s.
 | `regexp_matches(url, '/c/[0-9]+7/item')` | 3.7 | 4.0 |
 | `regexp_extract(url, '^https?://([^/]+)/c/([0-9]+)', 2)` | 3.0 | 13.0 |
 
-We kept one engine. If extraction comes to matter, the next step is a backtracker that remembers the
-states that it has visited, as RE2 itself has for short texts. It would stay linear.
+I had rejected a second engine because the two must agree on every pattern, but taking a URL apart
+is everyday work. So a plain pattern now runs first on Java's engine, over ASCII text. Three things
+keep that safe:
+
+- It may read each character only once for each token of the pattern. Then RE2/J starts over.
+- We translate no class or flag by hand. RE2/J is asked which of the 128 characters each one matches.
+- A group that repeats, where the engines capture differently, is left to RE2/J.
+
+The two agreed on every group for 1.5 million random patterns, of which the plain ones are compared.
+These are seconds of CPU for the extraction over 8 million rows in one process, on a shared machine.
+The scan alone takes 0.8.
+
+| Java's engine | RE2/J alone | Both |
+|---|---|---|
+| 1.8–2.9 | 22–28 | 2.5–4.4 |

@@ -6,12 +6,12 @@ import com.google.re2j.PatternSyntaxException;
 import dev.mayfly.api.data.Vector;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Objects;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Regular expressions in RE2's syntax, which never back up, so a search takes time in proportion to
- * the text. It keeps the last pattern, so one thread uses it.
+ * Regular expressions in RE2's syntax, whose search takes time in proportion to the text. It keeps
+ * the last pattern, so one thread uses it.
  */
 final class Regex {
   /** The longest that a pattern may be with its counted repeats written out. */
@@ -26,17 +26,27 @@ final class Regex {
                 + "|\\{(?:\\d+,)?(\\d{1,4}),?\\}|.");
   }
 
+  /** A pattern that changes from row to row is not worth spelling for a quick search. */
+  private static final int USES_BEFORE_QUICK = 64;
+
   private @Nullable Pattern last;
+  private @Nullable QuickSearch quick;
+  private long uses;
 
   void matches(Vector[] in, int row, Vector out) {
-    out.appendLong(matcher(in, row, "").find() ? 1 : 0);
+    out.appendLong(search(pattern(in, row, ""), in[0], row, (search, _) -> search.find(0)) ? 1 : 0);
   }
 
   /** Yields the whole match or a group of it, and empty text if there is none. */
   void extract(Vector[] in, int row, Vector out) {
-    Matcher match = matcher(in, row, "");
-    int group = group(match, in.length == 3 ? in[2].getLong(row) : 0);
-    out.appendString(match.find() ? Objects.requireNonNullElse(match.group(group), "") : "");
+    Pattern pattern = pattern(in, row, "");
+    int group = existing(pattern, in.length == 3 ? in[2].getLong(row) : 0);
+    out.appendString(
+        search(
+            pattern,
+            in[0],
+            row,
+            (search, text) -> search.find(0) ? group(search, text, group) : ""));
   }
 
   /** The arguments are the text, the pattern, the replacement and perhaps options. */
@@ -46,62 +56,89 @@ final class Regex {
     if (!flags.replace("i", "").replace("s", "").isEmpty()) {
       throw new ArithmeticException("The options '" + options + "' are not all g, i or s");
     }
-    Matcher match = matcher(in, row, flags.isEmpty() ? "" : "(?" + flags + ")");
-    String text = in[0].getString(row);
-    String replacement = in[2].getString(row);
-    StringBuilder result = new StringBuilder();
-    int copied = 0;
-    int from = 0;
-    for (boolean first = true; from <= text.length() && match.find(from); first = false) {
-      // An empty match right after another one does not count.
-      if (first || match.end() > copied) {
-        result.append(text, copied, match.start());
-        substitute(match, replacement, result);
-        TextFunctions.requireRoom(out, result.length());
-        copied = match.end();
-      }
-      if (!options.contains("g") || match.end() == text.length()) {
-        break;
-      }
-      from = match.end() > match.start() ? match.end() : text.offsetByCodePoints(match.end(), 1);
-    }
-    out.appendString(result.append(text, copied, text.length()).toString());
+    Pattern pattern = pattern(in, row, flags.isEmpty() ? "" : "(?" + flags + ")");
+    Replacement replacement =
+        new Replacement(pattern, in[2].getString(row), options.contains("g"), out);
+    out.appendString(search(pattern, in[0], row, replacement::apply));
   }
 
-  /** Appends a replacement, in which a backslash goes before a group's number or another one. */
-  private static void substitute(Matcher match, String replacement, StringBuilder result) {
-    int at = 0;
-    while (at < replacement.length()) {
-      char next = replacement.charAt(at++);
-      if (next != '\\') {
-        result.append(next);
-        continue;
+  /** In its template, a backslash goes before a group's number or another backslash. */
+  private record Replacement(Pattern pattern, String template, boolean everywhere, Vector out) {
+    String apply(Search search, String text) {
+      StringBuilder result = new StringBuilder();
+      int copied = 0;
+      int from = 0;
+      for (boolean first = true; search.find(from); first = false) {
+        int end = search.end(0);
+        // An empty match right after another one does not count.
+        if (first || end > copied) {
+          result.append(text, copied, search.start(0));
+          substitute(search, text, result);
+          TextFunctions.requireRoom(out, result.length());
+          copied = end;
+        }
+        if (!everywhere || end == text.length()) {
+          break;
+        }
+        from = end > search.start(0) ? end : text.offsetByCodePoints(end, 1);
       }
-      char escaped = at < replacement.length() ? replacement.charAt(at++) : ' ';
-      if (escaped == '\\') {
-        result.append(escaped);
-      } else if (escaped >= '0' && escaped <= '9') {
-        result.append(Objects.requireNonNullElse(match.group(group(match, escaped - '0')), ""));
-      } else {
-        throw new ArithmeticException(
-            "In the replacement '" + replacement + "', \\ must go before a digit or another \\");
+      return result.append(text, copied, text.length()).toString();
+    }
+
+    private void substitute(Search search, String text, StringBuilder result) {
+      int at = 0;
+      while (at < template.length()) {
+        char next = template.charAt(at++);
+        if (next != '\\') {
+          result.append(next);
+          continue;
+        }
+        char escaped = at < template.length() ? template.charAt(at++) : ' ';
+        if (escaped == '\\') {
+          result.append(escaped);
+        } else if (escaped >= '0' && escaped <= '9') {
+          result.append(group(search, text, existing(pattern, escaped - '0')));
+        } else {
+          throw new ArithmeticException(
+              "In the replacement '" + template + "', \\ must go before a digit or another \\");
+        }
       }
     }
   }
 
-  private static int group(Matcher match, long group) {
-    if (group < 0 || group > match.groupCount()) {
-      throw new ArithmeticException("The pattern '" + match.pattern() + "' has no group " + group);
+  private static String group(Search search, String text, int group) {
+    return search.start(group) < 0 ? "" : text.substring(search.start(group), search.end(group));
+  }
+
+  private static int existing(Pattern pattern, long group) {
+    if (group < 0 || group > pattern.groupCount()) {
+      throw new ArithmeticException("The pattern '" + pattern + "' has no group " + group);
     }
     return (int) group;
   }
 
-  private Matcher matcher(Vector[] in, int row, String flags) {
-    String pattern = flags + in[1].getString(row);
+  private <T> T search(Pattern pattern, Vector texts, int row, BiFunction<Search, String, T> use) {
+    String text = texts.getString(row);
+    if (quick != null && text.length() == CodePoints.size(texts, row)) {
+      try {
+        return use.apply(quick.in(text), text);
+      } catch (QuickSearch.TooSlow expected) {
+        // The linear search starts over.
+      }
+    }
+    return use.apply(new Search.Linear(pattern.matcher(text)), text);
+  }
+
+  private Pattern pattern(Vector[] in, int row, String flags) {
+    String pattern = flags.concat(in[1].getString(row));
     if (last == null || !last.pattern().equals(pattern)) {
       last = compile(pattern);
+      quick = null;
+      uses = 0;
+    } else if (++uses == USES_BEFORE_QUICK) {
+      quick = QuickSearch.of(pattern);
     }
-    return last.matcher(in[0].getString(row));
+    return last;
   }
 
   private static Pattern compile(String pattern) {
