@@ -23,17 +23,17 @@ public final class FaultMix {
   private FaultMix(Map<FaultKind, Double> given) {
     given.forEach(
         (kind, percent) -> {
-          Profile.require(percent != null && percent >= 0, kind.label() + " needs a percentage");
+          PlatformProfile.require(percent != null && percent >= 0, kind.label() + " needs a percentage");
           if (percent > 0) {
             percents.put(kind, percent);
           }
         });
-    Profile.require(totalPercent() <= 100.000001, "faults add up to more than 100%");
+    PlatformProfile.require(totalPercent() <= 100.000001, "faults add up to more than 100%");
   }
 
   /** The standard mix, scaled to a total such as {@code 5%}. */
   public static FaultMix parse(String total) {
-    Profile.require(
+    PlatformProfile.require(
         total.matches("0|[0-9]+(\\.[0-9]+)?%"), "faults must be like 5%, not '" + total + "'");
     double percent = Double.parseDouble(total.replace("%", ""));
     Map<FaultKind, Double> percents = new EnumMap<>(FaultKind.class);

@@ -8,17 +8,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-final class ProfileTest {
+final class PlatformProfileTest {
   @Test
   void theShorthandIsTheStandardMixAndSurvivesJson() {
-    Profile profile = Profile.DEFAULT.with("faults", "5%");
+    PlatformProfile profile = PlatformProfile.DEFAULT.with("faults", "5%");
     Map<String, Double> spelledOut =
         Map.of("kill", 1.5, "duplicate", 1.5, "cut-reset", 0.75, "cut-silent", 0.75, "freeze", 0.5);
-    assertThat(profile).isEqualTo(Profile.DEFAULT.with("faults", spelledOut));
+    assertThat(profile).isEqualTo(PlatformProfile.DEFAULT.with("faults", spelledOut));
     assertThat(profile.relaysControl()).isTrue();
     assertThat(
             PlatformJson.MAPPER.readValue(
-                PlatformJson.MAPPER.writeValueAsString(profile), Profile.class))
+                PlatformJson.MAPPER.writeValueAsString(profile), PlatformProfile.class))
         .isEqualTo(profile);
   }
 
@@ -38,7 +38,7 @@ final class ProfileTest {
           []                             | JSON object
           """)
   void aMistakeIsNamed(String json, String message) {
-    assertThatThrownBy(() -> Profile.DEFAULT.with(PlatformJson.MAPPER.readTree(json)))
+    assertThatThrownBy(() -> PlatformProfile.DEFAULT.with(PlatformJson.MAPPER.readTree(json)))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining(message);
   }

@@ -22,7 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param faultWindow the working time over which an invocation's fault may fall
  * @param slowSpeed the share of the time for which a slowed worker runs
  */
-public record Profile(
+public record PlatformProfile(
     long seed,
     int workers,
     Duration lifetime,
@@ -52,8 +52,8 @@ public record Profile(
 
   public static final int LAMBDA_START_RATE = 1000;
 
-  public static final Profile DEFAULT =
-      new Profile(
+  public static final PlatformProfile DEFAULT =
+      new PlatformProfile(
           /* seed= */ 0,
           /* workers= */ 1000,
           /* lifetime= */ Duration.ofMinutes(10),
@@ -74,10 +74,10 @@ public record Profile(
           /* slowSpeed= */ 0.1);
 
   /** Lambda's limits for a function of 2 GB. */
-  public static final Profile AWS =
+  public static final PlatformProfile AWS =
       DEFAULT.with("bandwidthMbit", 625).with("coldStart", "100ms-1s").with("diskMb", 512);
 
-  public Profile {
+  public PlatformProfile {
     require(workers >= 0, "workers can't be negative");
     require(lifetime.isPositive(), "lifetime must be above zero");
     require(memoryMb > 0, "memoryMb must be above zero");
@@ -92,7 +92,7 @@ public record Profile(
   }
 
   /** A copy with one field set as JSON would set it, such as {@code with("faults", "5%")}. */
-  public Profile with(String field, Object value) {
+  public PlatformProfile with(String field, Object value) {
     return with(PlatformJson.MAPPER.<JsonNode>valueToTree(Map.of(field, value)));
   }
 
@@ -101,7 +101,7 @@ public record Profile(
    *
    * @throws IllegalArgumentException naming the field that is unknown or wrong
    */
-  public Profile with(JsonNode changes) {
+  public PlatformProfile with(JsonNode changes) {
     require(changes.isObject(), "a profile is a JSON object");
     ObjectNode merged = PlatformJson.MAPPER.valueToTree(this);
     for (Map.Entry<String, JsonNode> change : changes.properties()) {
@@ -110,7 +110,7 @@ public record Profile(
       merged.set(change.getKey(), change.getValue());
     }
     try {
-      return Objects.requireNonNull(PlatformJson.MAPPER.treeToValue(merged, Profile.class));
+      return Objects.requireNonNull(PlatformJson.MAPPER.treeToValue(merged, PlatformProfile.class));
     } catch (JacksonException e) {
       throw new IllegalArgumentException(PlatformJson.explain(e), e);
     }
