@@ -23,7 +23,8 @@ public final class FaultMix {
   private FaultMix(Map<FaultKind, Double> given) {
     given.forEach(
         (kind, percent) -> {
-          PlatformProfile.require(percent != null && percent >= 0, kind.label() + " needs a percentage");
+          PlatformProfile.require(
+              percent != null && percent >= 0, kind.label() + " needs a percentage");
           if (percent > 0) {
             percents.put(kind, percent);
           }
