@@ -2,8 +2,11 @@ package dev.mayfly.api.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.ByteOrder;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -22,6 +25,11 @@ import org.jspecify.annotations.Nullable;
  * may be longer than {@link #size}, and are replaced when the vector grows.
  */
 public final class Vector {
+  /** The spare bytes after a VARCHAR vector's text, so that any value can be read in words. */
+  public static final int PADDING = 16;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final long MICROS_PER_SECOND = 1_000_000;
 
   private final Type type;
@@ -30,13 +38,14 @@ public final class Vector {
   private int capacity;
   private long[] longs = {};
   private int[] offsets = {0};
-  private byte[] bytes = {};
+  private byte[] bytes;
   private boolean @Nullable [] nulls;
   private long @Nullable [] highs;
 
   public Vector(Type type) {
     this.type = type;
     this.text = type.kind() == Type.Kind.VARCHAR;
+    this.bytes = new byte[text ? PADDING : 0];
   }
 
   public Type type() {
@@ -115,8 +124,9 @@ public final class Vector {
 
   /** Makes room for this many bytes of text in all. */
   public void reserveBytes(int total) {
-    if (total > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(total, bytes.length + (bytes.length >> 1) + 64));
+    if (total > bytes.length - PADDING) {
+      int least = Math.addExact(total, PADDING);
+      bytes = Arrays.copyOf(bytes, Math.max(least, bytes.length + (bytes.length >> 1) + 64));
     }
   }
 
@@ -241,18 +251,64 @@ public final class Vector {
       appendEmpty(to - from);
       return;
     }
-    if (text || source.nulls != null || source.highs != null || highs != null) {
+    if (source.highs != null || highs != null) {
       for (int index = from; index < to; index++) {
         appendFrom(source, rows[index]);
       }
       return;
     }
-    long[] in = source.longs;
-    long[] out = longs;
-    for (int index = from; index < to; index++) {
-      out[at++] = in[rows[index]];
+    if (source.nulls != null) {
+      gatherNulls(source.nulls, rows, from, to);
     }
-    size = at;
+    if (text) {
+      gatherText(source, rows, from, to);
+    } else {
+      long[] in = source.longs;
+      long[] out = longs;
+      for (int index = from; index < to; index++) {
+        out[at++] = in[rows[index]];
+      }
+    }
+    size += to - from;
+  }
+
+  private void gatherNulls(boolean[] in, int[] rows, int from, int to) {
+    int index = from;
+    while (index < to && !in[rows[index]]) {
+      index++;
+    }
+    if (index < to) {
+      boolean[] out = nulls == null ? new boolean[capacity] : nulls;
+      nulls = out;
+      for (int shift = size - from; index < to; index++) {
+        out[index + shift] = in[rows[index]];
+      }
+    }
+  }
+
+  private void gatherText(Vector source, int[] rows, int from, int to) {
+    byte[] in = source.bytes;
+    int[] starts = source.offsets;
+    int[] ends = offsets;
+    byte[] out = bytes;
+    int end = ends[size];
+    for (int index = from, shift = size + 1 - from; index < to; index++) {
+      int start = starts[rows[index]];
+      int length = starts[rows[index] + 1] - start;
+      if (length > out.length - PADDING - end) {
+        reserveBytes(Math.addExact(end, length));
+        out = bytes;
+      }
+      // Most values are short, and their lengths can't be predicted.
+      if (length <= PADDING) {
+        WORDS.set(out, end, (long) WORDS.get(in, start));
+        WORDS.set(out, end + Long.BYTES, (long) WORDS.get(in, start + Long.BYTES));
+      } else {
+        System.arraycopy(in, start, out, end, length);
+      }
+      end += length;
+      ends[index + shift] = end;
+    }
   }
 
   /** Appends the rows {@code [from, to)} of another vector of the same type. */

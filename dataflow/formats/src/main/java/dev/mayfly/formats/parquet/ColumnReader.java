@@ -6,6 +6,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.ahead.ReadAhead.Range;
 import dev.mayfly.formats.parquet.Footer.Field;
 import dev.mayfly.formats.parquet.ValueDecoders.Decoder;
+import dev.mayfly.formats.value.BadValueException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -40,9 +41,11 @@ final class ColumnReader implements FieldReader {
   private final ChunkStream chunk = new ChunkStream();
   private final ValueDecoders decoders;
   private final Vector dictionary;
+  private final Vector dense;
   private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
   private byte[] page = {};
   private int[] flags = {};
+  private int[] sources = {};
   private int longestEntry;
   private long row;
   private long chunkRows;
@@ -54,6 +57,7 @@ final class ColumnReader implements FieldReader {
   ColumnReader(Field field, Column column, Conversion conversion) {
     this.field = field;
     this.decoders = new ValueDecoders(field.element(), conversion);
+    this.dense = new Vector(column.type());
     this.dictionary = new Vector(column.type());
   }
 
@@ -153,21 +157,39 @@ final class ColumnReader implements FieldReader {
     appendDefined(count, definitionLevels, out);
   }
 
+  /** Decodes the values in one go, and then spreads them among the nulls. */
   private void appendDefined(int count, int[] levels, Vector out) {
     int defined = field.definition();
-    for (int start = 0; start < count; ) {
-      int stop = start;
-      while (stop < count && levels[stop] == defined) {
-        stop++;
+    int present = 0;
+    for (int entry = 0; entry < count; entry++) {
+      present += 1 + ((levels[entry] - defined) >> 31);
+    }
+    if (present == count) {
+      values.append(count, out);
+      return;
+    }
+    dense.clear();
+    try {
+      if (present > 0) {
+        values.append(present, dense);
       }
-      if (stop > start) {
-        values.append(stop - start, out);
-      }
-      if (stop < count) {
+    } catch (BadValueException e) {
+      // The size of the output tells which row is at fault.
+      for (int entry = 0, good = dense.size(); levels[entry] < defined || good-- > 0; entry++) {
         out.appendNull();
       }
-      start = stop + 1;
+      throw e;
     }
+    dense.appendNull();
+    if (sources.length < count) {
+      sources = new int[count];
+    }
+    for (int entry = 0, next = 0; entry < count; entry++) {
+      int ifNull = (levels[entry] - defined) >> 31;
+      sources[entry] = next + ((present - next) & ifNull);
+      next += 1 + ifNull;
+    }
+    out.appendRows(dense, sources, 0, count);
   }
 
   /** Reads a page and returns its size. One of at most {@code unwanted} rows is not decoded. */
@@ -221,8 +243,10 @@ final class ColumnReader implements FieldReader {
   /** Decompresses a page whose first {@code plain} bytes are stored as they are. */
   private ByteBuffer expand(CompressionCodec used, ByteBuffer stored, int plain, int size)
       throws IOException {
-    if (page.length < size + Bits.PADDING) {
-      page = new byte[size + Bits.PADDING];
+    int room = size + PageCodecs.workspace(used, stored.remaining());
+    if (page.length < room) {
+      // The next page is often a little larger.
+      page = new byte[room + Math.min(room / 8, 1 << 20)];
     }
     stored.get(page, 0, plain);
     PageCodecs.decompress(used, stored, page, plain, size - plain);

@@ -65,9 +65,15 @@ final class Conversion {
     };
   }
 
+  /** Whether stored bytes are already what a vector holds, if they are UTF-8. */
+  boolean keepsText() {
+    return stored.meaning() == Meaning.TEXT && kind == Kind.VARCHAR;
+  }
+
   /** Appends integers, flags or the bits of floating-point numbers. */
   void appendNumbers(long[] values, int count, Vector out) {
-    if (largestUnchanged == Long.MAX_VALUE) {
+    if (largestUnchanged == Long.MAX_VALUE
+        || (out.highs() == null && areUnchanged(values, count))) {
       int at = out.size();
       out.resize(at + count);
       System.arraycopy(values, 0, out.longs(), at, count);
@@ -76,6 +82,14 @@ final class Conversion {
     for (int index = 0; index < count; index++) {
       appendNumber(values[index], out);
     }
+  }
+
+  private boolean areUnchanged(long[] values, int count) {
+    long outside = largestUnchanged;
+    for (int index = 0; index < count; index++) {
+      outside |= (largestUnchanged - values[index]) | (largestUnchanged + values[index]);
+    }
+    return outside >= 0;
   }
 
   private void appendNumber(long value, Vector out) {

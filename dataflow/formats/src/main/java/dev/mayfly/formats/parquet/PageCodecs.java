@@ -4,7 +4,6 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.airlift.compress.MalformedInputException;
 import io.airlift.compress.lz4.Lz4Decompressor;
-import io.airlift.compress.snappy.SnappyDecompressor;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,6 +14,11 @@ import org.apache.parquet.format.CompressionCodec;
 /** Decompresses pages. */
 final class PageCodecs {
   private PageCodecs() {}
+
+  /** The room that decompressing, and then decoding, need after a page's bytes. */
+  static int workspace(CompressionCodec codec, int stored) {
+    return Bits.PADDING + (codec == CompressionCodec.SNAPPY ? Unsnappy.workspace(stored) : 0);
+  }
 
   /** Fills {@code out[at, at + length)} from all that remains in a heap buffer. */
   static void decompress(CompressionCodec codec, ByteBuffer in, byte[] out, int at, int length)
@@ -33,7 +37,10 @@ final class PageCodecs {
               in.get(out, at, length);
               yield count;
             }
-            case SNAPPY -> new SnappyDecompressor().decompress(bytes, from, count, out, at, length);
+            case SNAPPY -> {
+              Unsnappy.decompress(in, out, at, length);
+              yield length;
+            }
             case LZ4_RAW -> new Lz4Decompressor().decompress(bytes, from, count, out, at, length);
             case ZSTD -> Zstd.decompressByteArray(out, at, length, bytes, from, count);
             case GZIP -> gunzip(new ByteArrayInputStream(bytes, from, count), out, at, length);

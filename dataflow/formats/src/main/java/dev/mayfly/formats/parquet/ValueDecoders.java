@@ -1,6 +1,8 @@
 package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.value.Utf8;
+import dev.mayfly.formats.value.Words;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -72,11 +74,45 @@ final class ValueDecoders {
           };
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 ->
           (count, out) -> {
+            if (physical == Type.BYTE_ARRAY && conversion.keepsText() && copyText(in, count, out)) {
+              return;
+            }
             for (int index = 0; index < count; index++) {
               appendBytes(in, physical == Type.BYTE_ARRAY ? in.getInt() : fixedWidth, out);
             }
           };
     };
+  }
+
+  /** Appends strings that each follow their length, or does nothing if any is damaged. */
+  private static boolean copyText(ByteBuffer in, int count, Vector out) {
+    byte[] page = Bits.array(in);
+    int first = out.size();
+    out.resize(first + count);
+    int[] offsets = out.offsets();
+    int at = in.position();
+    int end = offsets[first];
+    boolean whole = true;
+    for (int row = first; row < first + count; row++) {
+      int length = (int) Words.at(page, at);
+      at += Integer.BYTES;
+      // Checking all of the text at once would miss a character that spans two values.
+      if (length < 0 || length > in.limit() - at || (page[at] < (byte) 0xc0 && length > 0)) {
+        whole = false;
+        break;
+      }
+      out.reserveBytes(end + length);
+      Words.copy(page, at, out.bytes(), end, length);
+      at += length;
+      end += length;
+      offsets[row + 1] = end;
+    }
+    if (whole && Utf8.isValid(out.bytes(), offsets[first], end)) {
+      in.position(at);
+      return true;
+    }
+    out.resize(first);
+    return false;
   }
 
   private Decoder indexes(ByteBuffer in, Vector dictionary) {

@@ -7,6 +7,9 @@ public final class Utf8 {
   /** Whether {@code [from, to)} is well-formed UTF-8. */
   public static boolean isValid(byte[] bytes, int from, int to) {
     int at = from;
+    while (at + 32 <= to && isAscii(bytes, at)) {
+      at += 32;
+    }
     while (at < to) {
       if (at + Long.BYTES <= bytes.length && (Words.at(bytes, at) & Words.HIGH_BITS) == 0) {
         at += Long.BYTES;
@@ -18,6 +21,11 @@ public final class Utf8 {
       }
     }
     return true;
+  }
+
+  private static boolean isAscii(byte[] bytes, int at) {
+    long first = Words.at(bytes, at) | Words.at(bytes, at + 8);
+    return ((first | Words.at(bytes, at + 16) | Words.at(bytes, at + 24)) & Words.HIGH_BITS) == 0;
   }
 
   /** Returns the index after the character of several bytes at an index, or -1 if it is none. */

@@ -14,11 +14,56 @@ public final class Words {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final long[] LOW_MASKS = masks(0);
+  private static final long[] HIGH_MASKS = masks(Long.BYTES);
+
   private Words() {}
+
+  /** For each length of a run, which bits of the word at an offset belong to it. */
+  private static long[] masks(int offset) {
+    long[] masks = new long[2 * Long.BYTES + 1];
+    for (int length = offset + 1; length < masks.length; length++) {
+      masks[length] = masks[length - 1] << Byte.SIZE | 0xff;
+    }
+    return masks;
+  }
 
   /** Returns eight bytes, the first in the lowest bits. */
   public static long at(byte[] bytes, int index) {
     return (long) LONGS.get(bytes, index);
+  }
+
+  /** The first word of a run of up to 16 bytes, with zeros for what lies past the run. */
+  public static long first(byte[] bytes, int index, int count) {
+    return at(bytes, index) & LOW_MASKS[count];
+  }
+
+  /** As {@link #first}, for the run's second word. */
+  public static long second(byte[] bytes, int index, int count) {
+    return at(bytes, index + Long.BYTES) & HIGH_MASKS[count];
+  }
+
+  /** Returns zero if two runs of bytes are equal. It reads up to 16 bytes past their ends. */
+  public static long difference(byte[] left, int leftAt, byte[] right, int rightAt, int length) {
+    long bits = 0;
+    int done = 0;
+    for (; length - done > 16; done += 16) {
+      bits |= at(left, leftAt + done) ^ at(right, rightAt + done);
+      bits |= at(left, leftAt + done + 8) ^ at(right, rightAt + done + 8);
+    }
+    long low = at(left, leftAt + done) ^ at(right, rightAt + done);
+    long high = at(left, leftAt + done + 8) ^ at(right, rightAt + done + 8);
+    return bits | (low & LOW_MASKS[length - done]) | (high & HIGH_MASKS[length - done]);
+  }
+
+  /** Copies forwards, in pairs of words. It reads and writes up to 16 bytes more than asked. */
+  public static void copy(byte[] source, int from, byte[] target, int to, int length) {
+    LONGS.set(target, to, at(source, from));
+    LONGS.set(target, to + 8, at(source, from + 8));
+    for (int done = 16; done < length; done += 16) {
+      LONGS.set(target, to + done, at(source, from + done));
+      LONGS.set(target, to + done + 8, at(source, from + done + 8));
+    }
   }
 
   /** Returns the value of one to eight digits at the start of a word, or -1 if one is no digit. */

@@ -3,6 +3,7 @@ package dev.mayfly.operators.expression;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.formats.value.Words;
 import java.util.Arrays;
 
 /** Compares values. */
@@ -31,8 +32,12 @@ public final class Comparing implements ScalarFunction {
     Vector right = arguments[1];
     result.resize(rows);
     long[] out = result.longs();
-    for (int row = 0; row < rows; row++) {
-      out[row] = (answers >> (1 + Integer.signum(compare(left, row, right, row)))) & 1;
+    if (left.isText()) {
+      compareText(left, right, rows, out);
+    } else {
+      for (int row = 0; row < rows; row++) {
+        out[row] = answer(compare(left, row, right, row));
+      }
     }
     if (!nullSafe) {
       ScalarFunction.propagateNulls(arguments, rows, result);
@@ -40,6 +45,33 @@ public final class Comparing implements ScalarFunction {
     }
     for (int row = 0; row < rows; row++) {
       out[row] = left.isNull(row) == right.isNull(row) ? out[row] : 0;
+    }
+  }
+
+  private int answer(int order) {
+    return (answers >> (1 + Integer.signum(order))) & 1;
+  }
+
+  /** Equality has no branch on the outcome, which is often a coin's toss. */
+  private void compareText(Vector left, Vector right, int rows, long[] out) {
+    if (answer(-1) != answer(1)) {
+      for (int row = 0; row < rows; row++) {
+        out[row] = answer(compare(left, row, right, row));
+      }
+      return;
+    }
+    byte[] leftBytes = left.bytes();
+    byte[] rightBytes = right.bytes();
+    int[] first = left.offsets();
+    int[] second = right.offsets();
+    long equal = answer(0);
+    for (int row = 0; row < rows; row++) {
+      int length = first[row + 1] - first[row];
+      int other = second[row + 1] - second[row];
+      long bits =
+          Words.difference(leftBytes, first[row], rightBytes, second[row], Math.min(length, other))
+              | (length ^ other);
+      out[row] = equal ^ ((bits | -bits) >>> 63);
     }
   }
 

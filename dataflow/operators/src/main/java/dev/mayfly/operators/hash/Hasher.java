@@ -2,18 +2,13 @@ package dev.mayfly.operators.hash;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import dev.mayfly.formats.value.Words;
 import java.util.Arrays;
 
 /** Hashes keys, equally on every worker. */
 public final class Hasher {
   private static final long GOLDEN = 0x9E3779B97F4A7C15L;
   private static final long SCRAMBLE = 0xD6E8FEB86659FD93L;
-
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private long[] hashes = {};
 
@@ -41,20 +36,26 @@ public final class Hasher {
     }
   }
 
+  /** Takes 16 bytes at a step, so that a short value has no branch that depends on its length. */
   private static void addText(byte[] bytes, int[] offsets, int rows, long[] hashes) {
     for (int row = 0; row < rows; row++) {
       int at = offsets[row];
-      int end = offsets[row + 1];
-      long hash = hashes[row];
-      for (; at + Long.BYTES <= end; at += Long.BYTES) {
-        hash = mix(hash + (long) LONG.get(bytes, at));
+      int left = offsets[row + 1] - at;
+      long hash = hashes[row] + left * GOLDEN;
+      for (; left > 16; at += 16, left -= 16) {
+        hash = join(hash, Words.at(bytes, at), Words.at(bytes, at + 8));
       }
-      long rest = 1;
-      for (; at < end; at++) {
-        rest = rest << 8 | (bytes[at] & 0xFF);
-      }
-      hashes[row] = mix(hash + rest);
+      hashes[row] = join(hash, Words.first(bytes, at, left), Words.second(bytes, at, left));
     }
+  }
+
+  private static long join(long hash, long first, long second) {
+    return fold(fold(hash + first, GOLDEN) + second, SCRAMBLE);
+  }
+
+  /** Joins the two halves of a 128-bit product, in which every bit of the value has a part. */
+  private static long fold(long value, long factor) {
+    return (value * factor) ^ Math.multiplyHigh(value, factor);
   }
 
   /** Spreads every bit of a value over the whole result. */

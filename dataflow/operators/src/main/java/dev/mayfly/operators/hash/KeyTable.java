@@ -3,10 +3,13 @@ package dev.mayfly.operators.hash;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.value.Words;
 import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Selection;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers distinct keys from zero, by open addressing. Nulls equal each other.
@@ -23,6 +26,9 @@ public final class KeyTable {
 
   private static final long HASH_BITS = 0xFFFFFFFF00000000L;
   private static final int FIRST_SLOTS = 256;
+
+  /** A table of up to this many keys stays in the processor's cache. */
+  private static final int CACHED_KEYS = 4096;
 
   private final Batch keys;
 
@@ -91,11 +97,18 @@ public final class KeyTable {
     int rows = batch.size();
     long[] hashes = lookup.start(batch);
     int[] numbers = lookup.numbers;
+    if (keys.width() == 0 && size() == 1) {
+      Arrays.fill(numbers, 0, rows, 0);
+      return numbers;
+    }
     loadFirstSlots(hashes, rows, lookup.firstSlots);
     matchHashes(hashes, rows, lookup, adding);
     keys.appendRows(batch, lookup.added.rows(), 0, lookup.added.size());
     BitSet misled = lookup.misled;
     for (int column = 0; column < keys.width(); column++) {
+      if (keys.column(column).isText() && size() > CACHED_KEYS) {
+        loadText(keys.column(column), numbers, rows, lookup.firstSlots);
+      }
       verify(batch.column(column), keys.column(column), numbers, rows, misled);
     }
     for (int row = misled.nextSetBit(0); row >= 0; row = misled.nextSetBit(row + 1)) {
@@ -110,6 +123,19 @@ public final class KeyTable {
     int mask = table.length - 1;
     for (int row = 0; row < rows; row++) {
       firstSlots[row] = table[(int) (hashes[row] >>> 32) & mask];
+    }
+  }
+
+  /** Likewise brings in the text that is about to be compared. What it writes is never read. */
+  private static void loadText(Vector stored, int[] numbers, int rows, long[] scratch) {
+    byte[] bytes = stored.bytes();
+    int[] offsets = stored.offsets();
+    for (int row = 0; row < rows; row++) {
+      int number = Math.max(0, numbers[row]);
+      scratch[row] = (long) offsets[number] << 32 | offsets[number + 1];
+    }
+    for (int row = 0; row < rows; row++) {
+      scratch[row] = bytes[(int) (scratch[row] >>> 32)] ^ bytes[(int) scratch[row]];
     }
   }
 
@@ -135,8 +161,11 @@ public final class KeyTable {
     }
   }
 
+  /** A null holds zero or the empty string, so values and nulls can be compared apart. */
   private static void verify(Vector given, Vector stored, int[] numbers, int rows, BitSet misled) {
-    if (isPlain(given) && isPlain(stored)) {
+    if (given.isText()) {
+      verifyText(given, stored, numbers, rows, misled);
+    } else if (given.highs() == null && stored.highs() == null) {
       long[] values = given.longs();
       long[] known = stored.longs();
       for (int row = 0; row < rows; row++) {
@@ -144,17 +173,50 @@ public final class KeyTable {
           misled.set(row);
         }
       }
-      return;
+    } else {
+      for (int row = 0; row < rows; row++) {
+        if (numbers[row] != ABSENT && !same(given, row, stored, numbers[row])) {
+          misled.set(row);
+        }
+      }
     }
+    if (given.nulls() != null || stored.nulls() != null) {
+      verifyNulls(given.nulls(), stored.nulls(), numbers, rows, misled);
+    }
+  }
+
+  private static void verifyText(
+      Vector given, Vector stored, int[] numbers, int rows, BitSet misled) {
+    byte[] bytes = given.bytes();
+    int[] offsets = given.offsets();
+    byte[] known = stored.bytes();
+    int[] knownOffsets = stored.offsets();
     for (int row = 0; row < rows; row++) {
-      if (numbers[row] != ABSENT && !same(given, row, stored, numbers[row])) {
-        misled.set(row);
+      int number = numbers[row];
+      if (number != ABSENT) {
+        int length = offsets[row + 1] - offsets[row];
+        int start = knownOffsets[number];
+        if (length != knownOffsets[number + 1] - start
+            || Words.difference(bytes, offsets[row], known, start, length) != 0) {
+          misled.set(row);
+        }
       }
     }
   }
 
-  private static boolean isPlain(Vector vector) {
-    return !vector.isText() && vector.nulls() == null && vector.highs() == null;
+  private static void verifyNulls(
+      boolean @Nullable [] given,
+      boolean @Nullable [] known,
+      int[] numbers,
+      int rows,
+      BitSet misled) {
+    for (int row = 0; row < rows; row++) {
+      int number = numbers[row];
+      if (number != ABSENT
+          && ((given != null ? given[row] : false) ^ (known != null ? known[number] : false))) {
+        misled.set(row);
+      }
+    }
   }
 
   private static boolean same(Vector given, int row, Vector stored, int number) {

@@ -1,0 +1,74 @@
+package dev.mayfly.formats.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.airlift.compress.MalformedInputException;
+import io.airlift.compress.snappy.SnappyCompressor;
+import io.airlift.compress.snappy.SnappyDecompressor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** Snappy is decoded as aircompressor decodes it. */
+class UnsnappyTest {
+  private static byte[] decode(byte[] stored, int length) {
+    byte[] out = new byte[3 + length + Unsnappy.workspace(stored.length)];
+    try {
+      Unsnappy.decompress(ByteBuffer.wrap(stored), out, 3, length);
+      return Arrays.copyOfRange(out, 3, 3 + length);
+    } catch (IOException e) {
+      return null;
+    }
+  }
+
+  private static byte[] reference(byte[] stored, int length) {
+    byte[] out = new byte[length];
+    try {
+      int count = new SnappyDecompressor().decompress(stored, 0, stored.length, out, 0, length);
+      return count == length ? out : null;
+    } catch (MalformedInputException e) {
+      return null;
+    }
+  }
+
+  @Test
+  void literalsAndCopiesOfEveryLengthAndDistanceWithAndWithoutDamage() {
+    Random random = new Random(1);
+    int refused = 0;
+    for (int trial = 0; trial < 1000; trial++) {
+      byte[] plain = repetitive(random, 200 + random.nextInt(1 << random.nextInt(18)));
+      byte[] stored = new byte[2 * plain.length + 32];
+      int length =
+          new SnappyCompressor().compress(plain, 0, plain.length, stored, 0, stored.length);
+      stored = Arrays.copyOf(stored, length);
+      assertThat(Arrays.equals(decode(stored, plain.length), plain)).as("%d", trial).isTrue();
+      stored[random.nextInt(3, length)] ^= (byte) (1 << random.nextInt(8));
+      byte[] damaged = decode(stored, plain.length);
+      refused += damaged == null ? 1 : 0;
+      assertThat(damaged == null || Arrays.equals(damaged, reference(stored, plain.length)))
+          .as("%d", trial)
+          .isTrue();
+    }
+    assertThat(refused).isGreaterThan(100);
+  }
+
+  private static byte[] repetitive(Random random, int size) {
+    byte[] bytes = new byte[size];
+    random.nextBytes(bytes);
+    for (int at = 1; at < size; at += random.nextInt(1 << random.nextInt(10))) {
+      int distance = 1 + random.nextInt(Math.min(at, 1 << random.nextInt(17)));
+      for (int stop = Math.min(size, at + 1 + random.nextInt(90)); at < stop; at++) {
+        bytes[at] = bytes[at - distance];
+      }
+    }
+    return bytes;
+  }
+
+  @Test
+  void aCopyWithAFourByteDistance() {
+    byte[] stored = {7, 1 << 2, 'a', 'b', 4 << 2 | 3, 2, 0, 0, 0};
+    assertThat(decode(stored, 7)).asString().isEqualTo("abababa");
+  }
+}
