@@ -1,7 +1,9 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
+import dev.mayfly.scheduler.core.state.Tally;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Stage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -54,8 +56,9 @@ final class HeadStarts {
   void offer(JobQueue queue) {
     String analyst = queue.job.analyst();
     // A job that an earlier leader started may have been running for long.
-    long leases = queue.job.stages().stream().mapToLong(stage -> stage.leases().size()).sum();
-    long used = leases * Math.max(0, context.wallMs() - queue.job.submittedAtMs());
+    long used =
+        queue.job.tally(Tally.WORKER_MILLIS)
+            + queue.job.stages().stream().flatMap(Stage::attempts).mapToLong(lease -> Math.max(0, context.wallMs() - lease.grantedAtMs())).sum();
     if (fits(queue.job, used) && owedMs.getOrDefault(analyst, 0.0) <= (AT_ONCE - 1) * allowanceMs) {
       owedMs.merge(analyst, (double) allowanceMs, Double::sum);
       usedMs.put(queue, used);
