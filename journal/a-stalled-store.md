@@ -1,5 +1,7 @@
 # Attempts that wait for a stalled store
 
+The rules for slow and silent workers below were later replaced by [one estimate](slow-and-lost-workers.md).
+
 ## Problem
 
 In [the big job](thousand-machines.md#with-outages), a silent MinIO node held up most tasks for 30 s.

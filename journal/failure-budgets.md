@@ -1,5 +1,7 @@
 # One failure budget a task, charged by cause
 
+Storage failures have since [become free](whose-fault.md).
+
 ## Problem
 
 Three tries a task fails 85% of 15,000-task jobs at 5% kills. No limit lets a task that halts its

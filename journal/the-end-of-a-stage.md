@@ -1,5 +1,7 @@
 # The end of a stage
 
+The rules for slow and silent workers below were later replaced by [one estimate](slow-and-lost-workers.md).
+
 ## Problem
 
 The first nightly runs took 1.18 and 1.15 times the ideal. The benchmark was made to print where the

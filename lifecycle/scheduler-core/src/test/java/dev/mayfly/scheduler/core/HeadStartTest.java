@@ -92,15 +92,15 @@ class HeadStartTest {
     assertThat(heldByBig / 1600.0).isGreaterThan(4.5);
   }
 
-@Test
-void aJobThatWaitedThroughAFailoverKeepsItsHeadStart() {
-Rig cluster = new Rig(30);
-cluster.submit(Rig.ANA, Rig.stage(100));
-String small = cluster.submit(Rig.BO, Rig.stage(8));
-cluster.passSeconds(5);
-cluster.dial(4, 0);
-cluster.failOver();
-cluster.dial(4, 0);
-assertThat(cluster.status(small).stages().getFirst().running()).isEqualTo(8);
-}
+  @Test
+  void aJobThatWaitedThroughAFailoverKeepsItsHeadStart() {
+    Rig cluster = new Rig(30);
+    cluster.submit(Rig.ANA, Rig.stage(100));
+    String small = cluster.submit(Rig.BO, Rig.stage(8));
+    cluster.passSeconds(5);
+    cluster.dial(4, 0);
+    cluster.failOver();
+    cluster.dial(4, 0);
+    assertThat(cluster.status(small).stages().getFirst().running()).isEqualTo(8);
+  }
 }

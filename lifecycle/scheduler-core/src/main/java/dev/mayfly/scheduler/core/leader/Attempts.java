@@ -136,6 +136,10 @@ final class Attempts {
     proxy.end();
     switch (end.ending()) {
       case FINISHED, HANDED_OFF, YIELDED -> proxy.released(lease.token());
+      case EXPIRED, DISCONNECTED, DIED, STUCK, OVERTAKEN -> {
+        workforce.budgets.workerLost();
+        proxy.tellLeaseLost(lease.token(), end.detail());
+      }
       default -> proxy.tellLeaseLost(lease.token(), end.detail());
     }
 

@@ -73,7 +73,7 @@ public final class Budgets {
           // A task can kill its worker, and only a long run of losses shows that it does.
           default -> TWENTY_TRIES;
         };
-    losses++;
+
     proxy.revoke(
         ending,
         Failure.newBuilder().setMessage(message).setPosition(attempt.headway.position()).build(),
@@ -91,6 +91,10 @@ public final class Budgets {
 
   public void worked(long millis) {
     workedMs += millis;
+  }
+
+  public void workerLost() {
+    losses++;
   }
 
   /** Workers weigh the cost of a checkpoint against this. */

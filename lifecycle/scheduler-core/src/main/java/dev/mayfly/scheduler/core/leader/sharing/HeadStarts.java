@@ -1,9 +1,9 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
-import dev.mayfly.scheduler.core.state.Tally;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.Tally;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -58,7 +58,10 @@ final class HeadStarts {
     // A job that an earlier leader started may have been running for long.
     long used =
         queue.job.tally(Tally.WORKER_MILLIS)
-            + queue.job.stages().stream().flatMap(Stage::attempts).mapToLong(lease -> Math.max(0, context.wallMs() - lease.grantedAtMs())).sum();
+            + queue.job.stages().stream()
+                .flatMap(Stage::attempts)
+                .mapToLong(lease -> Math.max(0, context.wallMs() - lease.grantedAtMs()))
+                .sum();
     if (fits(queue.job, used) && owedMs.getOrDefault(analyst, 0.0) <= (AT_ONCE - 1) * allowanceMs) {
       owedMs.merge(analyst, (double) allowanceMs, Double::sum);
       usedMs.put(queue, used);

@@ -6,6 +6,7 @@ package dev.mayfly.scheduler.core.leader.stragglers;
  *
  * @param doubt the time that it has lost, beyond what is usual in its stage
  * @param finish until it finishes, if it goes on as it does now
+ * @param catchUp for another worker to get from the last checkpoint to where it is
  * @param redo for another worker to do the task from its last checkpoint
  * @param sharedRedo until the stage ends if that work is split between all of the stage's slots
  * @param move what it costs to save the task and restore it on another worker
@@ -16,6 +17,7 @@ public record Estimate(
     Sign sign,
     double doubt,
     double finish,
+    double catchUp,
     double redo,
     double sharedRedo,
     double move,

@@ -8,6 +8,9 @@ public final class Remedies implements StragglerPolicy {
   /** A silence or a stall tends to go on for several times as long as it has lasted. */
   private static final int OUTAGE_TO_COME = 4;
 
+  /** A stage waits so long for a backup rather than risk ending a long call. */
+  private static final double BEARABLE_DELAY = 10;
+
   @Override
   public Remedy choose(Estimate attempt) {
     if (attempt.doubt() < LEAST_DOUBT) {
@@ -15,8 +18,11 @@ public final class Remedies implements StragglerPolicy {
     }
     Remedy backUp = attempt.critical() ? Remedy.BACK_UP : Remedy.WAIT;
     return switch (attempt.sign()) {
-      // It may be in a call that takes as long anywhere, so only a backup is safe.
-      case BLOCKED -> backUp;
+      // It may be in a call that takes as long anywhere, so it is left running if at all possible.
+      case BLOCKED ->
+          attempt.sharedRedo() < BEARABLE_DELAY && attempt.catchUp() > BEARABLE_DELAY
+              ? Remedy.GIVE_UP
+              : backUp;
       case SILENT, STALLED -> {
         if (attempt.sharedRedo() + attempt.move() >= attempt.redo()) {
           yield backUp;

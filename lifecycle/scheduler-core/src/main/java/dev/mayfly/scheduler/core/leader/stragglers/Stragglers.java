@@ -147,6 +147,7 @@ public final class Stragglers {
             : signOf(attempt),
         (double) doubtMs / 1000,
         attempt.headway.speed() > 0 ? forecast.secondsLeft(attempt) : Double.POSITIVE_INFINITY,
+        redo * task.weightOf(attempt.headway.position() - task.position()) / task.weightLeft(),
         redo,
         shares ? move + even + redo / forecast.slots() : redo,
         move,
