@@ -49,8 +49,29 @@ The figures are Mbit/s over the scan's attempts, and a median where there were t
 
 A late request is raced, and not abandoned: the first is often just about to answer. The caller waits on
 its own socket, so the usual request costs no thread. A copy that wins closes that socket to wake it. Only
-workers do this. The losing copy of a write may land later, which is harmless only for keys that never
-change and are swept.
+workers do this. The losing copy of a write may land later, so it is only for keys that never change and
+are swept.
+
+## A second copy of a write lost data
+
+The worst guess was that writing the same bytes twice is harmless. The bundled store and one MinIO
+process both agreed. Then a job of 114 GB on 32 MinIO nodes lost a committed segment. When a PUT's
+connection closes while MinIO is putting it in place, MinIO undoes it, and that deletes the object which
+the other copy had stored. A retry after a timeout, and two leaders that write one manifest, could do the
+same.
+
+Each key was written twice at once, and the slower write was cut off 0 to 20 ms after the faster's answer.
+
+| Option | Lost on 32 nodes | Lost on 4 processes of one machine | |
+|---|---|---|---|
+| Plain PUTs | About 3.6% of 3,100 | 5 and 3 of 1,500 | |
+| Let the slower one finish | 0 of about 760 | Not run | A killed worker closes it anyway |
+| `If-None-Match: *` on both | 0 of about 3,100 | 0 and 0 of 1,500 | Chosen |
+
+One MinIO process lost none of 400 with plain PUTs, so the test needs several. The condition is inside the
+client's `put`, so no caller can forget it. A part can't carry a condition, and S3 wants consecutive part
+numbers with checksums, so a copy can't take a number of its own. Parts and completions are therefore
+retried but never raced, and a late one still costs an object of over 16 MiB its wait.
 
 ## Left
 

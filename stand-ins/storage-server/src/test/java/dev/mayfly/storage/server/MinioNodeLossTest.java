@@ -56,7 +56,7 @@ class MinioNodeLossTest {
   /** One process has no such fault: it takes disks that are reached over the network. */
   @Test
   void aWriteThatIsCutOffNeverUndoesItsTwin() throws Exception {
-    RacingWrites.Outcome outcome = RacingWrites.run(store, 600);
+    RacingWrites.Outcome outcome = RacingWrites.run(store, 1500);
     assertThat(outcome.lost()).isEmpty();
     assertThat(outcome.cutOff()).isPositive();
   }
