@@ -229,6 +229,26 @@ class AdmissionTest {
   }
 
   @Test
+  void aKeyMeansTheSameAfterASnapshotThoughItsLaterJobWasForgottenFirst() {
+    long ahead = rig.now.plus(Duration.ofMinutes(14)).toEpochMilli();
+    ReserveRequest terminated = new ReserveRequest("key", "hash", ahead, "daily", true, 0L, "old");
+    String first = idOf(rig.reserve(ANA, terminated));
+    release(first, "old");
+    String second = idOf(rig.reserve(ANA, append("key", 0, "retry")));
+    rig.plan(ANA, second, stage(0));
+    for (int i = 0; i < 3; i++) {
+      rig.submit(ANA, stage(0));
+    }
+    rig.now = rig.now.plus(Duration.ofMinutes(12));
+    rig.passSeconds(5);
+    assertThat(rig.core.job(second)).isEmpty();
+
+    assertThat(idOf(rig.reserve(ANA, terminated))).isEqualTo(first);
+    rig.failOver();
+    assertThat(idOf(rig.reserve(ANA, terminated))).isEqualTo(first);
+  }
+
+  @Test
   void anAdministratorsReplaceLeavesThePathWithItsOwner() {
     pathHolds(1);
     Event.Caller admin = new Event.Caller("root", true);

@@ -1,11 +1,13 @@
 package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.LeaseRef;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,10 @@ public final class State {
 
   private final Map<String, Job> jobs = new LinkedHashMap<>();
   private final Set<Job> active = new LinkedHashSet<>();
-  private final Map<SubmitKey, Job> byKey = new HashMap<>();
+
+  /** Oldest first. An abandoned job frees its key, and may be forgotten after its successor. */
+  private final Map<SubmitKey, List<Job>> byKey = new HashMap<>();
+
   private final Map<String, Lease> leaseByWorker = new LinkedHashMap<>();
   private final Markers markers = new Markers();
 
@@ -76,12 +81,17 @@ public final class State {
   }
 
   @Nullable Job jobWithKey(String analyst, String key) {
-    return byKey.get(new SubmitKey(analyst, key));
+    List<Job> all = byKey.get(new SubmitKey(analyst, key));
+    return all == null ? null : all.getLast();
+  }
+
+  private static SubmitKey keyOf(Job job) {
+    return new SubmitKey(job.analyst(), job.reservation.getKey());
   }
 
   void add(Job job) {
     jobs.put(job.id(), job);
-    byKey.put(new SubmitKey(job.analyst(), job.reservation.getKey()), job);
+    byKey.computeIfAbsent(keyOf(job), _ -> new ArrayList<>(1)).add(job);
     if (!job.state.ended()) {
       active.add(job);
     }
@@ -93,7 +103,7 @@ public final class State {
 
   void forget(Job job) {
     jobs.remove(job.id());
-    byKey.remove(new SubmitKey(job.analyst(), job.reservation.getKey()), job);
+    byKey.computeIfPresent(keyOf(job), (_, all) -> all.remove(job) && all.isEmpty() ? null : all);
     forgottenUntilMs = Math.max(forgottenUntilMs, job.firstTriedAtMs());
   }
 
