@@ -165,12 +165,16 @@ final class S3Upload extends ObjectStore.Upload {
     try {
       return Xml.text(transport.call(complete).text(), "ETag");
     } catch (S3Exception e) {
-      Optional<String> stored = e.is("NoSuchUpload") ? storedEtag() : Optional.empty();
+      boolean spent = e.is("NoSuchUpload") || e.is("InvalidPart");
+      Optional<String> stored = spent ? storedEtag() : Optional.empty();
       return stored.orElseThrow(() -> explained(e));
     }
   }
 
   private IOException explained(S3Exception refusal) {
+    if (refusal.is("InvalidPart")) {
+      return new LostUploadException(key, refusal);
+    }
     return refusal.is("NoSuchUpload")
         ? new IOException(
             "the upload of " + key + " was ended by another, or by a clean-up (NoSuchUpload)",

@@ -40,7 +40,7 @@ final class FolderRecord {
   void write(Collection<String> keys) throws IOException {
     String lines = keys.stream().sorted().map(UrlText::encodePath).collect(joining("\n"));
     try (var replacement = new Replacement(store, FOLDER, Set.of(key))) {
-      replacement.stage(key, new ByteArrayInputStream(lines.getBytes(UTF_8)));
+      replacement.stage(key, () -> new ByteArrayInputStream(lines.getBytes(UTF_8)));
       replacement.commit();
     }
   }

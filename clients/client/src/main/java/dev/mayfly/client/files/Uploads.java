@@ -87,7 +87,8 @@ public final class Uploads {
               file ->
                   new Uploaded(
                       file.getKey(),
-                      replacement.stage(file.getKey(), Files.newInputStream(file.getValue()))));
+                      replacement.stage(
+                          file.getKey(), () -> Files.newInputStream(file.getValue()))));
       return Parallel.uninterrupted(
           () -> {
             if (change != null) {
