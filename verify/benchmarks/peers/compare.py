@@ -2,6 +2,7 @@
 import argparse
 import os
 import shutil
+import signal
 import sys
 from collections import defaultdict
 from contextlib import ExitStack, closing
@@ -23,6 +24,7 @@ os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:options.cores])
 cases = list(product(QUERIES, FORMATS))
 seconds = defaultdict(lambda: defaultdict(list))
 
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 work.mkdir()
 with ExitStack() as stack:
     stack.callback(shutil.rmtree, work)

@@ -21,11 +21,18 @@ public record Aggregation(Function function, Expr argument, Type type) implement
     AVG,
     VAR_POP,
     VAR_SAMP,
-    APPROX_COUNT_DISTINCT;
+    APPROX_COUNT_DISTINCT,
+
+    /**
+     * Counts the different values of an integer's lowest 16 bits. Grouped by the other bits as
+     * well, such counts add up to an exact distinct count, with far fewer groups if the values are
+     * dense.
+     */
+    COUNT_LOW_BITS;
 
     /** Whether the result of no values is 0, and not null. */
     public boolean counts() {
-      return this == COUNT || this == APPROX_COUNT_DISTINCT;
+      return this == COUNT || this == APPROX_COUNT_DISTINCT || this == COUNT_LOW_BITS;
     }
   }
 
@@ -34,6 +41,7 @@ public record Aggregation(Function function, Expr argument, Type type) implement
     boolean valid =
         switch (function) {
           case COUNT, APPROX_COUNT_DISTINCT -> type.equals(Type.BIGINT);
+          case COUNT_LOW_BITS -> input.isIntegral() && type.equals(Type.BIGINT);
           case VAR_POP, VAR_SAMP -> input.isNumeric() && type.equals(Type.DOUBLE);
           case MIN, MAX -> type.equals(input);
           case SUM, AVG ->
@@ -48,7 +56,7 @@ public record Aggregation(Function function, Expr argument, Type type) implement
     boolean decimal = input.kind() == Type.Kind.DECIMAL;
     Type type =
         switch (function) {
-          case COUNT, APPROX_COUNT_DISTINCT -> Type.BIGINT;
+          case COUNT, APPROX_COUNT_DISTINCT, COUNT_LOW_BITS -> Type.BIGINT;
           case MIN, MAX -> input;
           case SUM ->
               decimal

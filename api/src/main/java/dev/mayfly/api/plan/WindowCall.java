@@ -57,7 +57,8 @@ public sealed interface WindowCall extends Serializable {
       Checks.require(
           aggregation.argument() instanceof Expr.Column, "A window aggregates only a column");
       Checks.require(
-          aggregation.function() != Aggregation.Function.APPROX_COUNT_DISTINCT
+          (aggregation.function() != Aggregation.Function.APPROX_COUNT_DISTINCT
+                  && aggregation.function() != Aggregation.Function.COUNT_LOW_BITS)
               || frame.start().equals(Edge.FIRST),
           "The frame of an approximate count must start at UNBOUNDED PRECEDING");
     }

@@ -140,7 +140,7 @@ final class Reference {
       return null;
     }
     return switch (aggregation.function()) {
-      case VAR_POP, VAR_SAMP, APPROX_COUNT_DISTINCT ->
+      case VAR_POP, VAR_SAMP, APPROX_COUNT_DISTINCT, COUNT_LOW_BITS ->
           throw new IllegalArgumentException("Only SQL has " + aggregation.function());
       case COUNT -> (long) values.size();
       case MIN -> Collections.min(values, Reference::compare);

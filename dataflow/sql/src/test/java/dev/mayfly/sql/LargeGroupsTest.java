@@ -44,6 +44,8 @@ final class LargeGroupsTest {
         SELECT id, min(id) OVER w, max(id % 20000) OVER w, sum(id) OVER w FROM (SELECT row_number() OVER (ORDER BY k) AS id FROM t) a WINDOW w AS (ORDER BY id ROWS 25000 PRECEDING)
         SELECT at_time, count(*) OVER (), lead(at_time, 20000) OVER (ORDER BY at_time) FROM t
         SELECT b, median(epoch(at_time)), string_agg(s, ',' ORDER BY at_time, s), count(DISTINCT at_time) FROM t GROUP BY ROLLUP (b)
+        SELECT b, count(DISTINCT id % 9000 - 4500), count(DISTINCT id * 65536), count(*) FROM (SELECT b, row_number() OVER (ORDER BY b) AS id FROM t) a GROUP BY b
+        SELECT id % 300, count(DISTINCT (id * 7 + x) % 65000) FROM (SELECT row_number() OVER (ORDER BY k) AS id FROM t) a, (VALUES (0), (1), (2), (3), (4), (5), (6), (700)) v (x) GROUP BY 1
         """
             .lines(),
         IntStream.range(0, QUERIES).mapToObj(seed -> new RandomAnalytics(seed, true).query()));

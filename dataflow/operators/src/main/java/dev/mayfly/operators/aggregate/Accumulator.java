@@ -44,6 +44,7 @@ interface Accumulator {
       case VAR_POP -> new Variance(input, 0);
       case VAR_SAMP -> new Variance(input, 1);
       case APPROX_COUNT_DISTINCT -> new DistinctSketch();
+      case COUNT_LOW_BITS -> new LowBitsCount();
       case MIN -> new Extreme(input, -1);
       case MAX -> new Extreme(input, 1);
     };

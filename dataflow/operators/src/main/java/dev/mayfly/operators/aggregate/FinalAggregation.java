@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Aggregates all of its input, in passes. Once the table is full, it keeps the groups it has and
  * spills the rows of any others to buckets by hash. Each bucket is then the input of a later pass.
+ * Groups that {@link Grouping#grows grow} can't be kept, so their table is itself spilled when
+ * full.
  */
 public final class FinalAggregation implements Operator {
   private static final int BUCKETS = 8;
@@ -39,6 +41,7 @@ public final class FinalAggregation implements Operator {
   private final Operator input;
   private final Setup setup;
   private final boolean keyless;
+  private final boolean grows;
   private final SavedTable table;
   private final Partitioner partitioner;
   private final Blocks codec = new Blocks();
@@ -62,6 +65,7 @@ public final class FinalAggregation implements Operator {
     this.input = input;
     this.setup = setup;
     this.keyless = grouping.keyTypes().isEmpty();
+    this.grows = grouping.grows() && grouping.fromStates();
     this.table = new SavedTable(grouping, setup);
     this.partitioner = new Partitioner(grouping.inputTypes(), grouping.keyColumns(), BUCKETS);
     this.spilled = new Batch(grouping.inputTypes());
@@ -126,14 +130,16 @@ public final class FinalAggregation implements Operator {
   private void consume(@Nullable Batch batch) throws IOException {
     if (batch == null) {
       endInput();
-    } else if (batch.size() > 0 && !buckets.isEmpty()) {
+    } else if (batch.size() > 0 && !buckets.isEmpty() && !grows) {
       addOrSpill(batch);
     } else if (batch.size() > 0) {
       table.add(batch);
-      if (table.groups().usedBytes() > setup.memory()) {
-        for (int bucket = 0; bucket < BUCKETS; bucket++) {
+      // No pass could make one group smaller.
+      if (table.groups().usedBytes() > setup.memory() && (!grows || table.groups().size() > 1)) {
+        while (buckets.size() < BUCKETS) {
           buckets.add(new Spool(setup.context(), bucketMemory()));
         }
+        spillGrowingGroups();
       }
     }
   }
@@ -146,16 +152,30 @@ public final class FinalAggregation implements Operator {
       (groups[row] == KeyTable.ABSENT ? others : chosen).add(row);
     }
     table.add(chosen.copy(batch, subset));
+    spill(others.copy(batch, subset));
+  }
+
+  private void spillGrowingGroups() throws IOException {
+    if (grows && !buckets.isEmpty()) {
+      GroupTable groups = table.groups();
+      for (int from = 0; from < groups.size(); from += chosen.size()) {
+        chosen.selectRange(from, Math.min(groups.size(), from + groups.groupsPerBatch()));
+        spill(groups.states(chosen));
+      }
+      table.clear();
+    }
+  }
+
+  private void spill(Batch batch) throws IOException {
     partitioner.deal(
-        others.copy(batch, subset),
-        pass + 1,
-        (bucket, rows) -> buckets.get(bucket).add(codec.encode(rows, 0)));
+        batch, pass + 1, (bucket, rows) -> buckets.get(bucket).add(codec.encode(rows, 0)));
   }
 
   private void endInput() throws IOException {
     if (keyless) {
       table.addEmptyGroup();
     }
+    spillGrowingGroups();
     for (Spool bucket : buckets) {
       if (!bucket.isEmpty()) {
         bucket.flushOver(bucketMemory() / BUCKETS);

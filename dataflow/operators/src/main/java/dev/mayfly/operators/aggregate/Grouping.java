@@ -17,6 +17,19 @@ public record Grouping(List<Type> keyTypes, List<Aggregation> aggregations, bool
     return new Grouping(keyTypes, aggregations, true);
   }
 
+  /**
+   * Whether a group takes much more memory as it gets more rows. A full table must then pass its
+   * groups on, which it can do only in a grouping of states.
+   */
+  public boolean grows() {
+    for (Aggregation aggregation : aggregations) {
+      if (aggregation.function() == Aggregation.Function.COUNT_LOW_BITS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The keys and then the partial states. */
   public List<Type> stateTypes() {
     List<Type> types = new ArrayList<>(keyTypes);

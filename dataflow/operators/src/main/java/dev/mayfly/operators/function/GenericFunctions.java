@@ -27,6 +27,7 @@ public final class GenericFunctions {
       case "ceil" -> rounding(RoundingMode.CEILING);
       case "greatest" -> extreme(1);
       case "least" -> extreme(-1);
+      case "high bits" -> GenericFunctions::highBits;
       case "only value" -> GenericFunctions::onlyValue;
       case "interpolate" -> ScalarFunction.strict(GenericFunctions::interpolate);
       case "pack pair" -> ScalarFunction.strict(new Pairs()::pack);
@@ -38,7 +39,18 @@ public final class GenericFunctions {
 
   /** Whether one of these succeeds on any arguments. */
   public static boolean cannotFail(String name) {
-    return Set.of("greatest", "least", "try_cast", "pack pair").contains(name);
+    return Set.of("greatest", "least", "try_cast", "pack pair", "high bits").contains(name);
+  }
+
+  /** An integer without the lowest 16 bits, which {@code COUNT_LOW_BITS} counts. */
+  private static void highBits(Vector[] arguments, int rows, Vector result) {
+    result.resize(rows);
+    long[] in = arguments[0].longs();
+    long[] out = result.longs();
+    for (int row = 0; row < rows; row++) {
+      out[row] = in[row] >> Character.SIZE;
+    }
+    ScalarFunction.propagateNulls(arguments, rows, result);
   }
 
   /** Rounds the first argument to the second's digits after the point. */

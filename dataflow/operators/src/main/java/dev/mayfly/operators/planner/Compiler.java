@@ -107,7 +107,7 @@ final class Compiler {
     Grouping grouping =
         new Grouping(keys.stream().map(Expr::type).toList(), aggregate.aggregations(), false);
     List<Integer> keyColumns = IntStream.range(0, keys.size()).boxed().toList();
-    if (!sizes.staysInOneTask(flow) && !flow.isGroupedBy(keyColumns)) {
+    if (grouping.grows() || (!sizes.staysInOneTask(flow) && !flow.isGroupedBy(keyColumns))) {
       long bytes = sizes.bytes(aggregate);
       List<Integer> by =
           !preferred.isEmpty() && keyColumns.containsAll(preferred) ? preferred : keyColumns;

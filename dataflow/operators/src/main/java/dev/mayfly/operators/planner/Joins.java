@@ -57,7 +57,9 @@ final class Joins {
     List<Integer> leftKeys = left.addColumns(leftExprs);
     Choice choice = choose(join, left, left.isGroupedBy(leftKeys), sent, rightSide);
     if (!choice.broadcast() && !left.isGroupedBy(leftKeys)) {
-      Exchanges.Shuffle shuffle = new Exchanges.Shuffle(leftKeys, sizes.bytes(join.left()), null);
+      // However small the left is, there must be tasks enough to hold the right.
+      long estimate = Math.max(sizes.bytes(join.left()), choice.tableBytes());
+      Exchanges.Shuffle shuffle = new Exchanges.Shuffle(leftKeys, estimate, null);
       left = exchanges.shuffle(left, shuffle, _ -> (double) choice.tableBytes());
     } else if (!choice.broadcast() && !left.partitionedBy().equals(leftKeys)) {
       sent =

@@ -1,8 +1,11 @@
 package dev.mayfly.sql.aggregate;
 
 import static dev.mayfly.api.plan.Aggregation.Function.COUNT;
+import static dev.mayfly.api.plan.Aggregation.Function.COUNT_LOW_BITS;
 import static dev.mayfly.api.plan.Aggregation.Function.MAX;
+import static dev.mayfly.api.plan.Aggregation.Function.SUM;
 
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -17,7 +20,7 @@ import java.util.function.UnaryOperator;
 /**
  * Groups an input in one scan. Distinct measures and percentiles need each value once, so their
  * values are first grouped as further keys. Where several measures cannot share that grouping, each
- * gets its own copy of the rows.
+ * gets its own copy of the rows. An integer that is only counted is grouped by its high bits alone.
  */
 public final class GroupingPlan {
   private GroupingPlan() {}
@@ -35,6 +38,23 @@ public final class GroupingPlan {
     return measure instanceof SqlAggregate.Distinct || measure instanceof SqlAggregate.Percentile;
   }
 
+  private static boolean isOnlyCounted(Expr value, List<SqlAggregate> measures) {
+    SqlAggregate count =
+        new SqlAggregate.Distinct(new SqlAggregate.Plain(Aggregation.of(COUNT, value)));
+    return value.type().isIntegral()
+        && measures.stream()
+            .filter(each -> isByValue(each) && each.value().equals(value))
+            .allMatch(count::equals);
+  }
+
+  private static Expr highBits(Expr integer) {
+    return new Expr.Call("high bits", List.of(integer), Type.BIGINT);
+  }
+
+  private static Expr orZero(Expr count) {
+    return Scalars.apply("coalesce", count, Exprs.literal(0L));
+  }
+
   private static Plan byValue(Plan input, List<Expr> keys, List<SqlAggregate> measures) {
     List<Expr> values =
         measures.stream()
@@ -47,13 +67,23 @@ public final class GroupingPlan {
     Copies copies = Copies.of(input, values.size() + (halved ? 0 : 1));
     UnaryOperator<Expr> inOwnCopy =
         value -> copies.onlyIn(copy -> copy == values.indexOf(value), value);
-    Pass first =
-        new Pass(copies.plan(), Relations.concat(keys, values.stream().map(inOwnCopy).toList()));
+    List<Expr> counted = values.stream().filter(value -> isOnlyCounted(value, measures)).toList();
+    List<Expr> furtherKeys =
+        values.stream()
+            .map(
+                value ->
+                    counted.contains(value)
+                        ? highBits(inOwnCopy.apply(value))
+                        : inOwnCopy.apply(value))
+            .toList();
+    Pass first = new Pass(copies.plan(), Relations.concat(keys, furtherKeys));
     List<Expr> partials = new ArrayList<>();
     for (SqlAggregate measure : measures) {
       Expr value = copies.onlyIn(copy -> copy == copies.count() - 1, measure.value());
       partials.add(
           switch (measure) {
+            case SqlAggregate.Distinct _ when counted.contains(measure.value()) ->
+                first.add(Aggregation.of(COUNT_LOW_BITS, inOwnCopy.apply(measure.value())));
             case SqlAggregate.Distinct _ -> Coercion.NULL;
             case SqlAggregate.Percentile _ ->
                 first.add(Aggregation.of(COUNT, inOwnCopy.apply(measure.value())));
@@ -73,6 +103,8 @@ public final class GroupingPlan {
           switch (isByValue(measure)
               ? measure.of(columns.get(keys.size() + values.indexOf(measure.value())))
               : measure) {
+            case SqlAggregate.Distinct _ when counted.contains(measure.value()) ->
+                orZero(second.add(Aggregation.of(SUM, partial)));
             case SqlAggregate.Distinct(SqlAggregate inner) -> second.add(inner);
             case SqlAggregate.Percentile percentile -> second.add(percentile, partial);
             default -> {
@@ -81,9 +113,7 @@ public final class GroupingPlan {
                       halved
                           ? Halves.of(measure).orElseThrow().second(partial)
                           : Aggregation.of(MAX, partial));
-              yield measure.counts()
-                  ? Scalars.apply("coalesce", result, Exprs.literal(0L))
-                  : result;
+              yield measure.counts() ? orZero(result) : result;
             }
           });
     }
