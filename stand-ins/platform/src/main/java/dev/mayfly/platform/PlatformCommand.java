@@ -2,7 +2,7 @@ package dev.mayfly.platform;
 
 import dev.mayfly.platform.admin.PlatformClient;
 import dev.mayfly.platform.profile.PlatformJson;
-import dev.mayfly.platform.profile.PlatformProfile;
+import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.platform.server.PlatformServer;
 import dev.mayfly.platform.server.PlatformSettings;
 import dev.mayfly.storage.Credentials;
@@ -69,7 +69,7 @@ final class PlatformCommand implements Callable<Integer> {
 
   @Option(names = "--start-rate", paramLabel = "lambda|instant|N", description = "In 10 s.")
   void startRate(String value) {
-    Map<String, Object> named = Map.of("lambda", PlatformProfile.LAMBDA_START_RATE, "instant", 0);
+    Map<String, Object> named = Map.of("lambda", Profile.LAMBDA_START_RATE, "instant", 0);
     overrides.put("startRate", named.getOrDefault(value, value));
   }
 
@@ -138,7 +138,7 @@ final class PlatformCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    PlatformProfile profile = fromFile();
+    Profile profile = fromFile();
     for (Map.Entry<String, Object> override : overrides.entrySet()) {
       profile = profile.with(override.getKey(), override.getValue());
     }
@@ -152,15 +152,15 @@ final class PlatformCommand implements Callable<Integer> {
     return 0;
   }
 
-  private PlatformProfile fromFile() {
+  private Profile fromFile() {
     if (profileFile == null) {
-      return PlatformProfile.DEFAULT;
+      return Profile.DEFAULT;
     }
     if (profileFile.toString().equals("aws")) {
-      return PlatformProfile.AWS;
+      return Profile.AWS;
     }
     try {
-      return PlatformProfile.DEFAULT.with(PlatformJson.MAPPER.readTree(profileFile.toFile()));
+      return Profile.DEFAULT.with(PlatformJson.MAPPER.readTree(profileFile.toFile()));
     } catch (JacksonException e) {
       throw new IllegalArgumentException(profileFile + ": " + PlatformJson.explain(e), e);
     } catch (IllegalArgumentException e) {

@@ -3,7 +3,7 @@ package dev.mayfly.platform;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.admin.Meter;
 import dev.mayfly.platform.profile.FaultKind;
-import dev.mayfly.platform.profile.PlatformProfile;
+import dev.mayfly.platform.profile.Profile;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -28,7 +28,7 @@ abstract class SharedRig {
   @AfterEach
   void reset() throws Exception {
     // An event that is killed here must not come back as a retry in a later test.
-    rig.admin.setProfile(PlatformProfile.DEFAULT.with("retryDelays", List.of()));
+    rig.admin.setProfile(Profile.DEFAULT.with("retryDelays", List.of()));
     Rig.await(
         "an idle platform",
         () -> {
@@ -36,7 +36,7 @@ abstract class SharedRig {
           Meter meter = rig.admin.meter();
           return meter.running() == 0 && meter.queued() == 0;
         });
-    rig.admin.setProfile(PlatformProfile.DEFAULT);
+    rig.admin.setProfile(Profile.DEFAULT);
   }
 
   @AfterAll

@@ -3,7 +3,7 @@ package dev.mayfly.platform.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.platform.profile.PlatformJson;
-import dev.mayfly.platform.profile.PlatformProfile;
+import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.SigV4;
 import dev.mayfly.storage.StorageSettings;
@@ -83,17 +83,17 @@ public final class PlatformClient {
     return List.of(call("GET", "/admin/invocations", null, InvocationView[].class));
   }
 
-  public PlatformProfile profile() throws IOException {
-    return call("GET", "/admin/profile", null, PlatformProfile.class);
+  public Profile profile() throws IOException {
+    return call("GET", "/admin/profile", null, Profile.class);
   }
 
-  public PlatformProfile setProfile(PlatformProfile profile) throws IOException {
-    return call("PUT", "/admin/profile", profile, PlatformProfile.class);
+  public Profile setProfile(Profile profile) throws IOException {
+    return call("PUT", "/admin/profile", profile, Profile.class);
   }
 
   /** Changes only the fields named, such as {@code Map.of("faults", "5%", "lifetime", "20s")}. */
-  public PlatformProfile changeProfile(Map<String, ?> fields) throws IOException {
-    return call("PUT", "/admin/profile", fields, PlatformProfile.class);
+  public Profile changeProfile(Map<String, ?> fields) throws IOException {
+    return call("PUT", "/admin/profile", fields, Profile.class);
   }
 
   /** Returns the faults that fired, once they have. It is empty if there was nothing to hit. */

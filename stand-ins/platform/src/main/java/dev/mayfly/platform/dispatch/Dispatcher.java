@@ -15,7 +15,7 @@ import dev.mayfly.platform.link.SelectorLoop;
 import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.link.ToPlatform;
 import dev.mayfly.platform.profile.FaultKind;
-import dev.mayfly.platform.profile.PlatformProfile;
+import dev.mayfly.platform.profile.Profile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -45,9 +45,9 @@ public final class Dispatcher {
   private final FaultDealer dealer;
   private final Injector injector;
   private final FaultLog faultLog;
-  private PlatformProfile profile;
+  private Profile profile;
 
-  public Dispatcher(SelectorLoop loop, PlatformProfile profile, Path faultFile) {
+  public Dispatcher(SelectorLoop loop, Profile profile, Path faultFile) {
     this.loop = loop;
     this.profile = profile;
     faultLog = new FaultLog(faultFile);
@@ -289,12 +289,12 @@ public final class Dispatcher {
     events.pump();
   }
 
-  public PlatformProfile profile() {
+  public Profile profile() {
     return profile;
   }
 
   /** Runs that have started keep their lifetime and their sandbox's settings. */
-  public PlatformProfile use(PlatformProfile next) {
+  public Profile use(Profile next) {
     profile = next;
     dealer.use(next);
     return next;

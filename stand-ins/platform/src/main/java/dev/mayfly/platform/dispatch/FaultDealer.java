@@ -5,7 +5,7 @@ import dev.mayfly.platform.link.Fault;
 import dev.mayfly.platform.link.Phase;
 import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.profile.FaultKind;
-import dev.mayfly.platform.profile.PlatformProfile;
+import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.platform.profile.Range;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -43,7 +43,7 @@ final class FaultDealer {
   private final Collection<Run> running;
   private final Deque<Timed> waitingForWorker = new ArrayDeque<>();
   private final Deque<Fault> waitingForRequest = new ArrayDeque<>();
-  private PlatformProfile profile;
+  private Profile profile;
   private FaultDeck deck;
 
   /** Used once for each fault dealt, so the sequence of faults follows from the seed alone. */
@@ -57,7 +57,7 @@ final class FaultDealer {
   private long fromDeck;
 
   /** {@code running} is a live view. */
-  FaultDealer(PlatformProfile profile, Collection<Run> running) {
+  FaultDealer(Profile profile, Collection<Run> running) {
     this.running = running;
     this.profile = profile;
     this.dealing = new SplittableRandom(profile.seed());
@@ -66,7 +66,7 @@ final class FaultDealer {
   }
 
   /** A new mix or seed starts a new deck, and withdraws the faults that have not fired. */
-  void use(PlatformProfile next) {
+  void use(Profile next) {
     if (next.seed() != profile.seed() || !next.faults().equals(profile.faults())) {
       dealing = new SplittableRandom(next.seed());
       deck = new FaultDeck(next.faults(), dealing.split());
@@ -91,7 +91,7 @@ final class FaultDealer {
     if (run.origin == Origin.DUPLICATE) {
       return null;
     }
-    if (profile.faultsPer() == PlatformProfile.Basis.INVOCATION) {
+    if (profile.faultsPer() == Profile.Basis.INVOCATION) {
       draw();
     }
     Fault beforeStart = waitingForRequest.poll();
@@ -102,11 +102,11 @@ final class FaultDealer {
   }
 
   void attemptStarted(Run run) {
-    if (profile.faultsPer() == PlatformProfile.Basis.ATTEMPT) {
+    if (profile.faultsPer() == Profile.Basis.ATTEMPT) {
       draw();
     }
     Timed next = waitingForWorker.peek();
-    boolean free = run.armed.isEmpty() || profile.faultsPer() == PlatformProfile.Basis.ATTEMPT;
+    boolean free = run.armed.isEmpty() || profile.faultsPer() == Profile.Basis.ATTEMPT;
     if (next != null && free && canTake(run, next.fault())) {
       run.host().link.send(arm(run, waitingForWorker.remove()));
     }

@@ -23,18 +23,17 @@ public final class FaultMix {
   private FaultMix(Map<FaultKind, Double> given) {
     given.forEach(
         (kind, percent) -> {
-          PlatformProfile.require(
-              percent != null && percent >= 0, kind.label() + " needs a percentage");
+          Profile.require(percent != null && percent >= 0, kind.label() + " needs a percentage");
           if (percent > 0) {
             percents.put(kind, percent);
           }
         });
-    PlatformProfile.require(totalPercent() <= 100.000001, "faults add up to more than 100%");
+    Profile.require(totalPercent() <= 100.000001, "faults add up to more than 100%");
   }
 
   /** The standard mix, scaled to a total such as {@code 5%}. */
   public static FaultMix parse(String total) {
-    PlatformProfile.require(
+    Profile.require(
         total.matches("0|[0-9]+(\\.[0-9]+)?%"), "faults must be like 5%, not '" + total + "'");
     double percent = Double.parseDouble(total.replace("%", ""));
     Map<FaultKind, Double> percents = new EnumMap<>(FaultKind.class);

@@ -8,8 +8,7 @@ import java.time.Duration;
 /** Durations from {@code low} to {@code high}, written {@code 5s-60s}, or {@code 5s} for one. */
 public record Range(Duration low, Duration high) {
   public Range {
-    PlatformProfile.require(
-        low.compareTo(high) <= 0, "a range must go from low to high, like 5s-60s");
+    Profile.require(low.compareTo(high) <= 0, "a range must go from low to high, like 5s-60s");
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)

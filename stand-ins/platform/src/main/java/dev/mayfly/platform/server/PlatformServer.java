@@ -9,7 +9,7 @@ import dev.mayfly.platform.admin.PlatformClient;
 import dev.mayfly.platform.dispatch.Dispatcher;
 import dev.mayfly.platform.link.Payloads;
 import dev.mayfly.platform.link.SelectorLoop;
-import dev.mayfly.platform.profile.PlatformProfile;
+import dev.mayfly.platform.profile.Profile;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -27,7 +27,7 @@ public final class PlatformServer implements AutoCloseable {
     this.http = http;
   }
 
-  public static PlatformServer start(PlatformSettings settings, PlatformProfile profile)
+  public static PlatformServer start(PlatformSettings settings, Profile profile)
       throws IOException {
     Files.createDirectories(settings.folder());
     SSLContext tls = settings.tls().serverContext();

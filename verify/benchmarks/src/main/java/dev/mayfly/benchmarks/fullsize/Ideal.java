@@ -2,7 +2,7 @@ package dev.mayfly.benchmarks.fullsize;
 
 import dev.mayfly.benchmarks.pool.ClickFiles;
 import dev.mayfly.benchmarks.pool.Format;
-import dev.mayfly.platform.profile.PlatformProfile;
+import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.scheduler.api.Prices;
 import dev.mayfly.storage.server.faults.S3Limits;
 
@@ -11,8 +11,8 @@ import dev.mayfly.storage.server.faults.S3Limits;
  * to its last.
  */
 record Ideal(double seconds, double dollars) {
-  private static final double LINK_BYTES_PER_SECOND = PlatformProfile.AWS.bandwidthMbit() * 1e6 / 8;
-  private static final double WORKER_GB = PlatformProfile.AWS.memoryMb() / 1024.0;
+  private static final double LINK_BYTES_PER_SECOND = Profile.AWS.bandwidthMbit() * 1e6 / 8;
+  private static final double WORKER_GB = Profile.AWS.memoryMb() / 1024.0;
 
   /** The time is never less than one read of each file at its prefix's rate. */
   static Ideal of(Shape shape, ClickFiles clicks, int workers) {

@@ -131,8 +131,6 @@ public final class NightlyBench implements Callable<Integer> {
         "coldStart",
         "100ms-500ms",
         "startRate",
-        startRate.equals("lambda")
-            ? dev.mayfly.platform.profile.PlatformProfile.LAMBDA_START_RATE
-            : 0);
+        startRate.equals("lambda") ? dev.mayfly.platform.profile.Profile.LAMBDA_START_RATE : 0);
   }
 }

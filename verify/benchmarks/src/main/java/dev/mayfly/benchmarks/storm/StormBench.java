@@ -7,7 +7,7 @@ import dev.mayfly.benchmarks.harness.Scrape;
 import dev.mayfly.benchmarks.harness.Testbed;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.cluster.Role;
-import dev.mayfly.platform.profile.PlatformProfile;
+import dev.mayfly.platform.profile.Profile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +77,7 @@ public final class StormBench implements Callable<Integer> {
       report.figure(
           "scheduler heap, MiB",
           (long) Scrape.of(bed.profile()).most("jvm_memory_max_bytes{area=\"heap\"") >> 20);
-      PlatformProfile original = bed.platform().profile();
+      Profile original = bed.platform().profile();
       try {
         run(bed, tasks, report);
       } finally {

@@ -22,7 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param faultWindow the working time over which an invocation's fault may fall
  * @param slowSpeed the share of the time for which a slowed worker runs
  */
-public record PlatformProfile(
+public record Profile(
     long seed,
     int workers,
     Duration lifetime,
@@ -52,8 +52,8 @@ public record PlatformProfile(
 
   public static final int LAMBDA_START_RATE = 1000;
 
-  public static final PlatformProfile DEFAULT =
-      new PlatformProfile(
+  public static final Profile DEFAULT =
+      new Profile(
           /* seed= */ 0,
           /* workers= */ 1000,
           /* lifetime= */ Duration.ofMinutes(10),
@@ -74,10 +74,10 @@ public record PlatformProfile(
           /* slowSpeed= */ 0.1);
 
   /** Lambda's limits for a function of 2 GB. */
-  public static final PlatformProfile AWS =
+  public static final Profile AWS =
       DEFAULT.with("bandwidthMbit", 625).with("coldStart", "100ms-1s").with("diskMb", 512);
 
-  public PlatformProfile {
+  public Profile {
     require(workers >= 0, "workers can't be negative");
     require(lifetime.isPositive(), "lifetime must be above zero");
     require(memoryMb > 0, "memoryMb must be above zero");
@@ -92,7 +92,7 @@ public record PlatformProfile(
   }
 
   /** A copy with one field set as JSON would set it, such as {@code with("faults", "5%")}. */
-  public PlatformProfile with(String field, Object value) {
+  public Profile with(String field, Object value) {
     return with(PlatformJson.MAPPER.<JsonNode>valueToTree(Map.of(field, value)));
   }
 
@@ -101,7 +101,7 @@ public record PlatformProfile(
    *
    * @throws IllegalArgumentException naming the field that is unknown or wrong
    */
-  public PlatformProfile with(JsonNode changes) {
+  public Profile with(JsonNode changes) {
     require(changes.isObject(), "a profile is a JSON object");
     ObjectNode merged = PlatformJson.MAPPER.valueToTree(this);
     for (Map.Entry<String, JsonNode> change : changes.properties()) {
@@ -110,7 +110,7 @@ public record PlatformProfile(
       merged.set(change.getKey(), change.getValue());
     }
     try {
-      return Objects.requireNonNull(PlatformJson.MAPPER.treeToValue(merged, PlatformProfile.class));
+      return Objects.requireNonNull(PlatformJson.MAPPER.treeToValue(merged, Profile.class));
     } catch (JacksonException e) {
       throw new IllegalArgumentException(PlatformJson.explain(e), e);
     }

@@ -8,17 +8,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-final class PlatformProfileTest {
+final class ProfileTest {
   @Test
   void theShorthandIsTheStandardMixAndSurvivesJson() {
-    PlatformProfile profile = PlatformProfile.DEFAULT.with("faults", "5%");
+    Profile profile = Profile.DEFAULT.with("faults", "5%");
     Map<String, Double> spelledOut =
         Map.of("kill", 1.5, "duplicate", 1.5, "cut-reset", 0.75, "cut-silent", 0.75, "freeze", 0.5);
-    assertThat(profile).isEqualTo(PlatformProfile.DEFAULT.with("faults", spelledOut));
+    assertThat(profile).isEqualTo(Profile.DEFAULT.with("faults", spelledOut));
     assertThat(profile.relaysControl()).isTrue();
     assertThat(
             PlatformJson.MAPPER.readValue(
-                PlatformJson.MAPPER.writeValueAsString(profile), PlatformProfile.class))
+                PlatformJson.MAPPER.writeValueAsString(profile), Profile.class))
         .isEqualTo(profile);
   }
 
@@ -38,7 +38,7 @@ final class PlatformProfileTest {
           []                             | JSON object
           """)
   void aMistakeIsNamed(String json, String message) {
-    assertThatThrownBy(() -> PlatformProfile.DEFAULT.with(PlatformJson.MAPPER.readTree(json)))
+    assertThatThrownBy(() -> Profile.DEFAULT.with(PlatformJson.MAPPER.readTree(json)))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining(message);
   }
