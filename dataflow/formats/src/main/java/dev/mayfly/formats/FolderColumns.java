@@ -94,7 +94,8 @@ public final class FolderColumns {
         format.declared().select(stored),
         needed,
         format.options(),
-        format.jsonPaths());
+        format.jsonPaths(),
+        format.filter());
   }
 
   /** Completes the rows from a reader of {@link #rest}. */

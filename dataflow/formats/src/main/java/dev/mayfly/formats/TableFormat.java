@@ -20,17 +20,19 @@ import org.jspecify.annotations.Nullable;
  *     columns must be there, but their values are neither read nor checked.
  * @param jsonPaths by name, the columns that the job reads only at these paths. A reader may leave
  *     out the rest of their values.
+ * @param filter says which rows a reader may leave out
  */
 public record TableFormat(
     String location,
     Schema declared,
     int[] needed,
     TableOptions options,
-    Map<String, List<JsonPath>> jsonPaths)
+    Map<String, List<JsonPath>> jsonPaths,
+    RowFilter filter)
     implements Serializable {
-  /** Reads whole values. */
+  /** Reads every row and whole values. */
   public TableFormat(String location, Schema declared, int[] needed, TableOptions options) {
-    this(location, declared, needed, options, Map.of());
+    this(location, declared, needed, options, Map.of(), new RowFilter.KeepsAll());
   }
 
   /**

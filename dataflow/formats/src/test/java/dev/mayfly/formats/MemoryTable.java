@@ -67,7 +67,9 @@ final class MemoryTable implements FileSource {
 
   MemoryTable reading(String column, String path) {
     var paths = Map.of(column, List.of(JsonPath.parse(path)));
-    format = new TableFormat("t", format.declared(), format.needed(), format.options(), paths);
+    format =
+        new TableFormat(
+            "t", format.declared(), format.needed(), format.options(), paths, format.filter());
     return this;
   }
 

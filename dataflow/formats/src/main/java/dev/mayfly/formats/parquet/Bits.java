@@ -42,6 +42,14 @@ final class Bits {
     throw new IllegalArgumentException("an integer has more than 64 bits");
   }
 
+  static void putVarint(ByteBuffer out, int value) {
+    int rest = value;
+    for (; rest > 0x7f; rest >>>= 7) {
+      out.put((byte) (rest | 0x80));
+    }
+    out.put((byte) rest);
+  }
+
   static long zigzag(ByteBuffer in) {
     long value = varint(in);
     return (value >>> 1) ^ -(value & 1);

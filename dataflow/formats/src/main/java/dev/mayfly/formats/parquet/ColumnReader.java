@@ -3,6 +3,7 @@ package dev.mayfly.formats.parquet;
 import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.RowFilter.Bounds;
 import dev.mayfly.formats.ahead.ReadAhead.Range;
 import dev.mayfly.formats.parquet.Footer.Field;
 import dev.mayfly.formats.parquet.ValueDecoders.Decoder;
@@ -38,6 +39,7 @@ final class ColumnReader implements FieldReader {
   private static final int SKIP_BATCH_ROWS = 8192;
 
   private final Field field;
+  private final Conversion conversion;
   private final ChunkStream chunk = new ChunkStream();
   private final ValueDecoders decoders;
   private final Vector dictionary;
@@ -56,6 +58,7 @@ final class ColumnReader implements FieldReader {
 
   ColumnReader(Field field, Column column, Conversion conversion) {
     this.field = field;
+    this.conversion = conversion;
     this.decoders = new ValueDecoders(field.element(), conversion);
     this.dense = new Vector(column.type());
     this.dictionary = new Vector(column.type());
@@ -75,6 +78,14 @@ final class ColumnReader implements FieldReader {
     long entries = metadata.getDictionary_page_offset();
     long start = entries > 0 && entries < data ? entries : data;
     return new Range(start, start + metadata.getTotal_compressed_size());
+  }
+
+  @Override
+  public Bounds bounds(RowGroup group, Footer footer) {
+    ColumnMetaData metadata = group.getColumns().get(field.chunk()).getMeta_data();
+    return metadata == null
+        ? Bounds.UNKNOWN
+        : StoredBounds.of(field.element(), metadata, conversion, footer.hasTypeOrder(field));
   }
 
   /** Starts on the bytes that {@link #locate} named. */

@@ -20,6 +20,7 @@ import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DateType;
 import org.apache.parquet.format.DecimalType;
+import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.LogicalType;
@@ -33,7 +34,7 @@ import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
 
-/** Collects one column of a row group as plain, snappy-compressed pages with checksums. */
+/** Collects one column of a row group as snappy-compressed pages with checksums and statistics. */
 final class ColumnWriter {
   private static final int PAGE_BYTES = 256 << 10;
   private static final int PAGE_ROWS = 32_768;
@@ -45,6 +46,8 @@ final class ColumnWriter {
   private final BitSet nulls = new BitSet();
   private ByteArrayOutputStream pages = new ByteArrayOutputStream();
   private ByteBuffer values = littleEndian(64);
+  private DictionaryEncoder dictionary;
+  private Extremes extremes;
   private int pageRows;
   private int flagsInLastByte;
   private long uncompressedSize;
@@ -52,6 +55,18 @@ final class ColumnWriter {
   ColumnWriter(Column column, SnappyCompressor snappy) {
     this.element = describe(column).setRepetition_type(FieldRepetitionType.OPTIONAL);
     this.snappy = snappy;
+    this.dictionary = newDictionary(element.getType());
+    this.extremes = new Extremes(element.getType());
+  }
+
+  private static DictionaryEncoder newDictionary(Type physical) {
+    return new DictionaryEncoder(
+        switch (physical) {
+          case INT32 -> Integer.BYTES;
+          case INT64, DOUBLE -> Long.BYTES;
+          case FIXED_LEN_BYTE_ARRAY -> WIDE_DECIMAL_BYTES;
+          default -> 0;
+        });
   }
 
   private static SchemaElement describe(Column column) {
@@ -95,11 +110,12 @@ final class ColumnWriter {
   }
 
   long bufferedBytes() {
-    return (long) pages.size() + values.position();
+    return (long) pages.size() + values.position() + dictionary.entries().remaining();
   }
 
   void write(Vector vector, int rows) throws IOException {
     for (int row = 0; row < rows; row++) {
+      extremes.add(vector, row);
       if (vector.isNull(row)) {
         nulls.set(pageRows);
       } else {
@@ -113,7 +129,7 @@ final class ColumnWriter {
 
   private void put(Vector vector, int row) {
     int length = vector.isText() ? vector.offsets()[row + 1] - vector.offsets()[row] : 0;
-    if (values.remaining() < length + WIDE_DECIMAL_BYTES) {
+    if (values.remaining() < length + WIDE_DECIMAL_BYTES + Bits.PADDING) {
       values = littleEndian(2 * values.capacity() + length).put(values.flip());
     }
     switch (element.getType()) {
@@ -136,26 +152,39 @@ final class ColumnWriter {
   }
 
   private void endPage() throws IOException {
-    ByteBuffer page = littleEndian(LEVELS_OVERHEAD + pageRows / 8 + 1 + values.position());
+    ByteBuffer indexes =
+        element.getType() == Type.BOOLEAN
+            ? null
+            : dictionary.encode(
+                Bits.array(values), values.position(), pageRows - nulls.cardinality());
+    ByteBuffer body = indexes == null ? values.flip() : indexes;
+    Encoding encoding = indexes == null ? Encoding.PLAIN : Encoding.RLE_DICTIONARY;
+    ByteBuffer page = littleEndian(LEVELS_OVERHEAD + pageRows / 8 + 1 + body.remaining());
     putDefinitionLevels(page);
-    int size = page.put(values.flip()).position();
-    byte[] compressed = new byte[snappy.maxCompressedLength(size)];
-    int length = snappy.compress(Bits.array(page), 0, size, compressed, 0, compressed.length);
-    CRC32 crc = new CRC32();
-    crc.update(compressed, 0, length);
-    int before = pages.size();
-    Util.writePageHeader(
-        new PageHeader(PageType.DATA_PAGE, size, length)
-            .setCrc((int) crc.getValue())
+    writePage(
+        new PageHeader(PageType.DATA_PAGE, 0, 0)
             .setData_page_header(
-                new DataPageHeader(pageRows, Encoding.PLAIN, Encoding.RLE, Encoding.RLE)),
+                new DataPageHeader(pageRows, encoding, Encoding.RLE, Encoding.RLE)),
+        page.put(body).flip(),
         pages);
-    uncompressedSize += pages.size() - before + size;
-    pages.write(compressed, 0, length);
     values = values.capacity() > 4 * PAGE_BYTES ? littleEndian(PAGE_BYTES) : values.clear();
     nulls.clear();
     pageRows = 0;
     flagsInLastByte = 0;
+  }
+
+  private void writePage(PageHeader header, ByteBuffer page, ByteArrayOutputStream out)
+      throws IOException {
+    int size = page.remaining();
+    byte[] compressed = new byte[snappy.maxCompressedLength(size)];
+    int length = snappy.compress(Bits.array(page), 0, size, compressed, 0, compressed.length);
+    CRC32 crc = new CRC32();
+    crc.update(compressed, 0, length);
+    int before = out.size();
+    header.setUncompressed_page_size(size).setCompressed_page_size(length);
+    Util.writePageHeader(header.setCrc((int) crc.getValue()), out);
+    uncompressedSize += out.size() - before + size;
+    out.write(compressed, 0, length);
   }
 
   /** Writes their length and one run: of ones if nothing is null, and otherwise a bit a row. */
@@ -163,11 +192,7 @@ final class ColumnWriter {
     int groups = Math.ceilDiv(pageRows, 8);
     boolean anyNull = !nulls.isEmpty();
     page.putInt(0);
-    int header = anyNull ? groups << 1 | 1 : pageRows << 1;
-    for (; header > 0x7f; header >>>= 7) {
-      page.put((byte) (header | 0x80));
-    }
-    page.put((byte) header);
+    Bits.putVarint(page, anyNull ? groups << 1 | 1 : pageRows << 1);
     nulls.flip(0, pageRows);
     page.put(anyNull ? Arrays.copyOf(nulls.toByteArray(), groups) : new byte[] {1});
     page.putInt(0, page.position() - Integer.BYTES);
@@ -178,18 +203,37 @@ final class ColumnWriter {
     if (pageRows > 0) {
       endPage();
     }
+    boolean indexed = dictionary.size() > 0;
+    ByteArrayOutputStream first = new ByteArrayOutputStream();
+    if (indexed) {
+      writePage(
+          new PageHeader(PageType.DICTIONARY_PAGE, 0, 0)
+              .setDictionary_page_header(
+                  new DictionaryPageHeader(dictionary.size(), Encoding.PLAIN)),
+          dictionary.entries(),
+          first);
+    }
+    first.writeTo(out);
     pages.writeTo(out);
     ColumnMetaData metadata =
         new ColumnMetaData(
-            element.getType(),
-            List.of(Encoding.PLAIN, Encoding.RLE),
-            List.of(element.getName()),
-            CompressionCodec.SNAPPY,
-            rows,
-            uncompressedSize,
-            pages.size(),
-            offset);
+                element.getType(),
+                indexed
+                    ? List.of(Encoding.PLAIN, Encoding.RLE, Encoding.RLE_DICTIONARY)
+                    : List.of(Encoding.PLAIN, Encoding.RLE),
+                List.of(element.getName()),
+                CompressionCodec.SNAPPY,
+                rows,
+                uncompressedSize,
+                (long) first.size() + pages.size(),
+                offset + first.size())
+            .setStatistics(extremes.statistics());
+    if (indexed) {
+      metadata.setDictionary_page_offset(offset);
+    }
     pages = new ByteArrayOutputStream();
+    dictionary = newDictionary(element.getType());
+    extremes = new Extremes(element.getType());
     uncompressedSize = 0;
     return new ColumnChunk(0).setMeta_data(metadata);
   }

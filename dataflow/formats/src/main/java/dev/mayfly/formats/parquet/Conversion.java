@@ -65,6 +65,10 @@ final class Conversion {
     };
   }
 
+  dev.mayfly.api.data.Type type() {
+    return column.type();
+  }
+
   /** Whether stored bytes are already what a vector holds, if they are UTF-8. */
   boolean keepsText() {
     return stored.meaning() == Meaning.TEXT && kind == Kind.VARCHAR;

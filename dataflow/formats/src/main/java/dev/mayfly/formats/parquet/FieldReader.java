@@ -1,13 +1,20 @@
 package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.RowFilter.Bounds;
 import java.io.IOException;
 import java.util.List;
+import org.apache.parquet.format.RowGroup;
 
 /** Reads one top-level field of one row group after another. */
 interface FieldReader {
   /** The stored columns that it reads, which the caller starts on each group. */
   List<ColumnReader> leaves();
+
+  /** What the statistics of a group say about its values. */
+  default Bounds bounds(RowGroup group, Footer footer) {
+    return Bounds.UNKNOWN;
+  }
 
   /** Follows the start of its leaves on a group. */
   default void startGroup() {}

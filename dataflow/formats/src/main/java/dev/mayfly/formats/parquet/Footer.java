@@ -11,6 +11,8 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
+import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
@@ -18,8 +20,10 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
 
-/** A file's top-level fields and its row groups. */
-record Footer(List<Field> fields, List<RowGroup> rowGroups) {
+/**
+ * A file's top-level fields, its row groups, and the order of each leaf's statistics if it says.
+ */
+record Footer(List<Field> fields, List<RowGroup> rowGroups, List<ColumnOrder> orders) {
   static final String MAGIC = "PAR1";
 
   private static final int TRAILER = 8;
@@ -67,7 +71,14 @@ record Footer(List<Field> fields, List<RowGroup> rowGroups) {
         Util.readFileMetaData(
             new ByteArrayInputStream(tail, tail.length - TRAILER - length, length));
     Tree tree = new Tree(metadata.getSchema().iterator());
-    return new Footer(tree.children(tree.schema.next(), 0, 0, 0), metadata.getRow_groups());
+    return new Footer(
+        tree.children(tree.schema.next(), 0, 0, 0),
+        metadata.getRow_groups(),
+        Objects.requireNonNullElse(metadata.getColumn_orders(), List.of()));
+  }
+
+  boolean hasTypeOrder(Field leaf) {
+    return leaf.chunk() < orders.size() && orders.get(leaf.chunk()).isSetTYPE_ORDER();
   }
 
   /** The schema is a tree in depth-first order, and only its leaves have column chunks. */

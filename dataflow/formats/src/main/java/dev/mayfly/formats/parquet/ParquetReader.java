@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.formats.RowFilter.Bounds;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.ahead.ReadAhead;
 import dev.mayfly.formats.ahead.ReadAhead.Range;
@@ -27,7 +28,8 @@ import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the row groups that start in a range. The cursor is the number of the next row in the file.
+ * Reads the row groups that start in a range, unless their statistics show that the job keeps none
+ * of their rows. The cursor is the number of the next row in the file.
  *
  * <p>A group starts at the sum of the sizes of those before it. That is close to its true offset,
  * and ascends whatever a writer put in the optional offset fields.
@@ -137,7 +139,10 @@ public final class ParquetReader implements RowReader {
       long start = Math.clamp(offset, 0, range.file().size() - 1);
       Group next = new Group(stored, start, storedSize(stored), row);
       boolean unread = cursor == FileRange.UNKNOWN ? start >= range.from() : next.endRow() > cursor;
-      if (unread && start < range.to() && stored.getNum_rows() > 0) {
+      if (unread
+          && start < range.to()
+          && stored.getNum_rows() > 0
+          && format.filter().mayKeep(name -> bounds(name, stored, footer))) {
         groups.add(next);
       }
       offset += next.size();
@@ -145,6 +150,16 @@ public final class ParquetReader implements RowReader {
     }
     streams = chunks.open(locateChunks());
     planned = true;
+  }
+
+  private Bounds bounds(String name, RowGroup stored, Footer footer) {
+    for (int index = 0; index < columns.size(); index++) {
+      if (format.declared().name(format.needed()[index]).equals(name)) {
+        FieldReader column = columns.get(index);
+        return column == null ? Bounds.ONLY_NULLS : column.bounds(stored, footer);
+      }
+    }
+    return Bounds.UNKNOWN;
   }
 
   private List<List<Range>> locateChunks() throws IOException {

@@ -10,11 +10,14 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
 
 /** Writes Parquet, holding one row group in memory. */
@@ -90,7 +93,10 @@ public final class ParquetWriter implements BatchWriter {
     }
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
     Util.writeFileMetaData(
-        new FileMetaData(1, schema, rows, groups).setCreated_by("mayfly version 0.2.0 (build 0)"),
+        new FileMetaData(1, schema, rows, groups)
+            .setColumn_orders(
+                Collections.nCopies(columns.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())))
+            .setCreated_by("mayfly version 0.2.0 (build 0)"),
         footer);
     footer.writeTo(out);
     out.write(ColumnWriter.littleEndian(Integer.BYTES).putInt(footer.size()).array());

@@ -14,6 +14,8 @@ public final class Words {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final long GOLDEN = 0x9E3779B97F4A7C15L;
+  private static final long SCRAMBLE = 0xD6E8FEB86659FD93L;
   private static final long[] LOW_MASKS = masks(0);
   private static final long[] HIGH_MASKS = masks(Long.BYTES);
 
@@ -38,11 +40,6 @@ public final class Words {
     return at(bytes, index) & LOW_MASKS[count];
   }
 
-  /** As {@link #first}, for the run's second word. */
-  public static long second(byte[] bytes, int index, int count) {
-    return at(bytes, index + Long.BYTES) & HIGH_MASKS[count];
-  }
-
   /** Returns zero if two runs of bytes are equal. It reads up to 16 bytes past their ends. */
   public static long difference(byte[] left, int leftAt, byte[] right, int rightAt, int length) {
     long bits = 0;
@@ -54,6 +51,29 @@ public final class Words {
     long low = at(left, leftAt + done) ^ at(right, rightAt + done);
     long high = at(left, leftAt + done + 8) ^ at(right, rightAt + done + 8);
     return bits | (low & LOW_MASKS[length - done]) | (high & HIGH_MASKS[length - done]);
+  }
+
+  /**
+   * Adds a run of bytes to a hash. It reads up to 16 bytes past the run's end, so that a short one
+   * has no branch that depends on its length.
+   */
+  public static long hash(long seed, byte[] bytes, int from, int length) {
+    long hash = seed + length * GOLDEN;
+    int at = from;
+    int left = length;
+    for (; left > 16; at += 16, left -= 16) {
+      hash = join(hash, at(bytes, at), at(bytes, at + 8));
+    }
+    return join(hash, first(bytes, at, left), at(bytes, at + 8) & HIGH_MASKS[left]);
+  }
+
+  private static long join(long hash, long first, long second) {
+    return fold(fold(hash + first, GOLDEN) + second, SCRAMBLE);
+  }
+
+  /** Joins the two halves of a 128-bit product, in which every bit of the value has a part. */
+  private static long fold(long value, long factor) {
+    return (value * factor) ^ Math.multiplyHigh(value, factor);
   }
 
   /** Copies forwards, in pairs of words. It reads and writes up to 16 bytes more than asked. */

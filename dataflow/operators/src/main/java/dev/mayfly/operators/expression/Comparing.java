@@ -15,15 +15,23 @@ public final class Comparing implements ScalarFunction {
 
   Comparing(Expr.Comparison comparison) {
     nullSafe = comparison == Expr.Comparison.NOT_DISTINCT;
-    answers =
-        switch (comparison) {
-          case EQUAL, NOT_DISTINCT -> 0b010;
-          case NOT_EQUAL -> 0b101;
-          case LESS -> 0b001;
-          case LESS_OR_EQUAL -> 0b011;
-          case GREATER -> 0b100;
-          case GREATER_OR_EQUAL -> 0b110;
-        };
+    answers = answers(comparison);
+  }
+
+  private static int answers(Expr.Comparison comparison) {
+    return switch (comparison) {
+      case EQUAL, NOT_DISTINCT -> 0b010;
+      case NOT_EQUAL -> 0b101;
+      case LESS -> 0b001;
+      case LESS_OR_EQUAL -> 0b011;
+      case GREATER -> 0b100;
+      case GREATER_OR_EQUAL -> 0b110;
+    };
+  }
+
+  /** Whether a comparison is true of values that are less (-1), equal (0) or greater (1). */
+  public static boolean holds(Expr.Comparison comparison, int order) {
+    return ((answers(comparison) >> (1 + order)) & 1) == 1;
   }
 
   @Override

@@ -36,26 +36,10 @@ public final class Hasher {
     }
   }
 
-  /** Takes 16 bytes at a step, so that a short value has no branch that depends on its length. */
   private static void addText(byte[] bytes, int[] offsets, int rows, long[] hashes) {
     for (int row = 0; row < rows; row++) {
-      int at = offsets[row];
-      int left = offsets[row + 1] - at;
-      long hash = hashes[row] + left * GOLDEN;
-      for (; left > 16; at += 16, left -= 16) {
-        hash = join(hash, Words.at(bytes, at), Words.at(bytes, at + 8));
-      }
-      hashes[row] = join(hash, Words.first(bytes, at, left), Words.second(bytes, at, left));
+      hashes[row] = Words.hash(hashes[row], bytes, offsets[row], offsets[row + 1] - offsets[row]);
     }
-  }
-
-  private static long join(long hash, long first, long second) {
-    return fold(fold(hash + first, GOLDEN) + second, SCRAMBLE);
-  }
-
-  /** Joins the two halves of a 128-bit product, in which every bit of the value has a part. */
-  private static long fold(long value, long factor) {
-    return (value * factor) ^ Math.multiplyHigh(value, factor);
   }
 
   /** Spreads every bit of a value over the whole result. */

@@ -10,6 +10,7 @@ import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.json.JsonPath;
+import dev.mayfly.operators.table.BoundsFilter;
 import dev.mayfly.operators.table.TableSource;
 import java.io.IOException;
 import java.io.Serializable;
@@ -93,7 +94,8 @@ final class Scans implements Serializable {
               scan.table(),
               Plans.toArray(scan.columns()),
               TableOptions.parse(scan.options()),
-              jsonPaths(scan));
+              jsonPaths(scan),
+              new BoundsFilter(scan.table(), scan.conditions()));
       return new Flow(
               new TableSource.Spec(format),
               scan.schema().types(),

@@ -1,0 +1,30 @@
+package dev.mayfly.formats;
+
+import dev.mayfly.api.data.Vector;
+import java.io.Serializable;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Tells from a file's statistics which of its parts hold no row that the job keeps. */
+public interface RowFilter extends Serializable {
+  /**
+   * What is known of a column in some rows.
+   *
+   * @param range two rows of the declared type, between which every value lies, if that is known
+   */
+  record Bounds(@Nullable Vector range, boolean mayHaveValues, boolean mayHaveNulls) {
+    public static final Bounds UNKNOWN = new Bounds(null, true, true);
+    public static final Bounds ONLY_NULLS = new Bounds(null, false, true);
+  }
+
+  /** Whether the job may keep one of some rows, given their columns' bounds by name. */
+  boolean mayKeep(Function<String, Bounds> columns);
+
+  /** The filter of a job that has none. */
+  record KeepsAll() implements RowFilter {
+    @Override
+    public boolean mayKeep(Function<String, Bounds> columns) {
+      return true;
+    }
+  }
+}
