@@ -23,8 +23,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Fill it with the append methods, or call {@link #resize} and write into {@link #longs}. Arrays
  * may be longer than {@link #size}, and are replaced when the vector grows.
+ *
+ * <p>A VARCHAR vector may instead {@link #pick} rows of a {@link Source}. It copies their text when
+ * something first needs that, so until then reading it counts as writing.
  */
 public final class Vector {
+  /** Strings in a form of their own, such as a dictionary, that some operators can use as it is. */
+  public interface Source {
+    /** Appends the rows {@code rows[0..count)}. */
+    void appendTo(Vector out, int[] rows, int count);
+  }
+
   /** The spare bytes after a VARCHAR vector's text, so that any value can be read in words. */
   public static final int PADDING = 16;
 
@@ -41,6 +50,8 @@ public final class Vector {
   private byte[] bytes;
   private boolean @Nullable [] nulls;
   private long @Nullable [] highs;
+  private @Nullable Source picked;
+  private int[] picks = {};
 
   public Vector(Type type) {
     this.type = type;
@@ -66,15 +77,18 @@ public final class Vector {
   }
 
   public int[] offsets() {
+    copyPicks();
     return offsets;
   }
 
   public byte[] bytes() {
+    copyPicks();
     return bytes;
   }
 
   /** Which rows are null. If this is null, none is. */
   public boolean @Nullable [] nulls() {
+    copyPicks();
     return nulls;
   }
 
@@ -94,6 +108,7 @@ public final class Vector {
 
   /** The bytes that the rows take, without spare capacity. */
   public long usedBytes() {
+    copyPicks();
     return text ? 4L * size + offsets[size] : (highs == null ? 8L : 16L) * size;
   }
 
@@ -102,10 +117,57 @@ public final class Vector {
     size = 0;
     nulls = null;
     highs = null;
+    picked = null;
+  }
+
+  /** What the rows are picked from, or null once the vector holds their text itself. */
+  public @Nullable Source source() {
+    return picked;
+  }
+
+  /** Each row's number in the {@link #source}. */
+  public int[] picks() {
+    return picks;
+  }
+
+  /** Replaces the rows with some of a source, which must not change while they are in use. */
+  public void pick(Source from, int[] rows, int count) {
+    startPicks(from, count);
+    System.arraycopy(rows, 0, picks, 0, count);
+  }
+
+  /** Replaces the rows with some of another vector, picked from its source if it has one. */
+  public void pickRows(Vector other, int[] rows, int count) {
+    if (other.picked == null) {
+      clear();
+      appendRows(other, rows, 0, count);
+      return;
+    }
+    startPicks(other.picked, count);
+    for (int index = 0; index < count; index++) {
+      picks[index] = other.picks[rows[index]];
+    }
+  }
+
+  private void startPicks(Source from, int count) {
+    clear();
+    picked = from;
+    size = count;
+    picks = picks.length < count ? new int[count] : picks;
+  }
+
+  private void copyPicks() {
+    if (picked != null) {
+      Source from = picked;
+      int count = size;
+      clear();
+      from.appendTo(this, picks, count);
+    }
   }
 
   /** Makes room for this many rows in all. */
   public void reserve(int rows) {
+    copyPicks();
     if (rows > capacity) {
       grow(rows);
     }
@@ -124,6 +186,7 @@ public final class Vector {
 
   /** Makes room for this many bytes of text in all. */
   public void reserveBytes(int total) {
+    copyPicks();
     if (total > bytes.length - PADDING) {
       int least = Math.addExact(total, PADDING);
       bytes = Arrays.copyOf(bytes, Math.max(least, bytes.length + (bytes.length >> 1) + 64));
@@ -144,6 +207,7 @@ public final class Vector {
 
   /** Marks an existing row as null. In a VARCHAR vector it must be empty. */
   public void setNull(int row) {
+    copyPicks();
     if (nulls == null) {
       nulls = new boolean[capacity];
     }
@@ -361,6 +425,7 @@ public final class Vector {
   }
 
   private boolean isAllEmpty() {
+    copyPicks();
     return text && nulls == null && offsets[size] == 0;
   }
 
@@ -375,6 +440,7 @@ public final class Vector {
   }
 
   public boolean isNull(int row) {
+    copyPicks();
     return nulls != null && nulls[row];
   }
 
@@ -400,6 +466,7 @@ public final class Vector {
   }
 
   public String getString(int row) {
+    copyPicks();
     return new String(bytes, offsets[row], offsets[row + 1] - offsets[row], UTF_8);
   }
 

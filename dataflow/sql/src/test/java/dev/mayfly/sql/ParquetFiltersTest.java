@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ParquetFiltersTest {
   private static final String COLUMNS =
       "i BIGINT, n INTEGER, d DOUBLE, m DECIMAL(9,2), s VARCHAR, k VARCHAR, at TIMESTAMP, f"
-          + " BOOLEAN";
+          + " BOOLEAN, p VARCHAR";
 
   /** Four groups of 2,048 rows. The last has text in {@code trap} that is no number. */
   private static final String ROWS =
@@ -41,6 +41,8 @@ final class ParquetFiltersTest {
         CASE WHEN i % 9 > 0 THEN ['a', 'm', 'z', 'é'][1 + i // 2048] || i % 20 END AS s,
         ['', 'x', NULL, 'a value of more than sixteen bytes'][1 + i % 4] AS k,
         TIMESTAMP '2027-01-04' + INTERVAL (i) MINUTE AS "at", i >= 6144 AS f,
+        CASE WHEN i % 11 > 0 THEN {'a': CASE WHEN i % 7 > 0 THEN {'s': s, 'own': '"' || i} END,
+          'n': n, 'f': f, 'list': [i % 3]} END AS p,
         CASE WHEN i < 6144 THEN '1' ELSE 'unreadable' END AS trap
       FROM range(8192) AS r(i)\
       """;
@@ -145,6 +147,24 @@ final class ParquetFiltersTest {
     List<String> count = expected("SELECT count(*) FROM t WHERE " + condition);
     assertThat(run("theirs", "SELECT sum(trap) FROM t WHERE " + condition)).isEqualTo(count);
     assertThat(run("ours", "SELECT sum(trap) FROM t WHERE " + condition)).isEqualTo(count);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "json_extract_string(p, '$.a.s')",
+        "json_extract_string(p, '$.a.own')",
+        "json_extract_string(p, '$.n'), json_extract_string(p, '$.f')",
+        "json_extract_string(p, '$.a'), json_extract_string(p, '$.a.s')",
+        "json_extract(p, '$.a.s'), json_extract_string(p, '$.other')",
+        "json_extract_string(p, '$.list[0]'), json_extract_string(p, '$.a.s')",
+        "CASE WHEN k = 'x' THEN upper(json_extract_string(p, '$.a.s')) ELSE k END",
+        "CASE WHEN s LIKE 'a%' THEN CAST(replace(s, 'a', '') AS INTEGER) END",
+        "CASE WHEN k = 'x' THEN CAST(replace(k, 'x', '1') AS INTEGER) END"
+      })
+  void storedFieldsAndEntriesGiveWhatTheirTextWould(String keys) throws Exception {
+    String query = "SELECT sum(i) FROM t WHERE i % 10 <> 3 GROUP BY " + keys;
+    assertThat(run("theirs", query)).isEqualTo(expected(query.replace("(p,", "(to_json(p),")));
   }
 
   @Test

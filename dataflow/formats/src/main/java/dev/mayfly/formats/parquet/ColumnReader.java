@@ -8,6 +8,7 @@ import dev.mayfly.formats.ahead.ReadAhead.Range;
 import dev.mayfly.formats.parquet.Footer.Field;
 import dev.mayfly.formats.parquet.ValueDecoders.Decoder;
 import dev.mayfly.formats.value.BadValueException;
+import dev.mayfly.formats.value.Dictionary;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -42,8 +43,8 @@ final class ColumnReader implements FieldReader {
   private final Conversion conversion;
   private final ChunkStream chunk = new ChunkStream();
   private final ValueDecoders decoders;
-  private final Vector dictionary;
   private final Vector dense;
+  private Dictionary dictionary;
   private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
   private byte[] page = {};
   private int[] flags = {};
@@ -61,7 +62,7 @@ final class ColumnReader implements FieldReader {
     this.conversion = conversion;
     this.decoders = new ValueDecoders(field.element(), conversion);
     this.dense = new Vector(column.type());
-    this.dictionary = new Vector(column.type());
+    this.dictionary = new Dictionary(new Vector(column.type()));
   }
 
   /** Where this column of a group lies in the file. */
@@ -93,7 +94,7 @@ final class ColumnReader implements FieldReader {
     ColumnMetaData metadata = group.getColumns().get(field.chunk()).getMeta_data();
     chunk.start(bytes, metadata.getTotal_compressed_size());
     codec = metadata.getCodec();
-    dictionary.clear();
+    dictionary = new Dictionary(new Vector(type()));
     longestEntry = 1;
     row = 0;
     chunkRows = metadata.getNum_values();
@@ -105,7 +106,11 @@ final class ColumnReader implements FieldReader {
   }
 
   Type type() {
-    return dictionary.type();
+    return conversion.type();
+  }
+
+  Field field() {
+    return field;
   }
 
   @Override
@@ -120,7 +125,7 @@ final class ColumnReader implements FieldReader {
       if (leftInPage == 0) {
         work += nextPage(target - row);
       } else {
-        Vector skipped = new Vector(dictionary.type());
+        Vector skipped = new Vector(type());
         read((int) Math.min(target - row, Math.min(SKIP_BATCH_ROWS, available())), skipped);
         work += skipped.usedBytes();
       }
@@ -191,7 +196,6 @@ final class ColumnReader implements FieldReader {
       }
       throw e;
     }
-    dense.appendNull();
     if (sources.length < count) {
       sources = new int[count];
     }
@@ -200,7 +204,18 @@ final class ColumnReader implements FieldReader {
       sources[entry] = next + ((present - next) & ifNull);
       next += 1 + ifNull;
     }
-    out.appendRows(dense, sources, 0, count);
+    if (dense.source() == null) {
+      dense.appendNull();
+      out.appendRows(dense, sources, 0, count);
+      return;
+    }
+    int[] picks = dense.picks();
+    int ofNull = dictionary.entries().size() - 1;
+    for (int entry = 0; entry < count; entry++) {
+      int pick = picks[Math.min(sources[entry], present - 1)];
+      sources[entry] = Math.max(pick, ofNull & ((levels[entry] - defined) >> 31));
+    }
+    out.pick(dictionary, sources, count);
   }
 
   /** Reads a page and returns its size. One of at most {@code unwanted} rows is not decoded. */
@@ -281,10 +296,14 @@ final class ColumnReader implements FieldReader {
     if (entries < 0 || entries > 8L * in.remaining()) {
       throw new IOException("a dictionary has too few values");
     }
-    dictionary.clear();
-    decoders.plain(in).append(entries, dictionary);
-    int[] offsets = dictionary.offsets();
-    for (int entry = 0; dictionary.isText() && entry < entries; entry++) {
+    Vector decoded = new Vector(type());
+    decoders.plain(in).append(entries, decoded);
+    if (decoded.isText()) {
+      decoded.appendNull();
+    }
+    dictionary = new Dictionary(decoded);
+    int[] offsets = decoded.offsets();
+    for (int entry = 0; decoded.isText() && entry < entries; entry++) {
       longestEntry = Math.max(longestEntry, offsets[entry + 1] - offsets[entry]);
     }
   }

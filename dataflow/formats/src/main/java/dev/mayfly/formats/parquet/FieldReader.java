@@ -25,5 +25,6 @@ interface FieldReader {
   /** Returns how many rows the next {@link #read} may take, which is at least one. */
   int available() throws IOException;
 
+  /** Fills an empty vector, whose rows stay valid until the next call. */
   void read(int count, Vector out) throws IOException;
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.json.JsonValues;
 import dev.mayfly.formats.value.TextBuffer;
@@ -7,7 +8,7 @@ import java.io.IOException;
 
 /** Goes through one leaf of a nested field, an entry at a time. An entry is a value or a gap. */
 final class LeafCursor {
-  private static final int BLOCK = 1024;
+  private static final int BLOCK = Batch.ROWS;
   private static final int SKIP_STEP_ENTRIES = 4 << 20;
 
   private final ColumnReader column;
@@ -71,6 +72,23 @@ final class LeafCursor {
     return true;
   }
 
+  /** Replaces the block of entries with the next ones, which the column has available. */
+  void load(int count) {
+    values.clear();
+    next = 0;
+    column.readEntries(count, values, definitions, repetitions);
+  }
+
+  /** The block's values. */
+  Vector values() {
+    return values;
+  }
+
+  /** Makes an entry of the block the next one. */
+  void moveTo(int entry) {
+    next = entry;
+  }
+
   private void require() throws IOException {
     if (!buffer()) {
       throw new IOException("a nested column ends before its last row");
@@ -79,9 +97,7 @@ final class LeafCursor {
 
   private boolean buffer() throws IOException {
     if (next == values.size() && column.hasEntries()) {
-      values.clear();
-      next = 0;
-      column.readEntries(Math.min(BLOCK, column.available()), values, definitions, repetitions);
+      load(Math.min(BLOCK, column.available()));
     }
     return next < values.size();
   }

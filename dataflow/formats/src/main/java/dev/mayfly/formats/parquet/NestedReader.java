@@ -194,29 +194,52 @@ final class NestedReader implements FieldReader {
 
   @Override
   public void read(int count, Vector out) throws IOException {
-    target.vector = out;
     for (int row = 0; row < count; row++) {
-      out.appendEmpty(1);
       try {
-        root.write();
+        appendNext(out);
       } catch (BadValueException e) {
         // A leaf decodes a block ahead, so this is only the earliest row that can be at fault.
         out.resize(row);
         throw e;
       }
-      text.drain();
-      int start = out.offsets()[out.size() - 1];
-      if (out.bytes()[start] == 'n') {
-        out.resize(out.size() - 1);
-        out.appendNull();
-      }
     }
     rowsAtOnce = Batch.rowsThatFit(out.usedBytes(), count);
+  }
+
+  List<LeafCursor> cursors() {
+    return leaves;
+  }
+
+  /** Appends the value at which the cursors stand. */
+  void appendNext(Vector out) throws IOException {
+    target.start(out);
+    root.write();
+    text.drain();
+    if (out.bytes()[out.offsets()[out.size() - 1]] == 'n') {
+      out.resize(out.size() - 1);
+      out.appendNull();
+    }
+  }
+
+  /** Appends a leaf's value that is not text, as its JSON spells it but with no quotes. */
+  void appendSpelled(Vector values, int row, Vector out) throws IOException {
+    if (values.isNull(row)) {
+      out.appendNull();
+    } else {
+      target.start(out);
+      text.appendValue(values, row);
+      text.drain();
+    }
   }
 
   /** Adds what is written to the last value of a vector. */
   private static final class LastValue extends OutputStream {
     private @Nullable Vector vector;
+
+    void start(Vector out) {
+      vector = out;
+      out.appendEmpty(1);
+    }
 
     @Override
     public void write(int b) {

@@ -12,6 +12,7 @@ import dev.mayfly.formats.ahead.ReadAhead.Range;
 import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.RowReader;
+import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.formats.parquet.Footer.Field;
 import dev.mayfly.formats.parquet.StoredType.Meaning;
 import dev.mayfly.formats.value.BadValueException;
@@ -189,13 +190,16 @@ public final class ParquetReader implements RowReader {
       throw error(
           "column %s is nested. Declare it VARCHAR, to read it as JSON.".formatted(column.name()));
     }
-    return new NestedReader(
-        field,
-        format.jsonPaths().getOrDefault(column.name(), List.of()),
-        leaf -> {
-          String name = column.name() + "." + leaf.element().getName();
-          return leafReader(leaf, new Column(name, StoredType.of(leaf.element()).widest()));
-        });
+    List<JsonPath> paths = format.jsonPaths().getOrDefault(column.name(), List.of());
+    NestedReader reader =
+        new NestedReader(
+            field,
+            paths,
+            leaf -> {
+              String name = column.name() + "." + leaf.element().getName();
+              return leafReader(leaf, new Column(name, StoredType.of(leaf.element()).widest()));
+            });
+    return paths.isEmpty() ? reader : StructReader.replacing(reader, field);
   }
 
   private ColumnReader leafReader(Field field, Column column) {

@@ -1,6 +1,7 @@
 package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.value.Dictionary;
 import dev.mayfly.formats.value.Utf8;
 import dev.mayfly.formats.value.Words;
 import java.io.IOException;
@@ -39,7 +40,7 @@ final class ValueDecoders {
         };
   }
 
-  Decoder open(Encoding encoding, ByteBuffer in, Vector dictionary) throws IOException {
+  Decoder open(Encoding encoding, ByteBuffer in, Dictionary dictionary) throws IOException {
     if (!in.hasRemaining()) {
       return (_, _) -> {
         throw new IllegalArgumentException("a page has too few values");
@@ -115,20 +116,25 @@ final class ValueDecoders {
     return false;
   }
 
-  private Decoder indexes(ByteBuffer in, Vector dictionary) {
+  private Decoder indexes(ByteBuffer in, Dictionary dictionary) {
     RunLengthDecoder runs = new RunLengthDecoder(in, in.get());
     return (count, out) -> {
       int[] indexes = ints(count);
       runs.read(indexes, count);
       int outside = 0;
-      int last = dictionary.size() - 1;
+      // Text ends in a null that the file does not have.
+      int last = dictionary.entries().size() - (out.isText() ? 2 : 1);
       for (int index = 0; index < count; index++) {
         outside |= indexes[index] | (last - indexes[index]);
       }
       if (outside < 0) {
         throw new IllegalArgumentException("an index is outside its dictionary");
       }
-      out.appendRows(dictionary, indexes, 0, count);
+      if (out.isText() && out.size() == 0) {
+        out.pick(dictionary, indexes, count);
+      } else {
+        dictionary.appendTo(out, indexes, count);
+      }
     };
   }
 

@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Evaluates operands for every row, and applies a function to them. */
 final class Application implements Evaluator {
@@ -12,6 +13,7 @@ final class Application implements Evaluator {
   private final Evaluator[] operands;
   private final Vector[] arguments;
   private final Vector result;
+  private final @Nullable ByEntry byEntry;
 
   Application(ScalarFunction function, List<Expr> operands, Type type) {
     this.function = function;
@@ -20,6 +22,7 @@ final class Application implements Evaluator {
       this.operands[index] = Evaluator.of(operands.get(index));
     }
     this.arguments = new Vector[operands.size()];
+    this.byEntry = ByEntry.of(function, this.operands);
     this.result = new Vector(type);
   }
 
@@ -29,7 +32,9 @@ final class Application implements Evaluator {
       arguments[index] = operands[index].evaluate(input);
     }
     result.clear();
-    function.apply(arguments, input.size(), result);
+    if (byEntry == null || !byEntry.apply(arguments, input.size(), result)) {
+      function.apply(arguments, input.size(), result);
+    }
     return result;
   }
 }

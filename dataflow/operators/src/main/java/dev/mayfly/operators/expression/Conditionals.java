@@ -50,7 +50,7 @@ final class Conditionals {
       for (int column = columns.nextSetBit(0);
           column >= 0;
           column = columns.nextSetBit(column + 1)) {
-        subset.column(column).appendRows(input.column(column), rows.rows(), 0, rows.size());
+        subset.column(column).pickRows(input.column(column), rows.rows(), rows.size());
       }
       subset.setSize(rows.size());
       return evaluator.evaluate(subset);

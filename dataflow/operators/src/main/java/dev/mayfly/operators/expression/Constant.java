@@ -15,11 +15,19 @@ final class Constant implements Evaluator {
     result = new Vector(literal.type());
   }
 
+  /** A new vector that holds the value this many times. */
+  Vector repeated(int rows) {
+    Vector copies = new Vector(value.type());
+    copies.appendRows(value, new int[rows], 0, rows);
+    return copies;
+  }
+
   @Override
   public Vector evaluate(Batch input) {
     result.resize(Math.min(result.size(), input.size()));
-    while (result.size() < input.size()) {
-      result.appendFrom(value, 0);
+    int lacking = input.size() - result.size();
+    if (lacking > 0) {
+      result.appendRows(value, new int[lacking], 0, lacking);
     }
     return result;
   }

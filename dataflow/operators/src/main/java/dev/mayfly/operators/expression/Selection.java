@@ -45,10 +45,15 @@ public final class Selection {
     size = found;
   }
 
-  /** Replaces the target's rows with the selected ones of the source, and returns it. */
+  /**
+   * Replaces the target's rows with the selected ones of the source, and returns it. It is valid
+   * only for as long as the source is.
+   */
   public Batch copy(Batch source, Batch target) {
-    target.clear();
-    target.appendRows(source, rows, 0, size);
+    for (int column = 0; column < target.width(); column++) {
+      target.column(column).pickRows(source.column(column), rows, size);
+    }
+    target.setSize(size);
     return target;
   }
 }

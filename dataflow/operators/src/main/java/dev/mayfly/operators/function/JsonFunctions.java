@@ -4,8 +4,11 @@ import static dev.mayfly.api.data.Type.VARCHAR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
 import dev.mayfly.formats.json.JsonExtractor;
 import dev.mayfly.formats.json.JsonPath;
+import dev.mayfly.formats.json.StoredFields;
+import dev.mayfly.operators.expression.ScalarFunction;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,21 @@ public final class JsonFunctions {
     }
     JsonFunctions call = new JsonFunctions(name.equals(EXTRACT_STRING));
     return Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR), call::extract).failing();
+  }
+
+  /** Lets a call for a string at a constant path take a stored field as it is, with no text. */
+  public static ScalarFunction withStoredFields(Expr.Call call, ScalarFunction ofText) {
+    if (!call.name().equals(EXTRACT_STRING)
+        || !(call.arguments().getLast() instanceof Expr.Literal literal)
+        || !(literal.value() instanceof String path)) {
+      return ofText;
+    }
+    return (in, rows, out) -> {
+      if (!(in[0].source() instanceof StoredFields fields)
+          || !fields.extract(JsonPath.parse(path), in[0].picks(), rows, out)) {
+        ofText.apply(in, rows, out);
+      }
+    };
   }
 
   private void extract(Vector[] in, int row, Vector out) {

@@ -6,7 +6,6 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.value.Words;
 import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Selection;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +29,9 @@ public final class KeyTable {
   /** A table of up to this many keys stays in the processor's cache. */
   private static final int CACHED_KEYS = 4096;
 
+  /** Stands for the table in a lookup, which must not keep it from being collected. */
+  private final Object identity = new Object();
+
   private final Batch keys;
 
   /** The upper half of a key's hash and its number plus one, or zero. At most half are in use. */
@@ -38,6 +40,7 @@ public final class KeyTable {
   /** One thread's scratch space for lookups, so that a finished table can be shared. */
   public static final class Lookup {
     private final Hasher hasher = new Hasher();
+    private final Combinations combinations = new Combinations();
     private final Selection added = new Selection();
     private final BitSet misled = new BitSet();
     private int[] numbers = {};
@@ -74,13 +77,13 @@ public final class KeyTable {
 
   /** Returns each row's number or {@link #ABSENT}, in an array that the lookup reuses. */
   public int[] find(Batch batch, Lookup lookup) {
-    return number(batch, lookup, false);
+    return lookup.combinations.number(identity, batch, rows -> number(rows, lookup, false));
   }
 
   /** Returns each row's number, after adding the keys that are new. */
   public int[] add(Batch batch, Lookup lookup) {
     reserve(size() + batch.size());
-    return number(batch, lookup, true);
+    return lookup.combinations.number(identity, batch, rows -> number(rows, lookup, true));
   }
 
   /** Like {@link #add}, but slower, and new keys are sure to be numbered in the rows' order. */
@@ -97,10 +100,6 @@ public final class KeyTable {
     int rows = batch.size();
     long[] hashes = lookup.start(batch);
     int[] numbers = lookup.numbers;
-    if (keys.width() == 0 && size() == 1) {
-      Arrays.fill(numbers, 0, rows, 0);
-      return numbers;
-    }
     loadFirstSlots(hashes, rows, lookup.firstSlots);
     matchHashes(hashes, rows, lookup, adding);
     keys.appendRows(batch, lookup.added.rows(), 0, lookup.added.size());

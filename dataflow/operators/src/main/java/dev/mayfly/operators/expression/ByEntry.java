@@ -1,0 +1,73 @@
+package dev.mayfly.operators.expression;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.value.Dictionary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies a function of one string and constants once to each entry of the dictionary that the
+ * strings come from, instead of to each row.
+ */
+final class ByEntry {
+  private final ScalarFunction function;
+  private final Evaluator[] operands;
+  private final int varying;
+  private @Nullable Dictionary dictionary;
+
+  /** The result for each entry, unless the function fails on one that perhaps no row uses. */
+  private @Nullable Dictionary results;
+
+  private ByEntry(ScalarFunction function, Evaluator[] operands, int varying) {
+    this.function = function;
+    this.operands = operands;
+    this.varying = varying;
+  }
+
+  /** Returns null unless exactly one operand is no constant. */
+  static @Nullable ByEntry of(ScalarFunction function, Evaluator[] operands) {
+    int varying = 0;
+    int count = 0;
+    for (int index = 0; index < operands.length; index++) {
+      if (!(operands[index] instanceof Constant)) {
+        varying = index;
+        count++;
+      }
+    }
+    return count == 1 ? new ByEntry(function, operands, varying) : null;
+  }
+
+  /** Fills the empty result, or returns false if the function must be applied to each row. */
+  boolean apply(Vector[] arguments, int rows, Vector result) {
+    Vector strings = arguments[varying];
+    if (!(strings.source() instanceof Dictionary given) || given.entries().size() > Batch.ROWS) {
+      return false;
+    }
+    if (!given.equals(dictionary)) {
+      dictionary = given;
+      results = applyToEntries(given.entries(), new Vector(result.type()));
+    }
+    if (results != null && result.isText()) {
+      result.pick(results, strings.picks(), rows);
+    } else if (results != null) {
+      results.appendTo(result, strings.picks(), rows);
+    }
+    return results != null;
+  }
+
+  private @Nullable Dictionary applyToEntries(Vector entries, Vector out) {
+    Vector[] arguments = new Vector[operands.length];
+    for (int index = 0; index < arguments.length; index++) {
+      arguments[index] =
+          operands[index] instanceof Constant constant
+              ? constant.repeated(entries.size())
+              : entries;
+    }
+    try {
+      function.apply(arguments, entries.size(), out);
+      return new Dictionary(out);
+    } catch (ArithmeticException e) {
+      return null;
+    }
+  }
+}
