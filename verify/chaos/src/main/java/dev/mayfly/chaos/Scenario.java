@@ -159,7 +159,7 @@ final class Scenario {
       series.add(List.of(StorageFaults.damage(damage)));
     }
     expect("roll-backs for .routed", "roll-backs for .csv", "roll-backs for .state");
-    expect("unsealed output lost", "unsealed output corrupted");
+    expect("unsealed output lost", "unsealed output corrupted", "plans dropped");
   }
 
   private void restores() {

@@ -57,6 +57,7 @@ public final class StorageFaults {
   public enum Damage {
     INTERMEDIATE_LOST("intermediates lost", Work.Kind.SHUFFLE, ShuffleJob.INTERMEDIATE),
     INTERMEDIATE_CORRUPT("intermediates corrupted", Work.Kind.SHUFFLE, ShuffleJob.INTERMEDIATE),
+    MEASURED_LOST("measured rows lost", Work.Kind.LEDGER, "rows"),
     STATE_CORRUPT("checkpoints corrupted", Work.Kind.CHAIN, "state"),
     OUTPUT_LOST("unsealed output lost", Work.Kind.CHAIN, "csv"),
     OUTPUT_CORRUPT("unsealed output corrupted", Work.Kind.CHAIN, "csv");
@@ -143,12 +144,12 @@ public final class StorageFaults {
     ObjectStore store = rig.cluster().client().store();
     keys.forEach(key -> rig.history().add(new Event.Damaged(rig.history().now(), key)));
     switch (damage) {
-      case INTERMEDIATE_LOST, OUTPUT_LOST -> store.delete(keys);
+      case INTERMEDIATE_LOST, MEASURED_LOST, OUTPUT_LOST -> store.delete(keys);
       case INTERMEDIATE_CORRUPT, STATE_CORRUPT, OUTPUT_CORRUPT ->
           Parallel.map(keys, Parallel.TRANSFERS, key -> flipBit(store, key));
     }
-    if (damage == Damage.STATE_CORRUPT) {
-      // Only a task's next attempt reads its state.
+    if (damage == Damage.STATE_CORRUPT || damage == Damage.MEASURED_LOST) {
+      // Only a task's next attempt reads its state, or a join's right side again.
       WorkerFaults.inject(rig, Injection.all(FaultKind.KILL));
     }
   }

@@ -61,10 +61,11 @@ final class Analyst implements Crew.Round {
     run(draw(kinds[(number + round) % kinds.length], longTask), _ -> {});
   }
 
-  /** Runs a first job, whose first task is as long as any. */
+  /** Runs a first job, whose first task is as long as any. A ledger is planned at run time. */
   void runLong(Work.Kind kind, Consumer<Jobs.Known> accepted)
       throws IOException, InterruptedException {
-    run(draw(kind, true), accepted);
+    Work work = draw(kind, true);
+    run(new Work(kind, work.seed() | 1, work.rows()), accepted);
   }
 
   private void run(Work work, Consumer<Jobs.Known> accepted)
