@@ -26,7 +26,7 @@ public record Costs(
     implements Serializable {
   /** A function with 2 GB and S3, of whose 5,500 reads a second a job should not need all. */
   public static final Costs CLOUD =
-      new Costs(1 / 78e6, 40e-9, 250e-9, 1 / 3000.0, 0.03, 0.4, 1L << 30);
+      new Costs(1 / 78e6, 60e-9, 250e-9, 1 / 3000.0, 0.03, 0.4, 1L << 30);
 
   /** The bytes that take a task as long as one more of its many requests does. */
   long bytesPerRead() {

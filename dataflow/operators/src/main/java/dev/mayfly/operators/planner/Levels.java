@@ -125,8 +125,10 @@ final class Levels {
 
   private double stage(int tasks, double secondsEach, double reads) {
     double waiting = (1 + reads / tasks / Fetcher.CONCURRENT_FETCHES) * costs.latency();
-    return Math.ceilDiv(tasks, slots) * (secondsEach + waiting)
-        + (reads + REQUESTS_PER_TASK * tasks) * costs.perRequest();
+    // Requests wait for the store while other tasks work, so the two times partly overlap.
+    return Math.hypot(
+        Math.ceilDiv(tasks, slots) * (secondsEach + waiting),
+        (reads + REQUESTS_PER_TASK * tasks) * costs.perRequest());
   }
 
   /** The numbers that are worth trying, up to {@code most}. */

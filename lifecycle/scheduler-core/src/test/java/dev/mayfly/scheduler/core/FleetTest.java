@@ -48,6 +48,19 @@ class FleetTest {
   }
 
   @Test
+  void keepsIdleWorkersAWhileForTheirJobsNextStage() {
+    rig.submit(ANA, stage(3), stage(3, 0));
+    List<ScriptedWorker> early = dial(3).subList(0, 2);
+    early.forEach(ScriptedWorker::finish);
+
+    rig.passSeconds(3);
+    assertThat(early).noneMatch(worker -> worker.got(ToWorker.MessageCase.DISMISS));
+
+    rig.passSeconds(3);
+    assertThat(early).allMatch(worker -> worker.got(ToWorker.MessageCase.DISMISS));
+  }
+
+  @Test
   void invokesForTheWorkAndThenFallsSilent() {
     rig.submit(ANA, stage(3));
     assertThat(rig.invocations).hasSize(3);

@@ -17,6 +17,7 @@ import dev.mayfly.scheduler.core.leader.sharing.Preemption;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import dev.mayfly.scheduler.core.leader.stragglers.Stragglers;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,9 @@ import java.util.Objects;
 /** The parts that deal with workers, wired together, and the round that they make on each tick. */
 final class Workforce {
   private static final long REVIEW_MS = 250;
+
+  /** A store's request rate seldom leaves work for more readers of one exchange than this. */
+  private static final int MOST_FOR_A_NEXT_STAGE = 512;
 
   final Executors executors;
   final FairQueue queue;
@@ -109,6 +113,22 @@ final class Workforce {
   }
 
   /**
+   * Workers that have finished a task of a job with more stages to come. A last stage of one task
+   * may be planning them.
+   */
+  private int wantedByNextStages() {
+    int wanted = 0;
+    for (Job job : context.state.activeJobs()) {
+      List<Stage> all = job.stages();
+      if (!all.isEmpty() && (!all.getLast().ready() || all.getLast().taskCount() == 1)) {
+        int finished = all.stream().mapToInt(Stage::finishedCount).max().orElseThrow();
+        wanted += Math.min(finished, MOST_FOR_A_NEXT_STAGE);
+      }
+    }
+    return wanted;
+  }
+
+  /**
    * Parked workers hold no slot, so that others start elsewhere. That at most doubles the fleet.
    */
   private int alive() {
@@ -119,7 +139,7 @@ final class Workforce {
     fleet.tick();
     setbacks.tick();
     inspectProxies();
-    dismiss(placement.surplus(reserve()), "there is no work");
+    dismiss(placement.surplus(reserve(), wantedByNextStages()), "there is no work");
     queue.tick();
     preemption.rebalance(fleet.capacity(alive()));
     if (context.since(reviewedAtMs) >= REVIEW_MS) {

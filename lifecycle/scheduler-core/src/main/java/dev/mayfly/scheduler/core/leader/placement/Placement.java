@@ -23,6 +23,9 @@ public final class Placement {
   /** How many idle executors to look through for one on another host. */
   private static final int HOST_SEARCH = 16;
 
+  /** A worker waits this many idle timeouts for its job's next stage. */
+  private static final int TIMEOUTS_BETWEEN_STAGES = 5;
+
   private final LeaderContext context;
   private final FairQueue queue;
   private final StageOpener stages;
@@ -179,14 +182,17 @@ public final class Placement {
   }
 
   /**
-   * Returns the executors that have been idle for too long, beyond those to be kept in reserve. One
-   * whose last commit is not yet durable stays: it may have to repeat it to the next leader.
+   * Returns the executors that have been idle for too long, beyond those to be kept in reserve.
+   * Those that are {@code wantedSoon} may idle for longer, since a new worker would start late and
+   * run slowly. One whose last commit is not yet durable stays: it may have to repeat it to the
+   * next leader.
    */
-  public List<Executor> surplus(int reserve) {
+  public List<Executor> surplus(int reserve, int wantedSoon) {
     List.copyOf(parked).forEach(this::update);
     long timeoutMs = context.settings.idleTimeout().toMillis();
-    Stream<Executor> unneeded =
-        idle.idleBy(context.nowMs() - timeoutMs).limit(Math.max(0, idle.size() - reserve));
+    long overdue = idle.idleBy(context.nowMs() - TIMEOUTS_BETWEEN_STAGES * timeoutMs).count();
+    long spare = Math.min(idle.size() - reserve, Math.max(overdue, idle.size() - wantedSoon));
+    Stream<Executor> unneeded = idle.idleBy(context.nowMs() - timeoutMs).limit(Math.max(0, spare));
     return Stream.concat(
             unneeded, queue.waiting() + queue.held() == 0 ? parked.stream() : Stream.empty())
         .filter(executor -> !executor.engaged())

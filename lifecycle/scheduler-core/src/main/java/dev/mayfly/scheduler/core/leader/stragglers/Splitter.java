@@ -26,6 +26,11 @@ final class Splitter {
   /** The cuts are made this many moves before a slot comes free, so that the pieces are ready. */
   private static final int LEAD = 2;
 
+  /**
+   * Until this many moves before the even finish, a task yields only for a slot that would idle.
+   */
+  private static final int NEAR_END = 8;
+
   /** A task that would end less than this share later than the even finish is left alone. */
   private static final double MARGIN = 0.15;
 
@@ -65,6 +70,12 @@ final class Splitter {
       if (stage.secondsLeft(task) > late) {
         split(task, cuts(task, task.position(), stage.secondsLeft(task), kept, piece));
       }
+    }
+    // A yield is dear, and a speed seen over seconds says little about the minutes to come.
+    long soonFree = Arrays.stream(left).filter(seconds -> seconds <= LEAD * move).count();
+    if (even > NEAR_END * move
+        && stage.slots() - left.length + soonFree <= stage.waiting().size()) {
+      return;
     }
     for (LiveAttempt attempt : stage.running()) {
       ExecutorProxy holder = executors.holder(attempt.lease);
