@@ -21,6 +21,15 @@ final class Joins {
   /** A compressed file's rows can take about this many times its estimate in a table. */
   private static final int WORST_UNDERESTIMATE = 1024;
 
+  /** A partition of a measured right side is given up to this part of a task's memory. */
+  private static final int RESERVED_PARTS = 3;
+
+  /**
+   * So it may be planned this many times as large as an operator's usual share, with some to spare.
+   * In a few large tasks the link and the core work at once; in many small ones they take turns.
+   */
+  private static final double MEASURED_SHARES = 2.5;
+
   /** Compiles a plan whose consumer would be spared an exchange by these partitioning columns. */
   interface Inputs {
     Flow compile(Plan plan, List<Integer> preferred);
@@ -60,7 +69,7 @@ final class Joins {
       // However small the left is, there must be tasks enough to hold the right.
       long estimate = Math.max(sizes.bytes(join.left()), choice.tableBytes());
       Exchanges.Shuffle shuffle = new Exchanges.Shuffle(leftKeys, estimate, null);
-      left = exchanges.shuffle(left, shuffle, _ -> (double) choice.tableBytes());
+      left = exchanges.shuffle(left, shuffle, _ -> (double) choice.tableBytes() / MEASURED_SHARES);
     } else if (!choice.broadcast() && !left.partitionedBy().equals(leftKeys)) {
       sent =
           exchanges.resendSide(
@@ -74,7 +83,7 @@ final class Joins {
         new JoinSpec.Side(left.types(), Plans.toArray(leftKeys)),
         rightSide,
         inlet,
-        choice.broadcast() ? choice.tableBytes() : 0);
+        choice.broadcast() ? choice.tableBytes() : Math.min(choice.tableBytes(), taskMemory / RESERVED_PARTS));
   }
 
   private Choice choose(
