@@ -10,7 +10,7 @@ import java.util.List;
 /** The right side's rows, or as many of them as fit, chained by key. Once built it is only read. */
 final class JoinTable {
   /** Ends a chain. */
-  static final int END = -1;
+  static final int END = KeyTable.ABSENT;
 
   /**
    * What a row adds at most, besides its values and its key's: a key's slots, a head and a link.
@@ -27,6 +27,9 @@ final class JoinTable {
 
   /** For each row, the previous one with the same key. */
   private int[] links = {};
+
+  /** Whether each row has the number of its key, so that no probe needs a head or a link. */
+  private boolean rowPerKey = true;
 
   JoinTable(List<Type> types, int[] keyColumns) {
     this.keyColumns = keyColumns;
@@ -58,19 +61,20 @@ final class JoinTable {
     for (int row = 0; row < batch.size(); row++) {
       links[first + row] = heads[numbers[row]] - 1;
       heads[numbers[row]] = first + row + 1;
+      rowPerKey &= numbers[row] == first + row;
     }
   }
 
   /** Returns the first row of each key's chain, or {@link #END}. */
   int[] chains(Batch probeKeys, KeyTable.Lookup lookup) {
     int[] found = keys.find(probeKeys, lookup);
-    for (int row = 0; row < probeKeys.size(); row++) {
+    for (int row = 0; !rowPerKey && row < probeKeys.size(); row++) {
       found[row] = found[row] == KeyTable.ABSENT ? END : heads[found[row]] - 1;
     }
     return found;
   }
 
   int next(int row) {
-    return links[row];
+    return rowPerKey ? END : links[row];
   }
 }

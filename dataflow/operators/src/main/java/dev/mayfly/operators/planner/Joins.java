@@ -83,7 +83,9 @@ final class Joins {
         new JoinSpec.Side(left.types(), Plans.toArray(leftKeys)),
         rightSide,
         inlet,
-        choice.broadcast() ? choice.tableBytes() : Math.min(choice.tableBytes(), taskMemory / RESERVED_PARTS));
+        choice.broadcast()
+            ? choice.tableBytes()
+            : Math.min(choice.tableBytes(), taskMemory / RESERVED_PARTS));
   }
 
   private Choice choose(

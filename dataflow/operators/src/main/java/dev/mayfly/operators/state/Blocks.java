@@ -26,6 +26,10 @@ public final class Blocks {
   private static final int BUCKET_BITS = 24;
   private static final int HAS_NULLS = 1;
   private static final int HAS_HIGHS = 2;
+
+  /** The column is its few different texts, and each row's number among them. */
+  private static final int IS_CODED = 4;
+
   private static final int PACKING_HEADER = 9;
 
   /** A wider value could lie across nine bytes, so it takes all 64 bits. */
@@ -34,6 +38,8 @@ public final class Blocks {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private final FewTexts fewTexts = new FewTexts();
+  private int[] codes = {};
   private byte[] scratch = {};
   private long[] lengths = {};
   private int at;
@@ -59,16 +65,18 @@ public final class Blocks {
   private void encodeColumn(Vector vector, int rows) {
     boolean[] nulls = vector.nulls();
     long[] highs = vector.highs();
-    scratch[at++] = (byte) ((nulls == null ? 0 : HAS_NULLS) | (highs == null ? 0 : HAS_HIGHS));
-    if (vector.isText()) {
-      int[] offsets = vector.offsets();
-      long[] sizes = lengths(rows);
-      for (int row = 0; row < rows; row++) {
-        sizes[row] = (long) offsets[row + 1] - offsets[row];
-      }
-      pack(sizes, rows);
-      System.arraycopy(vector.bytes(), 0, scratch, at, offsets[rows]);
-      at += offsets[rows];
+    boolean coded = vector.isText() && fewTexts.find(vector, rows);
+    scratch[at++] =
+        (byte)
+            ((nulls == null ? 0 : HAS_NULLS)
+                | (highs == null ? 0 : HAS_HIGHS)
+                | (coded ? IS_CODED : 0));
+    if (coded) {
+      scratch[at++] = (byte) fewTexts.entries.size();
+      encodeText(fewTexts.entries, fewTexts.entries.size());
+      pack(fewTexts.codes, rows);
+    } else if (vector.isText()) {
+      encodeText(vector, rows);
     } else {
       pack(vector.longs(), rows);
     }
@@ -78,6 +86,17 @@ public final class Blocks {
     for (int row = 0; nulls != null && row < rows; row++) {
       scratch[at++] = (byte) (nulls[row] ? 1 : 0);
     }
+  }
+
+  private void encodeText(Vector vector, int rows) {
+    int[] offsets = vector.offsets();
+    long[] sizes = lengths(rows);
+    for (int row = 0; row < rows; row++) {
+      sizes[row] = (long) offsets[row + 1] - offsets[row];
+    }
+    pack(sizes, rows);
+    System.arraycopy(vector.bytes(), 0, scratch, at, offsets[rows]);
+    at += offsets[rows];
   }
 
   /** Writes the least value, and each one's distance from it in as few bits as the widest needs. */
@@ -124,18 +143,12 @@ public final class Blocks {
 
   private void decodeColumn(byte[] block, Vector vector, int rows) {
     int flags = block[at++];
-    vector.resize(rows);
-    if (vector.isText()) {
-      long[] sizes = lengths(rows);
-      unpack(block, sizes, rows);
-      int[] offsets = vector.offsets();
-      for (int row = 0; row < rows; row++) {
-        offsets[row + 1] = offsets[row] + (int) sizes[row];
-      }
-      vector.reserveBytes(offsets[rows]);
-      System.arraycopy(block, at, vector.bytes(), 0, offsets[rows]);
-      at += offsets[rows];
+    if ((flags & IS_CODED) != 0) {
+      decodeCoded(block, vector, rows);
+    } else if (vector.isText()) {
+      decodeText(block, vector, rows);
     } else {
+      vector.resize(rows);
       unpack(block, vector.longs(), rows);
     }
     if ((flags & HAS_HIGHS) != 0) {
@@ -150,6 +163,31 @@ public final class Blocks {
         vector.setNull(row);
       }
     }
+  }
+
+  private void decodeText(byte[] block, Vector vector, int rows) {
+    vector.resize(rows);
+    long[] sizes = lengths(rows);
+    unpack(block, sizes, rows);
+    int[] offsets = vector.offsets();
+    for (int row = 0; row < rows; row++) {
+      offsets[row + 1] = offsets[row] + (int) sizes[row];
+    }
+    vector.reserveBytes(offsets[rows]);
+    System.arraycopy(block, at, vector.bytes(), 0, offsets[rows]);
+    at += offsets[rows];
+  }
+
+  private void decodeCoded(byte[] block, Vector vector, int rows) {
+    fewTexts.entries.clear();
+    decodeText(block, fewTexts.entries, Byte.toUnsignedInt(block[at++]));
+    long[] wide = lengths(rows);
+    unpack(block, wide, rows);
+    codes = codes.length < rows ? new int[rows] : codes;
+    for (int row = 0; row < rows; row++) {
+      codes[row] = (int) wide[row];
+    }
+    vector.appendRows(fewTexts.entries, codes, 0, rows);
   }
 
   /** Reads eight bytes for every value; the trailer keeps the last read inside the block. */

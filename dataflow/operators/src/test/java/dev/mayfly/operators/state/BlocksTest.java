@@ -83,6 +83,25 @@ class BlocksTest {
   }
 
   @Test
+  void fewDifferentTextsAreStoredOnce() {
+    Schema schema = Schema.parse("s VARCHAR");
+    for (int kinds : List.of(1, 128, 129)) {
+      List<Row> rows =
+          IntStream.range(0, Batch.ROWS)
+              .map(row -> row % kinds)
+              .mapToObj(kind -> Row.of(kind == 1 ? null : "a region's name, " + kind))
+              .toList();
+      Batch batch = new Batch(schema.types());
+      rows.forEach(batch::append);
+      byte[] block = new Blocks().encode(batch, 0);
+      new Blocks().decode(block, batch);
+      assertThat(IntStream.range(0, batch.size()).mapToObj(row -> batch.row(schema, row)))
+          .isEqualTo(rows);
+      assertThat(block.length < 4 * Batch.ROWS).isEqualTo(kinds <= 128);
+    }
+  }
+
+  @Test
   void everyFlippedBitLosesTheObject() throws IOException {
     for (int bit = 0; bit < 8 * block().length; bit++) {
       byte[] damaged = stored(block(), HERE);

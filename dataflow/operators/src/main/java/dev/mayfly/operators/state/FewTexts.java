@@ -1,0 +1,65 @@
+package dev.mayfly.operators.state;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.value.Words;
+import dev.mayfly.operators.hash.Hasher;
+import java.util.Arrays;
+
+/** Finds the different values of a block's text column, if they are few. One thread uses it. */
+final class FewTexts {
+  private static final int MOST_ENTRIES = 128;
+  private static final int SLOTS = 4 * MOST_ENTRIES;
+
+  /** With fewer rows than this for each entry, or fewer bytes for each row, little is saved. */
+  private static final int ROWS_PER_ENTRY = 8;
+
+  private static final int LEAST_MEAN_BYTES = 2;
+
+  private final Hasher hasher = new Hasher();
+
+  /** An entry's number plus one, or zero. */
+  private final int[] slots = new int[SLOTS];
+
+  /** The different values, with nulls as empty text. */
+  final Vector entries = new Vector(Type.VARCHAR);
+
+  /** Each row's number among the entries. */
+  long[] codes = {};
+
+  /** Returns whether the values are few, and then {@link #entries} and {@link #codes} hold them. */
+  boolean find(Vector text, int rows) {
+    byte[] bytes = text.bytes();
+    int[] offsets = text.offsets();
+    int most = Math.min(MOST_ENTRIES, rows / ROWS_PER_ENTRY);
+    if (most == 0 || offsets[rows] < (long) LEAST_MEAN_BYTES * rows) {
+      return false;
+    }
+    codes = codes.length < rows ? new long[rows] : codes;
+    long[] hashes = hasher.hash(new Batch(new Vector[] {text}, rows));
+    Arrays.fill(slots, 0);
+    entries.clear();
+    for (int row = 0; row < rows; row++) {
+      int at = (int) (hashes[row] >>> Integer.SIZE) & (SLOTS - 1);
+      while (slots[at] != 0 && !isEntry(slots[at] - 1, bytes, offsets[row], offsets[row + 1])) {
+        at = (at + 1) & (SLOTS - 1);
+      }
+      if (slots[at] == 0) {
+        if (entries.size() == most) {
+          return false;
+        }
+        entries.appendUtf8(bytes, offsets[row], offsets[row + 1] - offsets[row]);
+        slots[at] = entries.size();
+      }
+      codes[row] = slots[at] - 1L;
+    }
+    return true;
+  }
+
+  private boolean isEntry(int entry, byte[] bytes, int from, int to) {
+    int start = entries.offsets()[entry];
+    return entries.offsets()[entry + 1] - start == to - from
+        && Words.difference(bytes, from, entries.bytes(), start, to - from) == 0;
+  }
+}
