@@ -382,14 +382,30 @@ public final class Vector {
       appendEmpty(to - from);
       return;
     }
-    if (text || source.nulls != null || source.highs != null || highs != null) {
+    if (source.highs != null || highs != null) {
       for (int row = from; row < to; row++) {
         appendFrom(source, row);
       }
       return;
     }
-    System.arraycopy(source.longs, from, longs, size, to - from);
+    int shift = size - from;
+    if (text) {
+      int start = source.offsets[from];
+      int end = offsets[size];
+      reserveBytes(Math.addExact(end, source.offsets[to] - start));
+      System.arraycopy(source.bytes, start, bytes, end, source.offsets[to] - start);
+      for (int row = from + 1; row <= to; row++) {
+        offsets[row + shift] = source.offsets[row] - start + end;
+      }
+    } else {
+      System.arraycopy(source.longs, from, longs, size, to - from);
+    }
     size += to - from;
+    for (int row = from; source.nulls != null && row < to; row++) {
+      if (source.nulls[row]) {
+        setNull(row + shift);
+      }
+    }
   }
 
   /**

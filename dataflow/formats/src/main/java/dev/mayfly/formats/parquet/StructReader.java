@@ -7,6 +7,7 @@ import dev.mayfly.formats.json.StoredFields;
 import dev.mayfly.formats.parquet.Footer.Field;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,11 @@ final class StructReader implements FieldReader, StoredFields {
     Vector values = valuesAt(path);
     if (values == null) {
       return false;
+    } else if (values.isText()
+        && values.source() == null
+        && Arrays.equals(rows, 0, count, EVERY_ROW, 0, values.size())) {
+      out.appendRange(values, 0, count);
+      return true;
     } else if (values.isText()) {
       out.pickRows(values, rows, count);
       return true;

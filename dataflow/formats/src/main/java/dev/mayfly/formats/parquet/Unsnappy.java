@@ -3,7 +3,6 @@ package dev.mayfly.formats.parquet;
 import dev.mayfly.formats.value.Words;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.stream.IntStream;
 
 /**
  * Decodes Snappy's raw format, which is a series of short literals and of copies of earlier output.
@@ -27,10 +26,16 @@ final class Unsnappy {
   /** Longer literals give their length in the bytes after the tag. */
   private static final int LONGEST_IN_TAG = 60;
 
-  private static final int RARE = 0xff;
+  // The sections of one table by tag, which saves the inner loop both registers and arithmetic.
+  private static final int LENGTH = 0;
+  private static final int DISTANCE_MASK = 256;
+  private static final int DISTANCE_HIGH = 2 * 256;
+  private static final int ONES_IF_LITERAL = 3 * 256;
 
-  /** By tag: the length (8 bits), the distance's upper bits (8), and a mask of the rest (16). */
-  private static final int[] TAGS = IntStream.range(0, 256).map(Unsnappy::describe).toArray();
+  /** Below this, a copy overlaps its own words. No distance reaches it if the tag is a rare one. */
+  private static final int LEAST_DISTANCE = 4 * 256;
+
+  private static final int[] TAGS = describeTags();
 
   private final byte[] bytes;
   private final int outStart;
@@ -48,14 +53,20 @@ final class Unsnappy {
     this.inEnd = in + stored;
   }
 
-  private static int describe(int tag) {
-    int length = (tag >>> 2) + 1;
-    return switch (tag & 3) {
-      case LITERAL -> length > LONGEST_IN_TAG ? RARE : length;
-      case NEAR_COPY -> (((tag >>> 2) & 7) + 4) | (tag >>> 5) << 8 | 0xff << 16;
-      case FAR_COPY -> RARE;
-      default -> length | 0xffff << 16;
-    };
+  private static int[] describeTags() {
+    int[] tags = new int[5 * 256];
+    for (int tag = 0; tag < 256; tag++) {
+      int kind = tag & 3;
+      int length = kind == NEAR_COPY ? ((tag >>> 2) & 7) + 4 : (tag >>> 2) + 1;
+      boolean rare = kind == FAR_COPY || (kind == LITERAL && length > LONGEST_IN_TAG);
+      tags[LENGTH + tag] = length;
+      tags[DISTANCE_MASK + tag] = kind == LITERAL ? 0 : kind == NEAR_COPY ? 0xff : 0xffff;
+      tags[DISTANCE_HIGH + tag] = kind == NEAR_COPY ? tag >>> 5 << 8 : 0;
+      tags[ONES_IF_LITERAL + tag] = kind == LITERAL ? -1 : 0;
+      tags[LEAST_DISTANCE + tag] =
+          rare ? Integer.MAX_VALUE : kind == LITERAL ? 0 : Math.min(length, Long.BYTES);
+    }
+    return tags;
   }
 
   /** The room that it needs after the output, for input of this size. */
@@ -88,16 +99,13 @@ final class Unsnappy {
     while (next < inEnd && at < stop) {
       int word = (int) Words.at(data, next);
       int tag = word & 0xff;
-      int entry = TAGS[tag];
-      int length = entry & 0xff;
-      int ifLiteral = ((tag & 3) - 1) >> 31;
-      int distance = ((word >>> 8) & (entry >>> 16)) | (entry & 0xff00);
-      int from = at - distance + ((next + 1 - at) & ifLiteral);
-      boolean overlaps = (distance | (ifLiteral & Long.BYTES)) < Math.min(length, Long.BYTES);
-      if (length == RARE || from < outStart || overlaps) {
+      int distance = ((word >>> 8) & TAGS[DISTANCE_MASK + tag]) | TAGS[DISTANCE_HIGH + tag];
+      int from = at - distance + ((next + 1 - at) & TAGS[ONES_IF_LITERAL + tag]);
+      if (((distance - TAGS[LEAST_DISTANCE + tag]) | (from - outStart)) < 0) {
         break;
       }
-      Words.copy(data, from, data, at, length);
+      int length = TAGS[LENGTH + tag];
+      copy(data, from, at, length);
       at += length;
       // A shift counts modulo 32, so only a literal's length is left of the last term.
       next += 2 + ((tag >>> 1) & 1) + (tag >>> 2 >>> (tag << 3));
@@ -107,9 +115,19 @@ final class Unsnappy {
     return next >= inEnd || at >= stop;
   }
 
+  private static void copy(byte[] data, int from, int to, int length) {
+    Words.put(data, to, Words.at(data, from));
+    if (length > 8) {
+      Words.put(data, to + 8, Words.at(data, from + 8));
+      if (length > 16) {
+        Words.copy(data, from + 16, data, to + 16, length - 16);
+      }
+    }
+  }
+
   private void decodeAny() throws IOException {
     int tag = bytes[in++] & 0xff;
-    long length = (tag >>> 2) + 1L;
+    long length = TAGS[LENGTH + tag];
     if ((tag & 3) == LITERAL) {
       length = length > LONGEST_IN_TAG ? take((int) length - LONGEST_IN_TAG) + 1 : length;
       require(length <= Math.min(inEnd - in, outEnd - out));
@@ -118,11 +136,8 @@ final class Unsnappy {
       out += (int) length;
       return;
     }
-    long distance = take((tag & 3) == FAR_COPY ? Integer.BYTES : tag & 3);
-    if ((tag & 3) == NEAR_COPY) {
-      length = TAGS[tag] & 0xff;
-      distance |= TAGS[tag] & 0xff00;
-    }
+    long distance =
+        take((tag & 3) == FAR_COPY ? Integer.BYTES : tag & 3) | TAGS[DISTANCE_HIGH + tag];
     require(distance > 0 && distance <= out - outStart);
     for (int at = out; at < out + (int) length; at++) {
       bytes[at] = bytes[at - (int) distance];

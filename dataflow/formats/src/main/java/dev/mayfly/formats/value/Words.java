@@ -35,6 +35,10 @@ public final class Words {
     return (long) LONGS.get(bytes, index);
   }
 
+  public static void put(byte[] bytes, int index, long word) {
+    LONGS.set(bytes, index, word);
+  }
+
   /** The first word of a run of up to 16 bytes, with zeros for what lies past the run. */
   public static long first(byte[] bytes, int index, int count) {
     return at(bytes, index) & LOW_MASKS[count];
@@ -78,12 +82,21 @@ public final class Words {
 
   /** Copies forwards, in pairs of words. It reads and writes up to 16 bytes more than asked. */
   public static void copy(byte[] source, int from, byte[] target, int to, int length) {
-    LONGS.set(target, to, at(source, from));
-    LONGS.set(target, to + 8, at(source, from + 8));
-    for (int done = 16; done < length; done += 16) {
-      LONGS.set(target, to + done, at(source, from + done));
-      LONGS.set(target, to + done + 8, at(source, from + done + 8));
+    copyPair(source, from, target, to);
+    if (length > 16) {
+      copyPair(source, from + 16, target, to + 16);
+      if (length > 32) {
+        copyPair(source, from + 32, target, to + 32);
+        for (int done = 48; done < length; done += 16) {
+          copyPair(source, from + done, target, to + done);
+        }
+      }
     }
+  }
+
+  private static void copyPair(byte[] source, int from, byte[] target, int to) {
+    put(target, to, at(source, from));
+    put(target, to + 8, at(source, from + 8));
   }
 
   /** Returns the value of one to eight digits at the start of a word, or -1 if one is no digit. */

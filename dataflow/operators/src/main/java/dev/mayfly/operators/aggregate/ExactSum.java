@@ -37,6 +37,9 @@ final class ExactSum extends Sum {
 
   @Override
   public void add(int[] groups, int rows, Vector values) {
+    if (rows > 1 && groups[0] == groups[rows - 1] && addToOneGroup(groups, rows, values)) {
+      return;
+    }
     boolean[] nulls = values.nulls();
     for (int row = 0; row < rows; row++) {
       if (nulls == null || !nulls[row]) {
@@ -58,6 +61,33 @@ final class ExactSum extends Sum {
         sums[group] = sum;
       }
     }
+  }
+
+  /** Sums in registers, or returns false unless all rows are of one group and plain and small. */
+  private boolean addToOneGroup(int[] groups, int rows, Vector values) {
+    int group = groups[0];
+    int others = 0;
+    for (int row = 0; row < rows; row++) {
+      others |= groups[row] ^ group;
+    }
+    if (others != 0 || values.nulls() != null || values.highs() != null) {
+      return false;
+    }
+    long[] longs = values.longs();
+    long sum = sums[group];
+    long magnitudes = 0;
+    for (int row = 0; row < rows; row++) {
+      sum += longs[row];
+      magnitudes |= longs[row] ^ (longs[row] >> 63);
+    }
+    // With both parts under half of the largest long, the sum has not wrapped.
+    long half = Long.MAX_VALUE / 2;
+    if (magnitudes >= half / rows || sums[group] >= half || sums[group] <= -half) {
+      return false;
+    }
+    sums[group] = sum;
+    seen[group] = true;
+    return true;
   }
 
   @Override

@@ -42,6 +42,8 @@ public final class Comparing implements ScalarFunction {
     long[] out = result.longs();
     if (left.isText()) {
       compareText(left, right, rows, out);
+    } else if (left.type().kind() != Type.Kind.DOUBLE && areNarrowAndAlike(left, right)) {
+      compareLongs(left.longs(), right.longs(), rows, out);
     } else {
       for (int row = 0; row < rows; row++) {
         out[row] = answer(compare(left, row, right, row));
@@ -58,6 +60,18 @@ public final class Comparing implements ScalarFunction {
 
   private int answer(int order) {
     return (answers >> (1 + Integer.signum(order))) & 1;
+  }
+
+  private void compareLongs(long[] left, long[] right, int rows, long[] out) {
+    for (int row = 0; row < rows; row++) {
+      out[row] = answer(Long.compare(left[row], right[row]));
+    }
+  }
+
+  private static boolean areNarrowAndAlike(Vector left, Vector right) {
+    return left.highs() == null
+        && right.highs() == null
+        && left.type().scale() == right.type().scale();
   }
 
   /** Equality has no branch on the outcome, which is often a coin's toss. */
@@ -108,9 +122,7 @@ public final class Comparing implements ScalarFunction {
       // Adding zero turns a negative zero into a positive one.
       return Double.compare(left.getDouble(leftRow) + 0.0, right.getDouble(rightRow) + 0.0);
     }
-    if (left.highs() == null
-        && right.highs() == null
-        && left.type().scale() == right.type().scale()) {
+    if (areNarrowAndAlike(left, right)) {
       return Long.compare(left.getLong(leftRow), right.getLong(rightRow));
     }
     return left.getDecimal(leftRow).compareTo(right.getDecimal(rightRow));

@@ -32,6 +32,10 @@ final class Combinations {
     if (!combine(owner, keys)) {
       return lookUp.apply(keys);
     }
+    if (known.length == 1 && known[0] != KeyTable.ABSENT) {
+      Arrays.fill(numbers, 0, keys.size(), known[0]);
+      return numbers;
+    }
     unknown.clear(keys.size());
     for (int row = 0; row < keys.size(); row++) {
       numbers[row] = known[combinations[row]];

@@ -28,7 +28,9 @@ import java.util.concurrent.Callable;
  * match, or {@code DuckDbComparison FILE COLUMNS QUERY...} for a file of your own.
  */
 public final class DuckDbComparison {
-  private static final int WARM_UPS = 4;
+  /** A task runs for minutes, so the rounds start once the compiler has done its work. */
+  private static final int WARM_UP_SECONDS = 8;
+
   private static final int ROUNDS = 5;
 
   /** The clock ticks every 10 ms, so a short query is repeated for this long. */
@@ -69,7 +71,7 @@ public final class DuckDbComparison {
     Callable<String> ours = () -> tester.run(job).lines().getLast();
     Callable<String> theirs = () -> answer(duck, scan.forDuckDb());
     String expected = theirs.call();
-    for (int round = 0; round < WARM_UPS; round++) {
+    for (long start = System.nanoTime(); System.nanoTime() - start < WARM_UP_SECONDS * 1e9; ) {
       var _ = millis(ours, expected);
     }
     double[] mayfly = new double[ROUNDS];
