@@ -21,7 +21,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Random;
-import java.util.stream.Stream;
 
 /** One run of a scenario on a cluster of its own: load, faults, healing, and the check. */
 final class Run {
@@ -56,7 +55,7 @@ final class Run {
         say("healed; waiting for the jobs");
         load.settle();
         WorkerFaults.recordAttempts(rig);
-        trails = readTrails();
+        trails = Trails.in(folder);
         scenario.finale.inject(rig);
       } catch (IOException e) {
         // A cluster that does not recover has often broken a promise, which the check will name.
@@ -64,14 +63,9 @@ final class Run {
       }
     }
     Checker checker =
-        new Checker(History.read(historyFile), trails == null ? readTrails() : trails);
+        new Checker(History.read(historyFile), trails == null ? Trails.in(folder) : trails);
     say("checked");
     return Report.of(checker, scenario.expected, scenario.workersSpared);
-  }
-
-  private Trails readTrails() throws IOException {
-    return Trails.read(
-        Stream.of(1, 2, 3).map(n -> folder.resolve("scheduler-" + n + ".audit.jsonl")).toList());
   }
 
   private List<Profile> addAnalysts(LocalCluster cluster) throws IOException {

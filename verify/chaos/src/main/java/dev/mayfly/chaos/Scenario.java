@@ -104,6 +104,7 @@ final class Scenario {
     }
     series.add(hits);
     series.add(List.of(WorkerFaults.scriptedMistakes()));
+    series.add(List.of(WorkerFaults::makeAZombie));
     expect(
         "zombies refused",
         "scripted late commits refused",
