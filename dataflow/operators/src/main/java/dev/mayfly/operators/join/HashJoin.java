@@ -3,7 +3,6 @@ package dev.mayfly.operators.join;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
-import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.expression.Selection;
@@ -130,12 +129,11 @@ final class HashJoin implements Operator {
     int count = probe.leftRows.size();
     int leftWidth = leftOnly.width();
     pairs.clear();
-    for (int column = 0; column < pairs.width(); column++) {
-      boolean left = column < leftWidth;
-      Vector source = left ? probe.rows().column(column) : table.rows().column(column - leftWidth);
-      pairs
-          .column(column)
-          .appendRows(source, (left ? probe.leftRows : probe.rightRows).rows(), 0, count);
+    for (int column = 0; column < leftWidth; column++) {
+      pairs.column(column).pickRows(probe.rows().column(column), probe.leftRows.rows(), count);
+    }
+    for (int column = leftWidth; column < pairs.width(); column++) {
+      table.gather(column - leftWidth, probe.rightRows, chosen, pairs.column(column));
     }
     pairs.setSize(count);
     if (condition == null) {

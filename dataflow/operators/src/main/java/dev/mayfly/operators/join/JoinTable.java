@@ -2,10 +2,13 @@ package dev.mayfly.operators.join;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.operators.hash.KeyTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The right side's rows, or as many of them as fit, chained by key. Once built it is only read. */
 final class JoinTable {
@@ -21,6 +24,9 @@ final class JoinTable {
   private final Batch rows;
   private final KeyTable keys;
   private final KeyTable.Lookup building = new KeyTable.Lookup();
+
+  /** For each column that is text with few different values. */
+  private final @Nullable CodedText[] coded;
 
   /** For each key, its last row plus one. */
   private int[] heads = {};
@@ -39,6 +45,10 @@ final class JoinTable {
       keyTypes.add(types.get(column));
     }
     this.keys = new KeyTable(keyTypes);
+    this.coded = new CodedText[types.size()];
+    for (int column = 0; column < coded.length; column++) {
+      coded[column] = rows.column(column).isText() ? new CodedText() : null;
+    }
   }
 
   Batch rows() {
@@ -51,6 +61,10 @@ final class JoinTable {
   }
 
   void add(Batch batch) {
+    for (int column = 0; column < coded.length; column++) {
+      CodedText text = coded[column];
+      coded[column] = text != null && text.add(batch.column(column), batch.size()) ? text : null;
+    }
     int[] numbers = keys.add(batch.select(keyColumns), building);
     int first = rows.size();
     rows.appendRange(batch, 0, batch.size());
@@ -72,6 +86,16 @@ final class JoinTable {
       found[row] = found[row] == KeyTable.ABSENT ? END : heads[found[row]] - 1;
     }
     return found;
+  }
+
+  /** Fills an empty vector with a column's chosen rows. */
+  void gather(int column, Selection chosen, Selection scratch, Vector out) {
+    CodedText text = coded[column];
+    if (text == null) {
+      out.appendRows(rows.column(column), chosen.rows(), 0, chosen.size());
+    } else {
+      text.pick(chosen, scratch, out);
+    }
   }
 
   int next(int row) {

@@ -1,0 +1,41 @@
+# Counting distinct values, and joining with a large table
+
+Two shapes of `bench full-size` were far from the limit that their bytes set. All figures are single
+runs on four workers, with no faults, on a shared machine.
+
+## Distinct counts
+
+`count(DISTINCT user_id)` in 16 groups took 2.3 times its limit at 3 GB. It grouped by the user as a
+further key, so nearly every input row became a row of a hash table and of the exchange. Each carried
+two text keys and the states of three other aggregates: 40 bytes, where 4 would name the user.
+
+| Option | |
+|---|---|
+| Give the other aggregates their own copy of the rows | Narrower rows, but still one hash table entry and one exchanged row for each pair |
+| Group by the value without its low 6 bits, and OR a 64-bit word | No new kind of state. But a worker's 2.5 million rows fall into 12.5 million such groups, so it saves nothing until a worker has far more |
+| One set for each group | A set has no bound, so it can be neither spilled nor shared among tasks |
+| Group by the value without its low 16 bits, and keep those as a list or a bitmap | Chosen. 12,000 groups of at most 8 KB, and at most 2 bytes a row |
+
+Only the last was built. At 10 GB it took 1.28 times the limit, and exchanged 2.4 bytes for each input
+row. Scattered ids fall back to a group for each value, with no array. Text and other types are still
+grouped whole.
+
+A full table used to keep its groups and spill only new ones, which is unsafe when a group can grow
+from 2 bytes to 8 KB. Such a table is spilled whole instead. Its spilled rows must then be states, so
+these aggregates always go through an exchange, even in a job of one task.
+
+## The large join
+
+| Step | Input | Times the limit | What changed |
+|---|---|---|---|
+| At first | 3 GB | 2.54 | The left side was small enough to go unmeasured, so four tasks each got 1.1 GB of table and spilled |
+| The right side's size counts too | 10 GB | 1.52 | No spill; 69 tasks |
+| A reserve for the table | 10 GB | 1.51 | 33 tasks. The join fell from 14.2 to 11.8 s, and noise elsewhere took the gain |
+| A block stores its few different texts once | 10 GB | 1.43 | Billing's exchange fell from 750 to 230 MB |
+
+I expected the scan to be waiting for its uploads, but those already run beside it. What is left is the
+join's own cache misses, which no link overlaps, and the last segment's upload at the end of each scan.
+
+A join table also keeps a byte for each row of a text column with few values. Copying two short strings
+out of a million rows had been a quarter of the samples in a profile of the join and count above, and
+became 7%.
