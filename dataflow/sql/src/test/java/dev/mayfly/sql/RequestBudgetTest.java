@@ -39,14 +39,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 /**
  * Plans the main job through all its rounds from sizes alone, and counts the requests besides
  * input. The sizes are those that the full-size benchmark measures, and a split has added a small
- * segment for every other worker.
+ * segment for seven workers in eight.
  */
 final class RequestBudgetTest {
   private static final long FILE_BYTES = 2_700_000_000L;
   private static final double GROUPS = 7e6;
   private static final double BYTES_PER_GROUP = 6.5;
   private static final double SPLIT_PIECE_BYTES = 120e6;
-  private static final int CHECKPOINT_WRITES = 9;
+  private static final int CHECKPOINT_WRITES = 16;
   private static final int PART_BYTES = 16 << 20;
   private static final GroupSketch ALL_GROUPS = new GroupSketch();
 
@@ -117,7 +117,7 @@ final class RequestBudgetTest {
       } else if (stage.name().startsWith("scan clicks/")) {
         requests += CHECKPOINT_WRITES;
         write(stage, Buckets.ALL, groupsIn((double) task.weight()));
-        if (index % 2 == 0) {
+        if (index % 8 != 0) {
           write(stage, Buckets.ALL, groupsIn(Math.min(SPLIT_PIECE_BYTES, (double) task.weight())));
         }
       } else {

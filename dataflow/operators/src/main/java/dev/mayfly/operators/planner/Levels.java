@@ -22,6 +22,9 @@ final class Levels {
   /** What a task asks of the store besides its reads: its payload, and a write or two. */
   private static final int REQUESTS_PER_TASK = 3;
 
+  /** A stage's reads beyond this many for each slot count threefold, since other jobs need some. */
+  private static final double READS_PER_SLOT = 12;
+
   /** So that a merger's note and blocks are like those of a first level. */
   private static final int BUCKETS_PER_RANGE = 256;
 
@@ -125,10 +128,9 @@ final class Levels {
 
   private double stage(int tasks, double secondsEach, double reads) {
     double waiting = (1 + reads / tasks / Fetcher.CONCURRENT_FETCHES) * costs.latency();
-    // Requests wait for the store while other tasks work, so the two times partly overlap.
-    return Math.hypot(
-        Math.ceilDiv(tasks, slots) * (secondsEach + waiting),
-        (reads + REQUESTS_PER_TASK * tasks) * costs.perRequest());
+    double excess = Math.max(0, reads - READS_PER_SLOT * slots);
+    return Math.ceilDiv(tasks, slots) * (secondsEach + waiting)
+        + (reads + 2 * excess + REQUESTS_PER_TASK * tasks) * costs.perRequest();
   }
 
   /** The numbers that are worth trying, up to {@code most}. */
