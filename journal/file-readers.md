@@ -27,6 +27,7 @@ Why round 5 of CSV was slower than round 2 was not looked into.
 Jackson core parses JSON, parquet-format-structures the Thrift footers and page headers,
 aircompressor snappy and LZ4, zstd-jni zstd, and Commons Compress gzip. The JDK's gzip stream was
 passed over because it takes a later member with a damaged header for the end of the file.
+JSON and Snappy have since got [scanners of their own](parsing-at-duckdbs-speed.md).
 
 ## Tried
 

@@ -27,3 +27,6 @@ median of nine rounds, on a busy machine.
 The first Parquet version took 152–187 ms. Scanning strings eight bytes at a time, and matching the
 keys of a pruned value with one comparison, gave the rest. It is still three times a flat column's
 CPU, since the text is written and then read again. A worker's link needs 97 ms for those bytes.
+
+Fields of structs have since stopped going through text, and cost what a flat column does. See
+[parsing-at-duckdbs-speed.md](parsing-at-duckdbs-speed.md).

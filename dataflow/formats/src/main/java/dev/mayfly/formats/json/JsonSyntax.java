@@ -104,8 +104,7 @@ final class JsonSyntax {
   private static int pastUnusualString(byte[] bytes, int from) {
     int at = from;
     while (bytes[at] != '"') {
-      int after =
-          bytes[at] == '\\' ? pastEscape(bytes, at) : Utf8.pastSequence(bytes, at, bytes.length);
+      int after = bytes[at] == '\\' ? pastEscape(bytes, at) : Utf8.pastSequence(bytes, at);
       if (after < 0) {
         return ~at;
       }

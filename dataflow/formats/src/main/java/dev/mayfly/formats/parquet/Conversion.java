@@ -83,9 +83,30 @@ final class Conversion {
       System.arraycopy(values, 0, out.longs(), at, count);
       return;
     }
-    for (int index = 0; index < count; index++) {
+    boolean times = stored.meaning() == Meaning.TIMESTAMP && kind == Kind.TIMESTAMP;
+    for (int index = times ? appendMicros(values, count, out) : 0; index < count; index++) {
       appendNumber(values[index], out);
     }
+  }
+
+  /** Appends milliseconds or nanoseconds for as long as they are exact, and returns how many. */
+  private int appendMicros(long[] values, int count, Vector out) {
+    int at = out.size();
+    out.resize(at + count);
+    long[] micros = out.longs();
+    boolean nanos = stored.scale() == 9;
+    int done = 0;
+    for (; done < count; done++) {
+      long value = values[done];
+      micros[at + done] = nanos ? value / 1000 : value * 1000;
+      if (nanos
+          ? (value % 1000 != 0 && !(round && value > 0))
+          : micros[at + done] / 1000 != value) {
+        break;
+      }
+    }
+    out.resize(at + done);
+    return done;
   }
 
   private boolean areUnchanged(long[] values, int count) {

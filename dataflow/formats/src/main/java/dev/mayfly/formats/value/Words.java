@@ -44,6 +44,18 @@ public final class Words {
     return at(bytes, index) & LOW_MASKS[count];
   }
 
+  /** Finds a byte in a run, or returns the run's end. It reads up to 8 bytes past that. */
+  public static int indexOf(byte[] bytes, int from, int to, byte wanted) {
+    for (int at = from; at < to; at += Long.BYTES) {
+      long word = at(bytes, at) ^ (ONES * (wanted & 0xff));
+      long found = (word - ONES) & ~word & HIGH_BITS;
+      if (found != 0) {
+        return Math.min(to, at + (Long.numberOfTrailingZeros(found) >>> 3));
+      }
+    }
+    return to;
+  }
+
   /** Returns zero if two runs of bytes are equal. It reads up to 16 bytes past their ends. */
   public static long difference(byte[] left, int leftAt, byte[] right, int rightAt, int length) {
     long bits = 0;

@@ -1,6 +1,7 @@
 package dev.mayfly.operators.function;
 
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.value.Words;
 import org.jspecify.annotations.Nullable;
 
 /** Matches LIKE patterns in place. It backs up only to the last {@code %}, so it never explodes. */
@@ -55,6 +56,9 @@ final class Like {
         return false;
       }
       retryAt = CodePoints.next(text, retryAt);
+      if (escape == null && pattern[retryPlace] != '_') {
+        retryAt = Words.indexOf(text, retryAt, textEnd, pattern[retryPlace]);
+      }
       at = retryAt;
       place = retryPlace;
     }
