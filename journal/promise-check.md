@@ -269,3 +269,57 @@ seeds, at a load average of up to 100. No check was started twice.
     So did a block of the same partition from another offset of the same object. The changelog's
     "checked for the wrong partition only" is true. Only jobs that span the upgrade are exposed. The
     manual now says both. [exchange-requests.md](exchange-requests.md#bytes-from-the-wrong-place) says why it stays.
+
+## Backups, run-time plans, appends and old disks
+
+The changes since `1a8a18c` were checked on one machine by a model that wrote none of them, at load
+averages of 20 to 85 on 32 cores. Chaos runs no SQL, command line or TLS, and had never dropped a
+run-time plan. So a new script, which shares no code with Mayfly, drove `./mayfly` and recorded each
+command and answer.
+
+| Part | What it did |
+|---|---|
+| Queries | 17 jobs on 500 MB of CSV, gzip, JSON Lines and Parquet: joins, windows, subtotals, `max_bad_records` and a level of mergers. Rows were compared with DuckDB's, and bad records with the lines that were planted |
+| Other clients | Two appenders, a pruner and a reader on one path; a repeated `put`; jobs past their deadline, cost or limit of bad records; cancels. A fifth to a half of the submits, prunes, gets and puts got a signal part-way |
+| Faults | A third of attempts hit, with 14 s lifetimes. The leader killed, paused, or back with an old or empty disk; all three killed; the store, a host and the platform killed. Objects of running jobs deleted, shortened, rearranged or with a bit flipped |
+| At the end | All three logs emptied. Commands had to be refused until `accept-loss`, and every result had to outlast it |
+
+| Run | Result |
+|---|---|
+| The script, seed 1701 | Not valid: its own CSV reader and options were wrong |
+| 1702 (TLS, workers of 400 MB), 1703 and 17312 (TLS, 300 slots), 17313 (MinIO, 400 MB) | No promise broken. 47 results exact, 149 appends, 99 roll-backs, 364 backups, 23 plans made again, 126 late commits refused. `get` refused one output, which was damaged after its seal |
+| `bench full-size`, 4 GB on 6 workers, 40% faults, 20 s lifetimes | 8 runs of the 6 shapes, all exact |
+| `bench storm`, 100 workers | No healthy lease ended after a cut, a killed leader or slow downloads. With those, 1.04 grants a task missed the goal of 1.02 |
+| Chaos at `f8bcb5f`: 17101 to 17108, and 17109 and 17110 on MinIO | 8 passed. **17101 failed on (16) and 17110 on (18)** |
+| Chaos after the fixes: 17301 to 17310 | All passed. 17101 and 17110 kept every promise, and **failed on (19)** |
+| 100,000 simulator seeds from 17,100,001 | **One failed on (17)** |
+| The same from 17,200,001, after the fix | None failed |
+| 17 mutations in the simulator | All reported. `stale_backup` is new, `stale_plan` had never been listed, and `shared_process` no longer matched the code |
+
+All four are **fixed**:
+
+16. **A member that caught up by snapshot could never start again.** Ratis purges the old log in the
+    background, and a second install of a snapshot clears that queue. The next start found a gap
+    between segments. All three had been killed, so the other two waited for it and nobody led. A crash
+    just after an install is the same fault in another form: the member starts and refuses every
+    entry. A start now deletes the segments that end before its snapshot.
+17. **Members decided one reservation differently.** A key's abandoned job outlived its successor in
+    the history. The index of keys had dropped both, but a member that loaded a snapshot rebuilt it
+    with the abandoned one. The index now lists every remembered job of a key.
+18. **`put` failed after MinIO was killed,** which then denied a part of an open upload. The file is now
+    sent again. The test of this uses a fake store, since the crash's timing does not repeat.
+19. **Chaos needed a real zombie's commit, and left it to chance.** Runs that passed saw one to four.
+    It now cuts workers off until there is one. `storage` must also drop a run-time plan.
+
+| Changed test | Verdict |
+|---|---|
+| `StrayReadTest` | As strict: two cases fail without the key in the salt, and one without the offset |
+| `ExchangeTest` | Looser: it passed when a reader's saved offset was lost. A new case fails then |
+| `SplitAndResumeTest` | Looser: no file was cut with the default options, and the test of a split's reads had a new workload because `max_quoted_size` grew. Both are back |
+| `RoundTripTest` reads its file as published | As strict for outputs. The same bytes as a plain file may now be refused as unclear |
+| `LostObjectsTest`, `OutputCheckTest`, `ChainedJobsTest`, the chaos checker | Stricter. `FilesTest` still has `get` refuse a corrupt file |
+| `WorkerIT`, `DurableJobsTest` | Each lost a case that the design removed or made a race. `LeaseKeeperTest` and `LeaseTest` pin those cases without real processes |
+| `FleetTest`, `DoomedTest`, `LeaseTest`, `StorageOutageTest`, `FencingTest`, `WebPageTest`, the platform's `FaultTest` | As strict, for the rules as they now are |
+
+Not covered: separate machines and partitions between schedulers, power cuts, MinIO as separate
+processes, an upgrade, and more than one level of mergers on real processes.
