@@ -49,7 +49,9 @@ job and written the manifest, and then logged success with no marker. Two of 3,0
 
 Status requests share one listing for 250 ms, and wait for it for at most 2 s. Making them wait for
 storage would hide a job's reason for waiting exactly when storage is that reason. `get` and `put`
-go on with a note if no scheduler answers, since published data must stay readable without one.
+first went on with a note if no scheduler answered, so that published data stayed readable. But a power
+cut that brings back an old disk also takes the schedulers down, and a script sees only the exit status.
+They now fail as unreachable, and `--unchecked` keeps the data readable for whoever asks for that.
 
 ## Cost
 

@@ -23,3 +23,17 @@ lacks would destroy the data of everyone who puts one day after another under on
 manual allowed. So the bucket records which keys each local folder stored, and only those are deleted.
 One folder that is refilled each day looks the same as one that is exported again. A prefix that such a
 script has already filled also holds unrecorded files, so `put` refuses that mixture and asks.
+
+## A late delete
+
+A try of a delete was held in a proxy. The put retried and succeeded, a later put stored the file again,
+and the held try then removed it.
+
+| Option | |
+|---|---|
+| Delete with `If-Match` | The file often comes back with the same bytes, and so the same ETag. Not every store has the condition |
+| Overwrite with an empty file, and never delete | Other tools trip over empty Parquet files |
+| Note the keys until the try's signature has run out, and refuse them meanwhile | Chosen. It needs nothing of the store |
+
+The note goes as soon as a first try is answered, so the refusal needs both a fault and a name that comes
+back within 35 minutes. It rests on a store acting on a request soon after it has checked the signature.

@@ -73,6 +73,25 @@ client's `put`, so no caller can forget it. A part can't carry a condition, and 
 numbers with checksums, so a copy can't take a number of its own. Parts and completions are therefore
 retried but never raced, and a late one still costs an object of over 16 MiB its wait.
 
+## A completion that is cut off
+
+On four MinIO processes, twin completions lost none of 600 keys, and retried parts none of 200. But a lone
+completion whose connection closes can stop with the object on two disks of four. Reads then give the new
+bytes, the old ones or a mixture by turns, and the retry is told that the upload is gone. The client found
+its mark with a HEAD and called that a success.
+
+A proxy cut the first completion of each of 600 overwrites after 0 to 15 ms. Each key was then read 16 times.
+
+| After a cut completion | Acknowledged, and wrong | Failed |
+|---|---|---|
+| Trust the mark | 10 | 70, of which 39 were unreadable and 29 gave either version |
+| Read the object back and compare its CRC32C | 3, in a single read of each key | 34 |
+| Trust only a try that was answered, and otherwise send the file again | 0 | 0; 418 were sent again |
+
+Reading back was the wrong guess: one good read says nothing of the next. A worker no longer has the bytes,
+so its task is tried again. S3 and the bundled store complete atomically, so there the mark still counts.
+They are known by their `Server` header, and any other server gets the careful path.
+
 ## Left
 
 A scan does not read into the next task. A slot has one long scan task, so that would save one latency for

@@ -14,8 +14,10 @@ job could publish between another's planning and its reservation. And a result p
 
 Finding nothing is a read too, so version zero differs from "did not read". The client plans again
 when it is refused. A graph that was planned before the submit passes through no catalog that the
-submit can see, so its payloads are searched for the folders of the path's versions. That misses a
-version with no files, and a version that was only read while planning.
+submit can see. Its payloads were first searched for the folders of the path's versions, but that missed
+a version with no files, and one that was only read while planning. So such a graph may not replace an
+output at all. Scans that are planned while the job runs need nothing more: the client pins every scan
+through its catalog, and a planning task has no catalog.
 
 ## Outputs inside tables
 
@@ -28,3 +30,6 @@ version with no files, and a version that was only read while planning.
 The price is that a folder that mixed the kinds on purpose now reads as its files, with a notice, and
 has to be spelled with braces. Publishing *at* a folder of files or outputs would hide or break it, so
 that is refused.
+
+Since files win at any depth, a `put` at `daily/new` hid every output in `daily`. So `put` looks at each
+folder above and below its prefix. One page of a listing settles a folder that holds files.

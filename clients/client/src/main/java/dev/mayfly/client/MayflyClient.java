@@ -31,16 +31,13 @@ public final class MayflyClient implements AutoCloseable {
   private static final Duration QUIET_POLL = Duration.ofSeconds(10);
 
   private final SchedulerApi api;
-  private final BucketCheck vouching;
   private final S3Store store;
   private final Submitter submitter;
   private final Consumer<String> notices;
 
-  private MayflyClient(
-      SchedulerApi api, BucketCheck vouching, S3Store store, Consumer<String> notices) {
+  private MayflyClient(SchedulerApi api, S3Store store, Consumer<String> notices) {
     this.notices = notices;
     this.api = api;
-    this.vouching = vouching;
     this.store = store;
     this.submitter = new Submitter(api, store);
   }
@@ -60,7 +57,6 @@ public final class MayflyClient implements AutoCloseable {
     var patience = new Patience(STORAGE_STALL, limits.outage());
     return new MayflyClient(
         new SchedulerApi(profile, limits, notices),
-        new BucketCheck(new SchedulerApi(profile, WaitLimits.BRIEF, notices), notices),
         new S3Store(StorageSettings.fromEnvironment(profile.environment()), patience),
         notices);
   }
@@ -123,21 +119,36 @@ public final class MayflyClient implements AutoCloseable {
 
   /** Changes a bucket that is current, so that a later loss of the change would be noticed. */
   public <T> T writing(Parallel.Call<T> change) throws IOException {
-    boolean reachable = vouching.requireCurrent();
+    api.requireCurrent();
     T result = change.run();
-    if (reachable) {
-      vouching.markBucket();
+    try {
+      api.markBucket();
+    } catch (UnavailableException e) {
+      throw new UnavailableException(
+          "the change is stored, but its loss would go unnoticed, so make it again: "
+              + e.getMessage());
     }
     return result;
   }
 
-  /** Returns what a read of the bucket gave, unless the cluster has lost history. */
+  /** Returns what a read of the bucket gave, once a leader has vouched that it is current. */
   public <T> T reading(Parallel.Call<T> read) throws IOException {
     try {
       return read.run();
     } finally {
       // Afterwards, so that it vouches for this read. A loss also explains a read that failed.
-      var _ = vouching.requireCurrent();
+      requireCurrent();
+    }
+  }
+
+  private void requireCurrent() throws IOException {
+    try {
+      api.requireCurrent();
+    } catch (UnavailableException e) {
+      throw new UnavailableException(
+          "could not check that the bucket is current: "
+              + e.getMessage()
+              + "; get, ls and logs can read it as it is with --unchecked");
     }
   }
 
@@ -170,7 +181,7 @@ public final class MayflyClient implements AutoCloseable {
 
   /** Copies what a job's code printed. The text is the job's own, escapes and all. */
   public void logs(String job, Appendable out) throws IOException {
-    var _ = vouching.requireCurrent();
+    requireCurrent();
     JobLogs.read(store, job, piece -> out.append(piece.text()));
   }
 

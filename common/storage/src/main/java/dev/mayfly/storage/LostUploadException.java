@@ -3,8 +3,8 @@ package dev.mayfly.storage;
 import java.io.IOException;
 
 /**
- * Storage no longer has an upload's parts, so its bytes must be sent again. MinIO answers so after
- * a crash between the parts and the end of their completion.
+ * An upload's bytes must be sent again, since storage lost its parts or may have stored it only in
+ * part. MinIO does so after a crash, or when a completion is cut off.
  */
 public final class LostUploadException extends IOException {
   private static final long serialVersionUID = 1;

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +39,15 @@ public interface ObjectStore {
   /** Describes an object, if it exists. */
   Optional<ObjectInfo> head(String key) throws IOException;
 
+  /**
+   * Has the store read an object from its own disk, and returns the unsigned CRC32C of what it
+   * found. The bundled store does this. It is empty if the object is missing, and for stores such
+   * as S3, which guard their own bytes.
+   */
+  default OptionalLong checksumOnDisk(String key, long size) throws IOException {
+    return OptionalLong.empty();
+  }
+
   /** Lists every object whose key starts with the prefix, in key order. */
   List<ObjectInfo> list(String prefix) throws IOException;
 
@@ -48,6 +58,12 @@ public interface ObjectStore {
 
   /** Deletes objects. A missing one is no error. */
   void delete(List<String> keys) throws IOException;
+
+  /** As {@link #delete}, and returns false if a try failed, and so may yet take effect. */
+  default boolean deleteCleanly(List<String> keys) throws IOException {
+    delete(keys);
+    return true;
+  }
 
   /** Discards the parts of unfinished uploads whose keys start with the prefix. */
   default void abortUploads(String prefix) throws IOException {

@@ -6,9 +6,10 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
 
-/** A request that can be signed and sent any number of times. It does not change once sent. */
+/** A request that can be signed and sent any number of times. What it says is fixed once sent. */
 final class S3Request {
   static final String IF_ABSENT = "if-none-match";
 
@@ -18,6 +19,7 @@ final class S3Request {
   final String key;
 
   final Map<String, String> headers = new HashMap<>();
+  final AtomicInteger sends = new AtomicInteger();
   String query = "";
   byte[] body = new byte[0];
   int bodyLength;

@@ -6,12 +6,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A bucket on any S3 server, addressed by path. Making one opens no connection. */
 public final class S3Store implements ObjectStore, AutoCloseable {
+  /** What the bundled store calls itself in the {@code Server} header of an object. */
+  public static final String BUNDLED_SERVER = "Mayfly";
+
+  /** On a HEAD, it asks the bundled store to read the object. The reply has the CRC32C in it. */
+  public static final String DISK_CHECKSUM = "x-mayfly-disk-crc32c";
+
+  /** Many objects are read from one disk at once, so each is allowed 2 MB/s. */
+  private static final long DISK_BYTES_PER_MILLI = 2_000;
+
   private static final int MAX_DELETE_BATCH = 1_000;
   private static final int MAX_GET_BYTES = Integer.MAX_VALUE - 8;
 
@@ -137,6 +147,21 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public OptionalLong checksumOnDisk(String key, long size) throws IOException {
+    S3Request request = new S3Request("HEAD", Keys.check(key)).header(DISK_CHECKSUM, "wanted");
+    request.workMillis = size / DISK_BYTES_PER_MILLI;
+    try {
+      String found = transport.call(request).reply().header(DISK_CHECKSUM);
+      return found.isEmpty() ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(found));
+    } catch (S3Exception e) {
+      if (e.status() != 404) {
+        throw e;
+      }
+      return OptionalLong.empty();
+    }
+  }
+
+  @Override
   public List<ObjectInfo> list(String prefix) throws IOException {
     return new Listing(transport, prefix).all();
   }
@@ -148,17 +173,24 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   @Override
   public void delete(List<String> keys) throws IOException {
+    var _ = deleteCleanly(keys);
+  }
+
+  @Override
+  public boolean deleteCleanly(List<String> keys) throws IOException {
+    boolean clean = true;
     List<String> batch = new ArrayList<>();
     for (String key : keys) {
       if (Xml.canHold(Keys.check(key))) {
         batch.add(key);
       } else {
-        deleteOne(key);
+        clean &= deleteOne(key);
       }
     }
     for (int start = 0; start < batch.size(); start += MAX_DELETE_BATCH) {
-      deleteBatch(batch.subList(start, Math.min(batch.size(), start + MAX_DELETE_BATCH)));
+      clean &= deleteBatch(batch.subList(start, Math.min(batch.size(), start + MAX_DELETE_BATCH)));
     }
+    return clean;
   }
 
   @Override
@@ -188,11 +220,13 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     others.values().forEach(S3Store::close);
   }
 
-  private void deleteOne(String key) throws IOException {
-    transport.call(new S3Request("DELETE", key));
+  private boolean deleteOne(String key) throws IOException {
+    S3Request request = new S3Request("DELETE", key);
+    transport.call(request);
+    return request.sends.get() == 1;
   }
 
-  private void deleteBatch(List<String> keys) throws IOException {
+  private boolean deleteBatch(List<String> keys) throws IOException {
     StringBuilder objects = new StringBuilder(Xml.element("Quiet", true));
     for (String key : keys) {
       objects.append("<Object>").append(Xml.element("Key", key)).append("</Object>");
@@ -201,9 +235,11 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     request.workMillis = 10L * keys.size();
     // A batch answers 200 even if some of its keys failed. Those get requests, and retries, of
     // their own.
-    for (String error : Xml.all(transport.call(request).text(), "Error")) {
-      deleteOne(Xml.required(error, "Key"));
+    List<String> errors = Xml.all(transport.call(request).text(), "Error");
+    for (String error : errors) {
+      var _ = deleteOne(Xml.required(error, "Key"));
     }
+    return request.sends.get() == 1 && errors.isEmpty();
   }
 
   private static Optional<ObjectInfo> describe(String key, Reply reply) throws IOException {

@@ -293,6 +293,7 @@ final class S3Transport {
   }
 
   private void count(S3Request request) {
+    request.sends.incrementAndGet();
     if (request.isRead()) {
       reads.incrementAndGet();
     } else if (!request.isDelete()) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Buffers one part at a time. An object that fits in one is a single PUT. Used by one thread. */
@@ -16,6 +17,12 @@ final class S3Upload extends ObjectStore.Upload {
 
   /** Completion copies the parts on some stores. This allows 50 MB/s. */
   private static final long COMPLETION_BYTES_PER_MILLI = 50_000;
+
+  /**
+   * The servers on which a completion that is cut off stores all or nothing. MinIO can leave the
+   * object on too few disks, and then serves it, the old one or a mixture by turns.
+   */
+  private static final Set<String> COMPLETE_ATOMICALLY = Set.of("AmazonS3", S3Store.BUNDLED_SERVER);
 
   private final S3Transport transport;
   private final String key;
@@ -165,9 +172,13 @@ final class S3Upload extends ObjectStore.Upload {
     try {
       return Xml.text(transport.call(complete).text(), "ETag");
     } catch (S3Exception e) {
-      boolean spent = e.is("NoSuchUpload") || e.is("InvalidPart");
-      Optional<String> stored = spent ? storedEtag() : Optional.empty();
-      return stored.orElseThrow(() -> explained(e));
+      if (complete.sends.get() == 1 || !(e.is("NoSuchUpload") || e.is("InvalidPart"))) {
+        throw explained(e);
+      }
+      return storedEtag().orElseThrow(() -> new LostUploadException(key, e));
+    } catch (IOException e) {
+      // MinIO may answer 503 for good about an upload that it has half completed.
+      throw e.getCause() instanceof S3Exception ? new LostUploadException(key, e) : e;
     }
   }
 
@@ -182,10 +193,12 @@ final class S3Upload extends ObjectStore.Upload {
         : refusal;
   }
 
+  /** The ETag of what an earlier try of the completion stored, if that can be trusted. */
   private Optional<String> storedEtag() throws IOException {
     try {
       return Optional.of(transport.call(new S3Request("HEAD", key)).reply())
           .filter(reply -> reply.header(S3Put.MARK_HEADER).equals(mark))
+          .filter(reply -> COMPLETE_ATOMICALLY.contains(reply.header("server")))
           .map(reply -> reply.header("etag"));
     } catch (S3Exception refused) {
       return Optional.empty();

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replies that S3 may give but that no real server gives on demand. */
 @Timeout(60)
@@ -41,6 +43,7 @@ class MisbehavingServerTest {
   private final List<String> seen = new CopyOnWriteArrayList<>();
   private final Set<InetSocketAddress> connections = ConcurrentHashMap.newKeySet();
   private volatile String mark = "";
+  private volatile String serverName = "AmazonS3";
   private HttpServer server;
   private S3Store store;
 
@@ -60,6 +63,21 @@ class MisbehavingServerTest {
 
   @Test
   void aCompletionIsRepeatedAfterAnErrorInA200AndRecognisedAfterALostReply() throws IOException {
+    completeOnAnUnansweredTry();
+
+    assertThat(seen).containsExactly("POST", "PUT", "PUT", "POST", "POST", "POST", "HEAD");
+    assertThat(store.requests()).isEqualTo(new RequestCounts(1, 6));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MinIO", "nginx"})
+  void anUnansweredCompletionIsNotTrustedWhereItMayBeHalfDone(String name) {
+    serverName = name;
+
+    assertThatThrownBy(this::completeOnAnUnansweredTry).isInstanceOf(LostUploadException.class);
+  }
+
+  private void completeOnAnUnansweredTry() throws IOException {
     ok(
         "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>",
         "",
@@ -71,8 +89,6 @@ class MisbehavingServerTest {
       upload.write(new byte[S3Upload.PART_BYTES + 1]);
       upload.commit();
     }
-    assertThat(seen).containsExactly("POST", "PUT", "PUT", "POST", "POST", "POST", "HEAD");
-    assertThat(store.requests()).isEqualTo(new RequestCounts(1, 6));
   }
 
   @Test
@@ -209,6 +225,7 @@ class MisbehavingServerTest {
               .getOrDefault("x-amz-meta-mayfly-upload", List.of(mark))
               .getFirst();
       exchange.getResponseHeaders().add("x-amz-meta-mayfly-upload", mark);
+      exchange.getResponseHeaders().add("server", serverName);
       Scripted next = script.remove();
       // An object must come with its length. The other replies are chunked, as S3's may be.
       int length = next.body().equals(OBJECT) ? OBJECT.length() : 0;

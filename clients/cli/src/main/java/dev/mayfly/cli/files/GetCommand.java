@@ -1,6 +1,6 @@
 package dev.mayfly.cli.files;
 
-import dev.mayfly.cli.ReportingCommand;
+import dev.mayfly.cli.ReadingCommand;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.files.Downloads;
@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code mayfly get}. */
 @Command(description = "Download a published result, verified.")
-public final class GetCommand extends ReportingCommand {
+public final class GetCommand extends ReadingCommand {
   @Parameters(
       index = "0",
       paramLabel = "PATH",
@@ -36,7 +36,7 @@ public final class GetCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
-      List<Manifest> manifests = client.reading(() -> Downloads.select(client.store(), output));
+      List<Manifest> manifests = read(client, () -> Downloads.select(client.store(), output));
       List<Path> files =
           OrderlyExit.around(() -> Downloads.download(client.store(), manifests, local));
       Manifest only = manifests.size() == 1 ? manifests.getFirst() : null;

@@ -1,6 +1,6 @@
 package dev.mayfly.cli.files;
 
-import dev.mayfly.cli.ReportingCommand;
+import dev.mayfly.cli.ReadingCommand;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.Table;
 import dev.mayfly.client.MayflyClient;
@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code mayfly ls}. */
 @Command(description = "List the inputs and the published outputs in a folder.")
-public final class ListCommand extends ReportingCommand {
+public final class ListCommand extends ReadingCommand {
   @Parameters(
       arity = "0..1",
       paramLabel = "PATH",
@@ -23,7 +23,7 @@ public final class ListCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
-      FolderContents contents = client.reading(() -> FolderContents.of(client.store(), path));
+      FolderContents contents = read(client, () -> FolderContents.of(client.store(), path));
       List<String> lines = new ArrayList<>(inputs(contents.inputs()));
       if (!contents.inputs().isEmpty() && !contents.outputs().isEmpty()) {
         lines.add("");

@@ -1,8 +1,9 @@
 package dev.mayfly.cli.jobs;
 
-import dev.mayfly.cli.ReportingCommand;
+import dev.mayfly.cli.ReadingCommand;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.files.JobLogs;
+import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +12,7 @@ import picocli.CommandLine.Parameters;
 
 /** {@code mayfly logs}. */
 @Command(description = "Show what the code of a job printed.")
-public final class LogsCommand extends ReportingCommand {
+public final class LogsCommand extends ReadingCommand {
   @Parameters(paramLabel = "JOB", description = "The job's id.")
   private String id;
 
@@ -20,8 +21,10 @@ public final class LogsCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
+      // The pieces are printed as they come, so the check is made first.
+      ObjectStore store = read(client, client::store);
       List<JobLogs.Piece> pieces = new ArrayList<>();
-      JobLogs.read(client.store(), id, json() ? pieces::add : this::print);
+      JobLogs.read(store, id, json() ? pieces::add : this::print);
       if (pieces.isEmpty() && lastToken < 0) {
         // Tells a quiet job from one that does not exist.
         terminal().note("nothing was printed by job " + client.api().status(id).id());

@@ -15,7 +15,7 @@ import java.util.Set;
 /** What the put of a folder does to the files that are already under its prefix. */
 final class FolderChange {
   private final ObjectStore store;
-  private final FolderRecord record;
+  private final KeyList record;
   private final Set<String> recorded;
   private final Set<String> keys;
   private final List<String> deleted = new ArrayList<>();
@@ -26,7 +26,7 @@ final class FolderChange {
       throws IOException {
     this.store = store;
     this.keys = keys;
-    record = new FolderRecord(store, local, prefix);
+    record = KeyList.storedFrom(store, local, prefix);
     recorded = others == Others.KEEP ? Set.of() : record.read();
     for (ObjectInfo object : store.list(prefix)) {
       String key = object.key();
@@ -56,7 +56,7 @@ final class FolderChange {
       record.write(touched);
     }
     replacement.commit();
-    store.delete(deleted);
+    Deletions.delete(store, deleted);
     if (!touched.equals(keys)) {
       record.write(keys);
     }

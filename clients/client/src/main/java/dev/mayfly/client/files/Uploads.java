@@ -2,8 +2,6 @@ package dev.mayfly.client.files;
 
 import dev.mayfly.client.Parallel;
 import dev.mayfly.protocol.Layout;
-import dev.mayfly.protocol.ManifestKey;
-import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,9 +13,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Copies local files into storage. */
@@ -75,7 +71,8 @@ public final class Uploads {
       requireUsable(key(folder, local, file));
       files.put(key(folder, local, file), file);
     }
-    requireNoTableOfOutputs(store, folder, files.keySet());
+    OutputTables.requireUnchanged(store, folder, files.keySet());
+    Deletions.requireNoneUnderWay(store, files.keySet());
     FolderChange change =
         single ? null : new FolderChange(store, local, folder, files.keySet(), others);
     Set<String> touched = change == null ? files.keySet() : change.touched();
@@ -108,36 +105,6 @@ public final class Uploads {
 
   private static String key(String folder, Path root, Path file) {
     return folder + (file.equals(root) ? file.getFileName() : root.relativize(file));
-  }
-
-  /** A table with any plain file leaves out its outputs, so one stray file would hide them all. */
-  private static void requireNoTableOfOutputs(ObjectStore store, String folder, Set<String> keys)
-      throws IOException {
-    if (folder.isEmpty()) {
-      return;
-    }
-    Location table = Location.literal(folder);
-    Predicate<ObjectInfo> plain =
-        object ->
-            !object.key().endsWith("/")
-                && table.takes(object.key())
-                && ManifestKey.parse(object.key()).isEmpty();
-    // The first page settles it for a folder of logs, however large.
-    List<ObjectInfo> some = store.listSome(folder);
-    Optional<ManifestKey> output =
-        some.stream()
-            .map(ObjectInfo::key)
-            .filter(table::takes)
-            .flatMap(key -> ManifestKey.parse(key).stream())
-            .findFirst();
-    if (output.isPresent()
-        && keys.stream().anyMatch(table::takes)
-        && some.stream().noneMatch(plain)
-        && store.list(folder).stream().noneMatch(plain)) {
-      throw new IllegalArgumentException(
-          "'%s' is a table of published outputs, such as '%s', and files there would take their place; choose another prefix"
-              .formatted(folder, output.get().path()));
-    }
   }
 
   private static void requireUsable(String key) {

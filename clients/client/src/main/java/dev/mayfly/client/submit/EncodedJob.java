@@ -1,31 +1,22 @@
 package dev.mayfly.client.submit;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.protocol.Hashes;
-import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
-import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A planned job as bytes, ready to upload. All that can be wrong with it locally is behind it. */
 final class EncodedJob {
-  private static final Pattern JOB_FOLDER = Pattern.compile(Layout.jobFolder("([\\w-]+)"));
 
   private final TaskGraph graph;
   private final byte[] jar;
@@ -76,23 +67,6 @@ final class EncodedJob {
       }
     }
     return HexFormat.of().formatHex(digest.digest());
-  }
-
-  /** The oldest of these versions whose files the plan names. */
-  Optional<Long> oldestNamed(List<ManifestKey> versions) {
-    Set<String> jobs = new HashSet<>();
-    Stream<byte[]> payloads =
-        graph.stages().stream()
-            .flatMap(stage -> stage.tasks().stream())
-            .map(TaskGraph.Task::payload);
-    Stream.concat(code.stream(), payloads)
-        .distinct()
-        .flatMap(bytes -> JOB_FOLDER.matcher(new String(bytes, ISO_8859_1)).results())
-        .forEach(folder -> jobs.add(folder.group(1)));
-    return versions.stream()
-        .filter(key -> jobs.contains(key.job()))
-        .map(ManifestKey::version)
-        .findFirst();
   }
 
   void upload(ObjectStore store, String job) throws IOException {

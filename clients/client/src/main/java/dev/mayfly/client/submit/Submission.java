@@ -33,6 +33,12 @@ public record Submission(
   public Submission {
     source = List.copyOf(source);
     output = OutputPaths.normalise(output);
+    if (replace && work instanceof Planned) {
+      throw new IllegalArgumentException(
+          "a graph that was planned before the submit can't replace an output, since it may have"
+              + " read a version that has been replaced since; give Submission.of the code that"
+              + " plans it");
+    }
     if (limits.problem().isPresent()) {
       throw new IllegalArgumentException(limits.problem().get());
     }
@@ -85,7 +91,12 @@ public record Submission(
         null);
   }
 
-  /** A job that is already planned. */
+  /** A job that is planned when it is submitted. It must find its inputs in the given catalog. */
+  public static Submission of(String name, @Nullable Path jar, Planning planning, String output) {
+    return new Submission(name, jar, planning, List.of(), output, false, null);
+  }
+
+  /** A job that is already planned. Nothing tells what it read, so it can't replace an output. */
   public static Submission of(String name, @Nullable Path jar, TaskGraph graph, String output) {
     return new Submission(name, jar, new Planned(graph), List.of(), output, false, null);
   }

@@ -57,7 +57,7 @@ public final class Submitter {
       try {
         EncodedJob encoded = encode(submission, catalog);
         catalog.requirePublishable(submission.output());
-        return reserveAndStart(submission, key, encoded, versionRead(submission, encoded, catalog));
+        return reserveAndStart(submission, key, encoded, catalog.versionRead());
       } catch (RefusedException | BadInputException e) {
         // A plan that names an old version by its manifest would only read the same again.
         Optional<Long> read = catalog.versionRead();
@@ -84,14 +84,6 @@ public final class Submitter {
     return failure instanceof RefusedException refused
         ? refused.refusal().reason() == Refusal.Reason.OUTDATED
         : new Manifests(store).versions(output).stream().anyMatch(key -> key.version() > read);
-  }
-
-  /** A plan that was made beforehand went through no catalog of ours, but it names its files. */
-  private Optional<Long> versionRead(
-      Submission submission, EncodedJob encoded, StoreCatalog catalog) throws IOException {
-    return submission.work() instanceof Submission.Planned && submission.replace()
-        ? encoded.oldestNamed(new Manifests(store).versions(submission.output()))
-        : catalog.versionRead();
   }
 
   private static EncodedJob encode(Submission submission, Catalog catalog) throws IOException {

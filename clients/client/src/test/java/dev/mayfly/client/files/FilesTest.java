@@ -121,12 +121,18 @@ class FilesTest {
   void filesAreNotPutWhereTheyWouldHideOutputs() throws IOException {
     publish(1, "a");
     Path file = Files.writeString(scratch.resolve("stray.csv"), "x");
-    for (String prefix : List.of("results", "results/daily")) {
+    for (String prefix : List.of("results", "results/daily", "results/new", "results/daily/a/b")) {
       assertThatThrownBy(() -> Uploads.put(store, file, prefix))
           .hasMessageContaining("table of published outputs");
     }
+    Files.createDirectories(scratch.resolve("tree/results/new"));
+    Files.writeString(scratch.resolve("tree/results/new/a.csv"), "x");
+    assertThatThrownBy(() -> Uploads.put(store, scratch.resolve("tree"), ""))
+        .hasMessageContaining("'results/' is a table of published outputs");
+    assertThat(Uploads.put(store, file, "results/_notes")).hasSize(1);
     put("logs/a.csv");
     publishAt("logs/clean", 2, "b");
+    assertThat(Uploads.put(store, file, "logs/new")).hasSize(1);
     assertThat(Uploads.put(store, file, "logs")).hasSize(1);
   }
 

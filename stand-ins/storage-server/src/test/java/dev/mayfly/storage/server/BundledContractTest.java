@@ -41,13 +41,17 @@ class BundledContractTest extends StoreContract {
   }
 
   @Test
-  void onlyTheBytesThatLeftAreCounted(@TempDir Path own) throws IOException {
+  void onlyTheBytesThatLeftAreCounted(@TempDir Path own) throws Exception {
     int size = 64 << 20;
     try (var counting = Fixtures.server(own, "{}");
         var client = new S3Store(Fixtures.settings(counting.uri()))) {
       client.put("k", new byte[size]);
       try (var in = client.read("k", 0, size, null)) {
         in.skipNBytes(16 << 20);
+      }
+      // They are counted once the server has noticed that the reader left.
+      while (counting.statistics().bytesOut() == 0) {
+        Thread.sleep(10);
       }
       assertThat(counting.statistics().bytesOut()).isBetween(1L, size - 1L);
     }

@@ -128,7 +128,8 @@ final class Analyst implements Crew.Round {
         };
     List<Event.Stage> stages = graph.stages().stream().map(Analyst::shape).toList();
     shared.history().add(new Event.Planned(key, work, output, replace, stages));
-    return Submission.of(work.kind() + " " + key, Installation.find().jar("chaos"), graph, output)
+    return Submission.of(
+            work.kind() + " " + key, Installation.find().jar("chaos"), _ -> graph, output)
         .replacing(replace)
         .withKey(key);
   }

@@ -82,6 +82,15 @@ class LostHistoryTest {
       Command doctor = mayfly(cluster, "doctor");
       assertThat(doctor.status()).isOne();
       assertThat(doctor.out()).contains("bucket is older");
+      mayfly(cluster, "logs", job).assertFailedWith("bucket is older");
+
+      cluster.nodes().kill(SCHEDULER);
+      Path unchecked = folder.resolve("unchecked");
+      mayfly(cluster, "get", "first", unchecked).assertFailedWith("could not check", "--unchecked");
+      mayfly(cluster, "ls").assertFailedWith("could not check");
+      mayfly(cluster, "put", more, "in").assertFailedWith("no scheduler");
+      mayfly(cluster, "get", "first", unchecked, "--unchecked").assertSucceeded();
+      cluster.nodes().start(SCHEDULER);
 
       whileStopped(cluster, List.of(STORAGE), this::swap);
       mayfly(cluster, "sql", query, "--output=second").assertSucceeded();

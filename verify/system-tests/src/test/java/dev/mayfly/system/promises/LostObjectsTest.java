@@ -134,6 +134,18 @@ class LostObjectsTest {
     assertThat(cluster.metric(reads) - before).isBetween(1.0, 10.0);
   }
 
+  /** The size and the ETag stay as they were, and the scheduler fetches none of the files. */
+  @Test
+  void oneFileAmongManyThatRotsOnTheStoresDiskIsComputedAgain() throws Exception {
+    Counting counting = Counting.of(folder, 100).holdingFrom(99);
+    RunningJob job = cluster.submit(counting);
+    job.awaitFinished(2);
+    cluster.rot(job.audit().results().getFirst().segments().getFirst());
+    counting.release();
+
+    assertThat(job.awaitExact(counting).counts().rollbacks()).isOne();
+  }
+
   @ParameterizedTest
   @EnumSource
   void anInputThatChangesMidJobFailsIt(Damage damage) throws Exception {

@@ -11,6 +11,7 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.sql.Sql;
@@ -29,23 +30,32 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is confirmed at an output path stays there, and stays its owner's. */
 class OutputPathsTest {
+  /** Makes a join wait for its right side's size, so that its left scan is planned by a task. */
+  private static final Costs AS_IF_LARGE = new Costs(1e-3, 1e-3, 1e-3, 0.02, 0.03, 0.4, 0);
+
   @TempDir Path folder;
 
-  @Test
-  void anAppendThatIsOvertakenIsPlannedAgainOrRefused() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAppendThatIsOvertakenIsPlannedAgainOrRefused(boolean scannedLate) throws Exception {
     try (TestCluster cluster = TestCluster.start(folder)) {
       MayflyClient client = cluster.client();
       startLedger(cluster, cluster.folder());
-      TaskGraph plannedEarly = append(9, client.catalog());
+      TaskGraph plannedEarly = append(9, scannedLate, client.catalog());
       AtomicInteger plans = new AtomicInteger();
       Submission.Planning overtaken =
           catalog -> {
-            TaskGraph graph = append(2, catalog);
+            TaskGraph graph = append(2, scannedLate, catalog);
             if (plans.incrementAndGet() == 1) {
-              run(client, Submission.compiled("b", List.of(), other -> append(1, other), "ledger"));
+              run(
+                  client,
+                  Submission.compiled(
+                      "b", List.of(), other -> append(1, scannedLate, other), "ledger"));
             }
             return graph;
           };
@@ -54,7 +64,7 @@ class OutputPathsTest {
 
       assertThat(plans).hasValue(2);
       assertThatThrownBy(() -> run(client, Submission.of("c", null, plannedEarly, "ledger")))
-          .hasMessageContainingAll("read version 1", "holds version 3");
+          .hasMessageContaining("planned before the submit");
       assertThat(cluster.lines("ledger"))
           .filteredOn(line -> !line.equals("n"))
           .containsExactlyInAnyOrder("0", "1", "2");
@@ -170,15 +180,22 @@ class OutputPathsTest {
     return query;
   }
 
-  private static TaskGraph append(int row, Catalog catalog) throws IOException {
+  private static TaskGraph append(int row, boolean scannedLate, Catalog catalog)
+      throws IOException {
     String query =
         """
         CREATE EXTERNAL TABLE ledger (n INT) LOCATION 'ledger';
         CREATE EXTERNAL TABLE seed (n INT) LOCATION 'seed.csv';
-        SELECT n FROM ledger UNION ALL SELECT %d FROM seed
+        SELECT l.n FROM ledger l LEFT JOIN seed s ON l.n = s.n UNION ALL SELECT %d FROM seed
         """
             .formatted(row);
-    return Planner.plan(new Output(Sql.compile(query), "csv", Map.of(), Tuning.AUTOMATIC), catalog);
+    Costs costs = scannedLate ? AS_IF_LARGE : Costs.CLOUD;
+    TaskGraph graph =
+        Planner.plan(
+            new Output(Sql.compile(query), "csv", Map.of(), Tuning.AUTOMATIC), catalog, costs);
+    assertThat(graph.stages().stream().noneMatch(stage -> stage.name().contains("scan ledger")))
+        .isEqualTo(scannedLate);
+    return graph;
   }
 
   private static void run(MayflyClient client, Submission submission) throws IOException {

@@ -17,9 +17,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -110,10 +113,31 @@ public final class OutputCheck {
             ? files
             : inParallel(
                 neighbourhoods.entrySet(), group -> unlisted(group.getKey(), group.getValue()));
-    return inParallel(doubtful, file -> isWhole(file, small) ? List.of() : List.of(file)).stream()
-        .map(ObjectRef::getKey)
-        .sorted()
-        .toList();
+    List<ObjectRef> lost =
+        inParallel(doubtful, file -> isWhole(file, small) ? List.of() : List.of(file));
+    if (lost.isEmpty() && !small) {
+      lost = rotten(files);
+    }
+    return lost.stream().map(ObjectRef::getKey).sorted().toList();
+  }
+
+  /**
+   * An ETag tells what was written, and not what the disk holds now. One file shows whether this
+   * store reads its disk when asked. One that does not guards its own bytes.
+   */
+  private List<ObjectRef> rotten(List<ObjectRef> files) throws IOException {
+    ObjectRef smallest = Collections.min(files, Comparator.comparingLong(ObjectRef::getSize));
+    if (store.checksumOnDisk(smallest.getKey(), smallest.getSize()).isEmpty()) {
+      return List.of();
+    }
+    return inParallel(
+        files,
+        file ->
+            store
+                    .checksumOnDisk(file.getKey(), file.getSize())
+                    .equals(OptionalLong.of(Integer.toUnsignedLong(file.getCrc32C())))
+                ? List.of()
+                : List.of(file));
   }
 
   private static String neighbourhood(ObjectRef file) {

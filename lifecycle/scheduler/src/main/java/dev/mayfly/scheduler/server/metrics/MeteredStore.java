@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,11 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
+  public OptionalLong checksumOnDisk(String key, long size) throws IOException {
+    return call("head", () -> store.checksumOnDisk(key, size));
+  }
+
+  @Override
   public List<ObjectInfo> list(String prefix) throws IOException {
     return call("list", () -> store.list(prefix));
   }
@@ -61,6 +67,11 @@ public final class MeteredStore implements ObjectStore {
   @Override
   public void delete(List<String> keys) throws IOException {
     act("delete", () -> store.delete(keys));
+  }
+
+  @Override
+  public boolean deleteCleanly(List<String> keys) throws IOException {
+    return call("delete", () -> store.deleteCleanly(keys));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.mayfly.storage.server.s3;
 
 import dev.mayfly.http.Response;
+import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.server.disk.Description;
 import dev.mayfly.storage.server.disk.OpenObject;
 import dev.mayfly.storage.server.disk.StagedFile;
@@ -65,6 +66,15 @@ final class ObjectOperations {
     }
   }
 
+  static Response checksum(BucketCall call) throws IOException {
+    try (OpenObject object = call.bucket().open(call.key())) {
+      if (object == null) {
+        throw S3Error.noSuchKey();
+      }
+      return Response.empty(200).withHeader(S3Store.DISK_CHECKSUM, Long.toString(object.crc32c()));
+    }
+  }
+
   static Response delete(BucketCall call) throws IOException {
     call.bucket().delete(List.of(call.key()));
     return Response.empty(204);
@@ -94,6 +104,7 @@ final class ObjectOperations {
     headers.putIfAbsent("content-type", "application/octet-stream");
     headers.put("ETag", description.etag());
     headers.put("Last-Modified", HTTP_DATE.format(description.modified()));
+    headers.put("Server", S3Store.BUNDLED_SERVER);
     headers.put("Accept-Ranges", "bytes");
     long size = description.size();
     // HTTP has a server ignore a range that it does not understand.

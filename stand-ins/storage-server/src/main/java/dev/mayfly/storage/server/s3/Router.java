@@ -8,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.http.Exchange;
 import dev.mayfly.http.Response;
 import dev.mayfly.storage.Keys;
+import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.UrlText;
 import dev.mayfly.storage.server.disk.Bucket;
 import dev.mayfly.storage.server.disk.DataFolder;
@@ -93,7 +94,10 @@ record Router(DataFolder data) {
     }
     return switch (action) {
       case "GET" -> new Operation("get", READ, _ -> ObjectOperations.get(call));
-      case "HEAD" -> new Operation("head", READ, _ -> ObjectOperations.get(call));
+      case "HEAD" ->
+          call.exchange().header(S3Store.DISK_CHECKSUM) == null
+              ? new Operation("head", READ, _ -> ObjectOperations.get(call))
+              : new Operation("checksum", OTHER, _ -> ObjectOperations.checksum(call));
       case "PUT" -> ObjectOperations.put(call);
       case "DELETE" -> new Operation("delete", OTHER, _ -> ObjectOperations.delete(call));
       case "POST uploads" ->

@@ -16,17 +16,14 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.Set;
 
-/** The keys that one local folder has stored under one prefix, as URL-encoded lines. */
-final class FolderRecord {
-  private static final String FOLDER = Layout.ROOT + "puts/";
+/** An object in which {@code put} notes keys, as URL-encoded lines. */
+record KeyList(ObjectStore store, String key) {
+  static final String FOLDER = Layout.ROOT + "puts/";
 
-  private final ObjectStore store;
-  private final String key;
-
-  FolderRecord(ObjectStore store, Path local, String prefix) {
+  /** The keys that one local folder has stored under one prefix. */
+  static KeyList storedFrom(ObjectStore store, Path local, String prefix) {
     byte[] pair = (local.toAbsolutePath().normalize() + "\0" + prefix).getBytes(UTF_8);
-    this.store = store;
-    this.key = FOLDER + HexFormat.of().formatHex(Hashes.sha256().digest(pair));
+    return new KeyList(store, FOLDER + HexFormat.of().formatHex(Hashes.sha256().digest(pair)));
   }
 
   Set<String> read() throws IOException {
