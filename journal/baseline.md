@@ -17,4 +17,5 @@ join, up to 68 for the nightly run), a few commits before it:
 | `bench nightly`, 500 slots, ideal 180 s, 33 faults | 211.7 (1.176×) | 97,446 (1.083×) |
 | `demo`, pinned to 2 cores | 38.4, and 54 for the whole command | 434 |
 
-docs/performance.md has the alternating comparison on a quiet machine.
+docs/performance.md compares the current code with it, and
+[figures-of-the-first-release.md](figures-of-the-first-release.md) has the earlier comparisons.

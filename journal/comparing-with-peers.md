@@ -4,7 +4,8 @@
 
 The goal was twice the speed of warm Spark, taken to be 7-9 s for the 3 GB join. A comparison is
 worth little if the peer is set up badly or reads other bytes. So `bench join --data` reads the files
-that the peers read, and checks the answer from those files. docs/performance.md has the results.
+that the peers read, and checks the answer from those files. The results are in
+[figures-of-the-first-release.md](figures-of-the-first-release.md#the-main-job-at-full-speed).
 
 ## Spark's settings
 
