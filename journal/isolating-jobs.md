@@ -50,3 +50,12 @@ types for the job's own. `IsolationTest` counts cold starts, and caught it.
 Ending the process does not empty Lambda's `/tmp`. The worker empties its temporary folder when it
 starts, but only under a name that shows it to be the worker's alone. Files that a job writes to a
 fixed path elsewhere in `/tmp` do stay.
+
+## Staying warm at a hand-off
+
+Ending the process with every invocation made a hand-off with every slot busy take 0.87 s at p95, where
+it had taken 0.05 s. The successor can start only once its predecessor has ended, and no longer found
+a warm process. Invoking it beyond `--slots` would not help where the platform's limit is the same
+number. Leaving every dedicated process warm would put thousands in the way of the next job. So the
+leader asks for it only at a hand-off with no slot free, when the next invocation follows at once.
+The process names its job when it dials, and exits if it is dismissed.

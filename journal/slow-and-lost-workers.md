@@ -26,9 +26,11 @@ A backup becomes the holder in the record that ends the old lease, so no new kin
 `verify/models/commit.pml` fails if a backup may commit, if it outlives a change of head, or if the
 sweep forgets it.
 
-The first design paused the holder's periodic checkpoints, since one ends the backup. That proved
-needless. A backup is started for a holder that is not moving, so a checkpoint from it is good news. It
-is the backup that takes none, because its first would have to unseat a holder that may be ahead.
+The periodic checkpoints of both attempts pause. At first only the backup's did, on the guess that a
+checkpoint from a doubtful holder is good news. But a crawling holder saves too, and each save ended
+its backup. A slow save is nearly always under way, so the worker also holds back one that it has begun.
+The leader repeats whether saves are paused after each redial: a backup that took over while it was
+away had otherwise never saved again.
 
 ## Comparison
 

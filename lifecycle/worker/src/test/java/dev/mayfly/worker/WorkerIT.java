@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.Committed;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.Failure.Cause;
 import dev.mayfly.proto.Grant;
@@ -195,5 +196,31 @@ class WorkerIT {
         Peer peer = cached.invoke(LIFE)) {
       assertThat(cached.describe(peer, "MaxRAM")).matches("1073741824 .mayfly-job-\\d+.jar.");
     }
+  }
+
+  @Test
+  void staysWarmAfterAHandOffWhenAskedButOnlyForTheSameJob() throws Exception {
+    try (Peer peer = stand.invoke(Duration.ofSeconds(6))) {
+      peer.grant(grant(Tasks.endless()));
+      Commit commit;
+      do {
+        commit = peer.next().getCommit();
+        Committed.Builder answer =
+            Committed.newBuilder()
+                .setId(commit.getCheckpoint().getId())
+                .setStayWarm(commit.getKind() == Commit.Kind.HANDOFF);
+        peer.send(ToWorker.newBuilder().setCommitted(answer));
+      } while (commit.getKind() == Commit.Kind.PERIODIC);
+      stand.api.result();
+    }
+    try (Peer peer = stand.invoke(LIFE)) {
+      assertThat(peer.hello().getDedicatedTo()).isEqualTo("job");
+      Grant.Builder other = grant(Tasks.endless());
+      peer.grant(other.setLease(other.getLease().toBuilder().setJob("other")));
+      assertThat(peer.next().getFailure().getCause()).isEqualTo(Cause.RETURNED);
+      peer.dismiss();
+      stand.api.result();
+    }
+    assertThat(stand.process.waitFor(Duration.ofSeconds(30))).isTrue();
   }
 }

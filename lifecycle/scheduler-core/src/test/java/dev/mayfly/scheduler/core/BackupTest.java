@@ -129,4 +129,24 @@ class BackupTest {
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(rig.status(job).counts().grants()).isEqualTo(5);
   }
+
+  @Test
+  void theHoldersCheckpointsPauseUntilItsBackupEnds() {
+    holder.stuck = true;
+    ScriptedWorker backup = awaitBackup();
+    assertThat(List.of(holder, backup)).allMatch(worker -> worker.savesPaused);
+    backup.die();
+    assertThat(holder.savesPaused).isFalse();
+  }
+
+  @Test
+  void aBackupThatTookOverWhileItWasAwayLearnsThatItMaySave() {
+    holder.stuck = true;
+    ScriptedWorker backup = awaitBackup();
+    backup.reset();
+    holder.die();
+    assertThat(backup.savesPaused).isTrue();
+    backup.dial(false);
+    assertThat(backup.savesPaused).isFalse();
+  }
 }

@@ -16,6 +16,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A worker that has run one job's own code runs no other job, and is in no other job's way. */
 class DedicatedWorkerTest {
@@ -116,5 +118,40 @@ class DedicatedWorkerTest {
     assertThat(workers).filteredOn(worker -> worker.got(DISMISS)).hasSize(1);
     assertThat(workers).noneMatch(worker -> worker.got(YIELD));
     assertThat(rig.invocations).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, true", "2, false"})
+  void itStaysWarmAtAHandOffOnlyIfItsSuccessorNeedsItsPlace(int tasks, boolean staysWarm) {
+    submitWithJar(ANA, tasks);
+    ScriptedWorker worker = dial(tasks).getFirst();
+
+    worker.commit(Commit.Kind.HANDOFF, 10);
+
+    assertThat(worker.inbox)
+        .filteredOn(ToWorker::hasCommitted)
+        .extracting(message -> message.getCommitted().getStayWarm())
+        .containsExactly(staysWarm);
+  }
+
+  @Test
+  void aNewLeaderThatWasThrottledRefillsThePlacesOfWorkersThatItDidNotInvoke() {
+    submitWithJar(ANA, 3);
+    List<ScriptedWorker> inherited = dial(3);
+    rig.failOver();
+    inherited.forEach(worker -> worker.dial(false));
+    submitWithJar(BO, 3);
+    for (int round = 0; round < 100; round++) {
+      rig.pass(Duration.ofMillis(50));
+      while (!rig.invocations.isEmpty()) {
+        long refused = rig.invocations.removeFirst();
+        rig.handle(new Event.InvocationEnded(refused, Event.InvocationResult.THROTTLED, "full"));
+      }
+    }
+
+    inherited.forEach(ScriptedWorker::finish);
+    rig.pass(Duration.ofMillis(100));
+
+    assertThat(rig.invocations).hasSize(3);
   }
 }

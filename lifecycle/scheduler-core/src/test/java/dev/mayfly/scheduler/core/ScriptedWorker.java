@@ -26,6 +26,7 @@ final class ScriptedWorker {
   boolean silent;
   boolean stuck;
   boolean awaitsStorage;
+  boolean savesPaused;
   long position;
   long positionsPerBeat;
   long bytesPerBeat = 1;
@@ -70,6 +71,9 @@ final class ScriptedWorker {
       position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
       progress = 0;
       working = true;
+      savesPaused = grant.getBackup();
+    } else if (message.hasPauseSaves()) {
+      savesPaused = message.getPauseSaves().getPaused();
     } else if (working && message.hasLeaseLost() && message.getLeaseLost().getToken() == token()) {
       working = false;
     }

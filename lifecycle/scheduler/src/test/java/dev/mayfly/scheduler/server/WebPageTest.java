@@ -93,6 +93,7 @@ class WebPageTest {
     browser.click("td a");
     browser.awaitText("1 of 2");
     retiring.commit(Commit.Kind.HANDOFF, 30);
+    retiring.await(MessageCase.COMMITTED);
     ScriptedWorker zombie = rig.welcomedWorker(leader);
     zombie.awaitGrant();
     zombie.commit(Commit.Kind.PERIODIC, 60);

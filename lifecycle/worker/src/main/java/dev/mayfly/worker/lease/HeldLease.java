@@ -48,11 +48,17 @@ final class HeldLease {
   private boolean retiring;
   private CheckpointId head;
   private int sequence;
+  private Duration committedAt;
   private Duration restoredAt = DurationMath.NEVER;
   private Duration saveAt = DurationMath.NEVER;
   private Duration askedAt = DurationMath.NEVER;
   private boolean periodicUnderWay;
   private boolean saveWanted;
+  private boolean savesPaused;
+
+  /** The outbox holds only a checkpoint that was under way at the pause, and has not been sent. */
+  private boolean withheld;
+
   private Heartbeat.Phase phase = Heartbeat.Phase.FETCHING;
   private long position;
   private long progress;
@@ -73,6 +79,8 @@ final class HeldLease {
     this.actions = actions;
     pacer = new CheckpointPacer(grant, lifetime.cap(), random);
     grantedAt = now;
+    committedAt = now;
+    savesPaused = grant.getBackup();
     checkAt = now.plus(CHECK_PERIOD);
     head = grant.getHead().getId();
     position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
@@ -94,6 +102,11 @@ final class HeldLease {
   /** Whether the attempt has started, and has neither failed nor made its last checkpoint. */
   boolean isUnderWay() {
     return stage != Stage.WAITING && stage != Stage.CLOSING;
+  }
+
+  /** How much work would have been lost with the lease at a time. */
+  Duration unsavedAt(Duration time) {
+    return time.minus(committedAt);
   }
 
   Duration timeLeft(Duration now) {
@@ -148,13 +161,20 @@ final class HeldLease {
       stage = Stage.STEPPING;
       restoredAt = now;
       pacer.timedRestore(now.minus(grantedAt));
-      Duration firstSave = pacer.restored(now, handOffAt());
-      saveAt = grant.getBackup() ? DurationMath.NEVER : firstSave;
+      saveAt = pacer.restored(now, handOffAt());
     }
   }
 
   void saveNow() {
     saveWanted = true;
+  }
+
+  void pauseSaves(boolean paused, Duration now) {
+    savesPaused = paused;
+    if (withheld && !paused) {
+      withheld = false;
+      resend(now);
+    }
   }
 
   void giveBack(Duration now) {
@@ -218,6 +238,7 @@ final class HeldLease {
       return Optional.empty();
     }
     outbox.remove();
+    committedAt = now;
     periodicUnderWay = false;
     resend(now);
     return switch (sent.getCommit().getKind()) {
@@ -231,7 +252,7 @@ final class HeldLease {
   /** Sends the unanswered message, if there is one, with the time that is left now. */
   void resend(Duration now) {
     FromWorker first = outbox.peek();
-    if (first == null) {
+    if (first == null || withheld) {
       return;
     }
     long left = timeLeft(now).toMillis();
@@ -289,7 +310,7 @@ final class HeldLease {
   }
 
   private Duration periodicAt() {
-    if (stage != Stage.STEPPING || periodicUnderWay) {
+    if (stage != Stage.STEPPING || periodicUnderWay || savesPaused) {
       return DurationMath.NEVER;
     }
     if (saveWanted) {
@@ -340,7 +361,9 @@ final class HeldLease {
 
   private void enqueue(FromWorker message, Duration now) {
     outbox.add(message);
-    if (outbox.size() == 1) {
+    boolean unsent = withheld || outbox.size() == 1;
+    withheld = savesPaused && stage != Stage.CLOSING;
+    if (unsent) {
       resend(now);
     }
   }

@@ -23,6 +23,8 @@ final class LeaderLink {
   private final Consumer<Action> actions;
   private int connection = DOWN;
   private Duration downSince = Duration.ZERO;
+  private Duration lastSignAt = Duration.ZERO;
+  private Duration leaseTerm = Duration.ZERO;
   private Duration period = Duration.ofSeconds(1);
   private Duration heartbeatAt = DurationMath.NEVER;
   private Duration silentAt = DurationMath.NEVER;
@@ -54,6 +56,16 @@ final class LeaderLink {
     return isUp() ? DurationMath.NEVER : downSince;
   }
 
+  /** While the link is down: since when nothing has come from any member, not even a refusal. */
+  Duration isolatedSince() {
+    return lastSignAt;
+  }
+
+  /** For how long the leader keeps a silent worker's lease. */
+  Duration leaseTerm() {
+    return leaseTerm;
+  }
+
   String problems() {
     return dialer.problems();
   }
@@ -61,6 +73,7 @@ final class LeaderLink {
   void welcomed(int leader, Welcome welcome, Duration now) {
     dialer.found(leader);
     connection = leader;
+    leaseTerm = Duration.ofMillis(welcome.getLeaseMs());
     period = Duration.ofMillis(Math.max(1, welcome.getHeartbeatMs()));
     heartbeatAt = now.plus(DurationMath.scale(period, random.nextDouble()));
   }
@@ -82,6 +95,9 @@ final class LeaderLink {
   }
 
   void closed(int which, String problem, Duration now) {
+    if (owns(which)) {
+      lastSignAt = now;
+    }
     if (!isUp()) {
       dialer.failed(which, problem, now);
     } else if (which == connection) {

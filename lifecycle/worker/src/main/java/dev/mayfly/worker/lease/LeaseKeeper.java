@@ -6,6 +6,7 @@ import dev.mayfly.proto.Goodbye;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.Hello;
+import dev.mayfly.proto.PauseSaves;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Frames;
 import dev.mayfly.protocol.OwnCode;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * call may change. Reports about an old connection or attempt are ignored. Not thread-safe.
  */
 public final class LeaseKeeper {
-  /** Longer than any cut or election that a lease could survive. */
+  /** Long enough for all the members to start again, which a lease survives. */
   private static final Duration PATIENCE_WITH_LEASE = Duration.ofSeconds(90);
 
   /** An idle worker has nothing to lose, and is billed. */
@@ -52,6 +53,7 @@ public final class LeaseKeeper {
   /** The job whose own code this process has been granted, or empty. */
   private String dedicatedTo = "";
 
+  private boolean askedToStayWarm;
   private boolean interrupted;
   private boolean retired;
   private boolean ended;
@@ -115,6 +117,7 @@ public final class LeaseKeeper {
               message.getDismiss().getReason());
       case GRANT -> granted(message.getGrant(), now);
       case COMMITTED -> {
+        askedToStayWarm |= message.getCommitted().getStayWarm();
         if (lease != null) {
           lease.committed(message.getCommitted().getId(), now).ifPresent(this::dropLease);
         }
@@ -122,6 +125,10 @@ public final class LeaseKeeper {
       case LEASE_LOST -> ifHeld(message.getLeaseLost().getToken(), _ -> dropLease(How.LOST));
       case YIELD -> ifHeld(message.getYield().getToken(), held -> held.giveBack(now));
       case SAVE_NOW -> ifHeld(message.getSaveNow().getToken(), HeldLease::saveNow);
+      case PAUSE_SAVES -> {
+        PauseSaves pause = message.getPauseSaves();
+        ifHeld(pause.getToken(), held -> held.pauseSaves(pause.getPaused(), now));
+      }
       case HEARTBEAT_ACK -> link.stopWaiting(now);
       case MESSAGE_NOT_SET -> {}
     }
@@ -205,8 +212,22 @@ public final class LeaseKeeper {
         next, DurationMath.min(lifetime.endAt(), DurationMath.min(stopBy, exitBy)));
   }
 
-  /** Whether a job's own code may have run, so that the process must end with the invocation. */
-  public boolean isDedicated() {
+  /** Takes over an earlier invocation's {@link #dedicatedTo}. Call it before the first tick. */
+  public void inheritDedication(String job) {
+    dedicatedTo = job;
+  }
+
+  /** The job whose own code may have run in this process, or empty. */
+  public String dedicatedTo() {
+    return dedicatedTo;
+  }
+
+  /** Whether a job's own code keeps the process from taking another invocation. */
+  public boolean isSpent() {
+    return isDedicated() && (interrupted || !askedToStayWarm);
+  }
+
+  private boolean isDedicated() {
     return !dedicatedTo.isEmpty();
   }
 
@@ -251,7 +272,17 @@ public final class LeaseKeeper {
   }
 
   private Duration giveUpAt() {
-    return link.downSince().plus(lease == null ? PATIENCE_WHEN_IDLE : PATIENCE_WITH_LEASE);
+    if (lease == null || link.isUp()) {
+      return link.downSince().plus(PATIENCE_WHEN_IDLE);
+    }
+    // Members that are down or electing refuse a dial. If none even does that, this worker is
+    // probably cut off and only holds a slot, so it waits no longer than its work is worth.
+    Duration worth =
+        DurationMath.max(
+            DurationMath.max(PATIENCE_WHEN_IDLE, link.leaseTerm()),
+            lease.unsavedAt(link.downSince()));
+    return DurationMath.min(
+        link.downSince().plus(PATIENCE_WITH_LEASE), link.isolatedSince().plus(worth));
   }
 
   private Duration timeLeft(Duration now) {

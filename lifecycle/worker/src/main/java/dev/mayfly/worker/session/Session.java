@@ -53,12 +53,18 @@ final class Session implements ControlConnection.Listener, AttemptListener {
       long began,
       Duration lifetime,
       RandomGenerator random,
-      Equipment equipment) {
+      Equipment equipment,
+      String dedicatedTo) {
     this.workerId = identity.workerId();
     this.began = began;
     this.lifetime = lifetime;
     this.equipment = equipment;
     keeper = new LeaseKeeper(identity, lifetime, random, this::perform);
+    keeper.inheritDedication(dedicatedTo);
+  }
+
+  synchronized String dedicatedTo() {
+    return keeper.dedicatedTo();
   }
 
   InvocationEnd run() throws InterruptedException {
@@ -68,7 +74,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
     }
     Duration spare = lifetime.minus(now()).dividedBy(2);
     boolean reusable =
-        !keeper.isDedicated()
+        !keeper.isSpent()
             && ending.reason() != Reason.OUT_OF_MEMORY
             && ending.reason() != Reason.RUNAWAY
             && equipment

@@ -30,6 +30,9 @@ public final class Worker implements AutoCloseable {
   private final int memoryMb;
   private final TaskThread taskThread;
 
+  /** The job whose own code has run in this process, or empty. */
+  private String dedicatedTo = "";
+
   /** Sets up a worker from the variables that docs/worker.md lists. */
   public Worker(Map<String, String> environment, ObjectStore store, Console console)
       throws IOException {
@@ -72,7 +75,12 @@ public final class Worker implements AutoCloseable {
     secrets.nextBytes(secret);
     Identity identity = new Identity(invocation, ByteString.copyFrom(secret), host, memoryMb);
     Session.Equipment equipment = new Session.Equipment(route, sandbox, taskThread, console);
-    return new Session(identity, began, lifetime, new Random(secrets.nextLong()), equipment).run();
+    Session session =
+        new Session(
+            identity, began, lifetime, new Random(secrets.nextLong()), equipment, dedicatedTo);
+    InvocationEnd end = session.run();
+    dedicatedTo = session.dedicatedTo();
+    return end;
   }
 
   @Override

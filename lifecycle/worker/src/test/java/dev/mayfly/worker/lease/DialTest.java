@@ -14,6 +14,8 @@ import dev.mayfly.worker.lease.Action.End;
 import dev.mayfly.worker.lease.Action.Reason;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class DialTest {
   private static final Duration LIFE = ofMinutes(10);
@@ -99,11 +101,24 @@ class DialTest {
   }
 
   @Test
-  void worksOnForOverAMinuteWhenCutOff() {
+  void worksOnForOverAMinuteWhileTheMembersAreDown() {
     Rig rig = Rig.working(LIFE, 1);
     rig.keeper.closed(rig.connection, "reset", rig.now);
-    rig.await(Action.Stop.class);
+    while (rig.all(Action.Stop.class).isEmpty()) {
+      rig.pass(ofSeconds(1));
+      rig.keeper.closed(rig.all(Dial.class).getLast().connection(), "refused", rig.now);
+    }
     assertThat(rig.now).isBetween(ofSeconds(61), ofSeconds(120));
     assertThat(rig.all(End.class)).extracting(End::reason).containsExactly(Reason.UNREACHABLE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 15", "40, 40", "200, 90"})
+  void whenCutOffItWaitsAsLongAsItsUnsavedWorkTook(int unsaved, int waits) {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.pass(ofSeconds(unsaved));
+    rig.keeper.closed(rig.connection, "reset", rig.now);
+    assertThat(rig.await(End.class).reason()).isEqualTo(Reason.UNREACHABLE);
+    assertThat(rig.now).isEqualTo(ofSeconds(unsaved + waits));
   }
 }

@@ -240,4 +240,41 @@ class LeaseKeeperTest {
     rig.loseLease(1);
     assertThat(rig.all(End.class)).extracting(End::reason).containsExactly(Reason.OUT_OF_MEMORY);
   }
+
+  @Test
+  void takesNoPeriodicCheckpointWhileABackupRuns() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.pauseSaves(true);
+    rig.pass(ofMinutes(5));
+    assertThat(rig.all(Save.class)).isEmpty();
+    rig.pauseSaves(false);
+    assertThat(rig.all(Save.class)).containsExactly(new Save(1, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCheckpointUnderWayWaitsForThePausesEndOrTheResult(boolean finishes) {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.await(Save.class);
+    rig.pauseSaves(true);
+    rig.save(CONTINUES);
+    assertThat(rig.commits()).isEmpty();
+    if (finishes) {
+      rig.save(FINISHES);
+    } else {
+      rig.pauseSaves(false);
+    }
+    assertThat(rig.commits()).extracting(Commit::getKind).containsExactly(Commit.Kind.PERIODIC);
+  }
+
+  @Test
+  void aCheckpointThatWasSentBeforeThePauseIsStillRepeated() {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.await(Save.class);
+    rig.save(CONTINUES);
+    rig.pauseSaves(true);
+    rig.keeper.closed(rig.connection, "reset", rig.now);
+    rig.await(Action.Dial.class);
+    assertThat(rig.welcome().commits()).hasSize(2);
+  }
 }

@@ -12,6 +12,7 @@ import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.HeartbeatAck;
 import dev.mayfly.proto.LeaseLost;
 import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.PauseSaves;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Usage;
 import dev.mayfly.proto.Welcome;
@@ -66,6 +67,11 @@ final class Rig {
     receive(
         ToWorker.newBuilder()
             .setCommitted(Committed.newBuilder().setId(commit.getCheckpoint().getId())));
+  }
+
+  void pauseSaves(boolean paused) {
+    receive(
+        ToWorker.newBuilder().setPauseSaves(PauseSaves.newBuilder().setToken(1).setPaused(paused)));
   }
 
   void loseLease(long token) {

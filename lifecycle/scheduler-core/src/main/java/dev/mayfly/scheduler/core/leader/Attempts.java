@@ -35,6 +35,21 @@ final class Attempts {
     ExecutorProxy proxy = workforce.executors.holder(lease);
     sendGrant(proxy, proxy.begin(lease));
     workforce.update(proxy);
+    if (lease.isBackup()) {
+      backupChanged(lease.task());
+    }
+  }
+
+  void promoted(Lease lease) {
+    backupChanged(lease.task());
+    workforce.stragglers.promoted(lease);
+  }
+
+  private void backupChanged(Task task) {
+    Lease holder = task.lease();
+    if (holder != null) {
+      workforce.executors.holder(holder).tellWhetherToSave();
+    }
   }
 
   void sendGrant(ExecutorProxy proxy, LiveAttempt attempt) {
@@ -89,10 +104,13 @@ final class Attempts {
       attempt.commitDecided();
     }
     switch (verdict.outcome()) {
-      case DONE, REPEAT ->
-          proxy.send(
-              ToWorker.newBuilder()
-                  .setCommitted(Committed.newBuilder().setId(commit.getCheckpoint().getId())));
+      case DONE, REPEAT -> {
+        Committed.Builder answer =
+            Committed.newBuilder()
+                .setId(commit.getCheckpoint().getId())
+                .setStayWarm(commit.getKind() == Commit.Kind.HANDOFF && workforce.allBusy());
+        proxy.send(ToWorker.newBuilder().setCommitted(answer));
+      }
       case FENCED ->
           proxy.tellLeaseLost(token, "the lease had ended, so the checkpoint was refused");
       case REFUSED -> {
@@ -134,6 +152,9 @@ final class Attempts {
     ExecutorProxy proxy = workforce.executors.holder(lease);
     LiveAttempt attempt = proxy.attempt();
     proxy.end();
+    if (lease.isBackup()) {
+      backupChanged(lease.task());
+    }
     switch (end.ending()) {
       case FINISHED, HANDED_OFF, YIELDED -> proxy.released(lease.token());
       case EXPIRED, DISCONNECTED, DIED, STUCK, OVERTAKEN -> {

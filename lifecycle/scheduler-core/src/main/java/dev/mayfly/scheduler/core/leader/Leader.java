@@ -153,7 +153,7 @@ public final class Leader {
     switch (change) {
       case Change.Submitted(Job job) -> begin(job);
       case Change.Granted(Lease lease) -> attempts.granted(lease);
-      case Change.Promoted(Lease lease) -> workforce.stragglers.promoted(lease);
+      case Change.Promoted(Lease lease) -> attempts.promoted(lease);
       case Change.Checkpointed checkpoint -> attempts.checkpointed(checkpoint.lease());
       case Change.LeaseEnded end -> attempts.ended(end);
       case Change.TaskAdded(Task task) -> workforce.placement.requeue(task);

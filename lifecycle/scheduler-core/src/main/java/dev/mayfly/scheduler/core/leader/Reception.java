@@ -112,6 +112,7 @@ final class Reception {
     if (attempt.lease.token() != claimed) {
       attempts.sendGrant(proxy, attempt);
     }
+    proxy.tellWhetherToSave();
     if (attempt.state() == LiveAttempt.State.YIELDING) {
       proxy.requestYield();
     }
@@ -154,6 +155,7 @@ final class Reception {
     }
     if (attempt != null && attempt.state() == LiveAttempt.State.WORKING && proxy.grantIsOverdue()) {
       attempts.sendGrant(proxy, attempt);
+      proxy.tellWhetherToSave();
     }
   }
 

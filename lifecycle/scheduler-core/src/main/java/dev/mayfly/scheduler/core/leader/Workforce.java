@@ -107,6 +107,11 @@ final class Workforce {
     return fleet.capacity(alive()) - queue.held() - queue.waiting();
   }
 
+  /** Whether no worker is idle, and no other can be invoked until one has ended. */
+  boolean allBusy() {
+    return placement.idle() == 0 && fleet.full(alive());
+  }
+
   /** Workers that will be needed in a moment. */
   private int reserve() {
     return retiringSoon + stragglers.promised();

@@ -11,6 +11,7 @@ import dev.mayfly.proto.GrantLease;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.LeaseLost;
 import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.PauseSaves;
 import dev.mayfly.proto.SaveNow;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Yield;
@@ -319,6 +320,17 @@ public final class ExecutorProxy implements Executor {
     if (attempt != null && attempt.running()) {
       attempt.saved(context.nowMs());
       send(ToWorker.newBuilder().setSaveNow(SaveNow.newBuilder().setToken(attempt.lease.token())));
+    }
+  }
+
+  /** Tells it whether to pause its periodic checkpoints, as it must while its task has a backup. */
+  public void tellWhetherToSave() {
+    if (attempt != null) {
+      PauseSaves.Builder pause =
+          PauseSaves.newBuilder()
+              .setToken(attempt.lease.token())
+              .setPaused(attempt.lease.task().backup() != null);
+      send(ToWorker.newBuilder().setPauseSaves(pause));
     }
   }
 

@@ -7,11 +7,13 @@ import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Invokes workers for the work at hand, and replaces invocations that never dial in. */
@@ -24,6 +26,9 @@ public final class Fleet {
 
   /** A worker that has left holds its place this long, unless the platform reports its end. */
   private static final long LEAVING_MS = 300;
+
+  /** The same for an earlier leader's worker, whose end is never reported to this one. */
+  private static final long INHERITED_LEAVING_MS = 50;
 
   /** After this many invocations in a row have not dialled in, only one at a time is tried. */
   private static final int FAILURES_BEFORE_PROBING = 5;
@@ -38,6 +43,9 @@ public final class Fleet {
   private final SequencedMap<Long, Long> starting = new LinkedHashMap<>();
   private final SequencedMap<Long, Long> overdue = new LinkedHashMap<>();
   private final SequencedMap<Long, Long> leaving = new LinkedHashMap<>();
+
+  /** The invocations whose end the platform has yet to report. */
+  private final Set<Long> unanswered = new HashSet<>();
 
   /** Follows the slowest recent dial-back: it rises at once and falls gradually. */
   private long slowDialMs;
@@ -71,6 +79,11 @@ public final class Fleet {
     return throttle.saturated() ? Math.min(slots, alive + starting.size() + leaving.size()) : slots;
   }
 
+  /** Whether no more workers can be had now, given how many are alive. */
+  public boolean full(int alive) {
+    return alive + starting.size() + leaving.size() >= capacity(alive);
+  }
+
   /**
    * Invokes so that {@code wanted} more workers are on their way.
    *
@@ -85,6 +98,7 @@ public final class Fleet {
     for (int i = missing > 0 ? throttle.take(missing) : 0; i > 0; i--) {
       long invocation = context.uniqueNumber();
       starting.put(invocation, context.nowMs());
+      unanswered.add(invocation);
       invokedAtMs = context.nowMs();
       invoked++;
       context.count(Metric.INVOCATIONS, "sent");
@@ -112,6 +126,7 @@ public final class Fleet {
 
   public void ended(Event.InvocationEnded end) {
     context.count(Metric.INVOCATIONS, end.result().name().toLowerCase(Locale.ROOT));
+    unanswered.remove(end.invocation());
     leaving.remove(end.invocation());
     boolean awaited = starting.remove(end.invocation()) != null;
     boolean late = overdue.remove(end.invocation()) != null;
@@ -132,8 +147,15 @@ public final class Fleet {
 
   public void tick() {
     throttle.tick();
-    while (!leaving.isEmpty() && context.since(leaving.firstEntry().getValue()) >= LEAVING_MS) {
-      leaving.pollFirstEntry();
+    for (var each = leaving.entrySet().iterator(); each.hasNext(); ) {
+      Map.Entry<Long, Long> left = each.next();
+      boolean own = unanswered.contains(left.getKey());
+      if (context.since(left.getValue()) >= (own ? LEAVING_MS : INHERITED_LEAVING_MS)) {
+        each.remove();
+        if (!own) {
+          throttle.placeFreed();
+        }
+      }
     }
     while (!starting.isEmpty() && late(starting.firstEntry().getValue())) {
       Map.Entry<Long, Long> oldest = starting.pollFirstEntry();
