@@ -288,6 +288,8 @@ command and answer.
 |---|---|
 | The script, seed 1701 | Not valid: its own CSV reader and options were wrong |
 | 1702 (TLS, workers of 400 MB), 1703 and 17312 (TLS, 300 slots), 17313 (MinIO, 400 MB) | No promise broken. 47 results exact, 149 appends, 99 roll-backs, 364 backups, 23 plans made again, 126 late commits refused. `get` refused one output, which was damaged after its seal |
+| 1705, with an 18th query that skips Parquet row groups | No promise broken: 6 results and 18 appends |
+| 1706: under load, the whole log (3 times) or the bucket (twice) went back to a copy, and was put right | Each was refused. 10 results and 27 appends exact. **One append failed (20).** The script's check that members agree also fired, wrongly, since it had forked the log itself |
 | `bench full-size`, 4 GB on 6 workers, 40% faults, 20 s lifetimes | 8 runs of the 6 shapes, all exact |
 | `bench storm`, 100 workers | No healthy lease ended after a cut, a killed leader or slow downloads. With those, 1.04 grants a task missed the goal of 1.02 |
 | Chaos at `f8bcb5f`: 17101 to 17108, and 17109 and 17110 on MinIO | 8 passed. **17101 failed on (16) and 17110 on (18)** |
@@ -310,6 +312,12 @@ All four are **fixed**:
     sent again. The test of this uses a fake store, since the crash's timing does not repeat.
 19. **Chaos needed a real zombie's commit, and left it to chance.** Runs that passed saw one to four.
     It now cuts workers off until there is one. `storage` must also drop a run-time plan.
+
+One is **open**, and the manual now states it:
+
+20. **An old bucket can fail a running job.** Its task finds the input gone, and bad input ends a job at
+    once, so putting the right disk back does not save it. Nothing wrong is published. A fix would look
+    at the markers before it charged such a failure.
 
 | Changed test | Verdict |
 |---|---|
