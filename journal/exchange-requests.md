@@ -76,8 +76,8 @@ of 37 MB:
 | 512 mergers in 4 ranges, 128 more, then 64 readers | About 22,000 | About 8 |
 
 My first thought was to keep all the workers busy. The rate limit makes that slower than using a sixth
-of them. `RequestBudgetTest` runs the planner over sizes alone, from 100 GB to 40 TB, and counts 13 to
-40 requests a worker.
+of them. `RequestBudgetTest` runs the planner over sizes alone, from 100 GB to 40 TB, and counts 21 to
+41 requests a worker.
 
 **A sketch of 128 bytes** in each note counts the groups. Without it the planner can't tell totals that
 merge 400 to 1 from distinct values that don't merge at all, and a level is wasted on the second.
