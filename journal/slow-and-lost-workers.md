@@ -78,6 +78,23 @@ ideal, against 1.40. The losing policies ran only in the model.
   74 s to the scan.
 - Silence was judged for each worker alone, so a cut of all connections for half a second started backups.
 
+## Zombies that hold a place
+
+With a platform limit equal to the slots, a zombie's replacement is refused. In `bench nightly --slots 24
+--faults 40% --faults-per attempt --waves 8 --task-time 10s`, about 16 of 24 slots worked. A cut-off
+worker waited 90 s, because it cannot tell its own cut from a restart of all the members, which leases
+must survive. A shorter wait for all would break that. But a member that is down refuses a dial, so a
+worker that gets nothing at all back now waits only as long as its unsaved work took, and at least 15 s.
+One run each went from 1.67 to 1.54 times the ideal. Frozen workers, and cuts that reset connections,
+still hold their places. Only a platform limit above the slots helps with those.
+
+## A new leader in a burst
+
+A new leader invokes workers before the old ones have found it, and is refused. It then waited for
+reports of ended invocations before it sent more, but those of the old leader's never reach it. Small
+jobs with their own code end their workers, so the fleet fell from 47 to 11 of 60 within 1.2 s. An
+inherited worker's place now counts as free 50 ms after it has left.
+
 ## Still open
 
 The aim was less code, and there is more: about 750 lines against 470, with as many constants. A task of

@@ -1,7 +1,6 @@
 package dev.mayfly.scheduler.core.leader.stragglers;
 
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +12,13 @@ import java.util.List;
 final class Bets {
   private static final int FEW = 3;
 
+  /** If a task is slow on this many workers, it is the task that is slow. */
+  private static final int MOST_MOVES = 2;
+
   /** A remedy wastes about one task at worst, so this bounds their share of the bill. */
   private static final double SHARE_OF_TASKS = 0.03;
 
-  private record Bet(Task task, long atMs) {}
+  private record Bet(Task task, boolean onSilence, boolean backup, long atMs) {}
 
   private final LeaderContext context;
   private final List<Bet> unproven = new ArrayList<>();
@@ -25,26 +27,38 @@ final class Bets {
     this.context = context;
   }
 
-  boolean allow(Stage stage) {
+  /** Silence has an allowance of its own, which slow tasks cannot use up. */
+  boolean allow(Task task, Estimate.Sign sign) {
     unproven.removeIf(
         bet -> context.since(bet.atMs()) > context.settings.workerLifetime().toMillis());
-    return unproven.size()
-        < FEW + SHARE_OF_TASKS * Math.min(stage.taskCount(), context.settings.slots());
+    boolean onSilence = sign == Estimate.Sign.SILENT;
+    List<Bet> alike = unproven.stream().filter(bet -> bet.onSilence() == onSilence).toList();
+    return (sign != Estimate.Sign.SLOW || on(task, alike).size() < MOST_MOVES)
+        && alike.size()
+            < FEW + SHARE_OF_TASKS * Math.min(task.stage().taskCount(), context.settings.slots());
   }
 
-  long on(Task task) {
-    return unproven.stream().filter(bet -> bet.task().equals(task)).count();
+  void place(Task task, Estimate.Sign sign, boolean backup) {
+    unproven.add(new Bet(task, sign == Estimate.Sign.SILENT, backup, context.nowMs()));
   }
 
-  void place(Task task) {
-    unproven.add(new Bet(task, context.nowMs()));
-  }
-
-  /** Takes back one bet on the task, which has helped or has cost nothing. */
-  void refund(Task task) {
-    unproven.stream()
-        .filter(bet -> bet.task().equals(task))
+  /** Takes back the bet on the task's latest backup, which has helped or has cost nothing. */
+  void refundBackup(Task task) {
+    on(task, unproven).reversed().stream()
+        .filter(Bet::backup)
         .findFirst()
         .ifPresent(unproven::remove);
+  }
+
+  /** If the task was moved or given up once, and that was enough, the bet has paid off. */
+  void finished(Task task) {
+    List<Bet> own = on(task, unproven);
+    if (own.size() == 1 && !own.getFirst().backup()) {
+      unproven.remove(own.getFirst());
+    }
+  }
+
+  private static List<Bet> on(Task task, List<Bet> bets) {
+    return bets.stream().filter(bet -> bet.task().equals(task)).toList();
   }
 }

@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.Headway;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
+import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy.Remedy;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
@@ -16,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * Keeps slow, blocked and silent attempts from setting a stage's end. It makes an {@link Estimate}
@@ -24,14 +24,10 @@ import java.util.stream.Stream;
  * chooses.
  */
 public final class Stragglers {
-  /** If a task is slow on this many workers, it is the task that is slow. */
-  private static final int MOST_MOVES = 2;
-
   /** Work on the critical path is saved at least this often if it cannot be shared out. */
   private static final long CRITICAL_SAVE_MS = 10_000;
 
-  /** Slow tasks must not use up the bets that a silent worker will need. */
-  private record Watch(StagePace pace, Bets onSlowness, Bets onSilence) {}
+  private record Watch(StagePace pace, Bets bets) {}
 
   private final LeaderContext context;
   private final Executors executors;
@@ -39,9 +35,6 @@ public final class Stragglers {
   private final StragglerPolicy policy;
   private final Splitter splitter;
   private final Map<Stage, Watch> watches = new HashMap<>();
-
-  /** For each task that a backup was asked for, the bets that it counts against. */
-  private final Map<Task, Bets> backedUp = new HashMap<>();
 
   public Stragglers(
       LeaderContext context, Executors executors, Placement placement, StragglerPolicy policy) {
@@ -63,7 +56,7 @@ public final class Stragglers {
 
   private Watch watch(Stage stage) {
     return watches.computeIfAbsent(
-        stage, _ -> new Watch(new StagePace(), new Bets(context), new Bets(context)));
+        stage, _ -> new Watch(new StagePace(), new Bets(context)));
   }
 
   /**
@@ -172,24 +165,15 @@ public final class Stragglers {
       return;
     }
     Estimate estimate = estimate(holder, attempt, forecast, even);
-    Watch watch = watch(task.stage());
-    Bets bets = estimate.sign() == Estimate.Sign.SILENT ? watch.onSilence() : watch.onSlowness();
-    StragglerPolicy.Remedy remedy = policy.choose(estimate);
-    if (estimate.sign() == Estimate.Sign.SLOW && bets.on(task) >= MOST_MOVES) {
-      return;
-    }
-    if (remedy != StragglerPolicy.Remedy.WAIT
-        && bets.allow(task.stage())
-        && apply(remedy, holder, lease)) {
-      bets.place(task);
-      if (remedy == StragglerPolicy.Remedy.BACK_UP) {
-        backedUp.put(task, bets);
-      }
+    Bets bets = watch(task.stage()).bets();
+    Remedy remedy = policy.choose(estimate);
+    if (bets.allow(task, estimate.sign()) && apply(remedy, holder, lease)) {
+      bets.place(task, estimate.sign(), remedy == Remedy.BACK_UP);
     }
   }
 
   /** Returns whether it did anything. */
-  private boolean apply(StragglerPolicy.Remedy remedy, ExecutorProxy holder, Lease lease) {
+  private boolean apply(Remedy remedy, ExecutorProxy holder, Lease lease) {
     return switch (remedy) {
       case WAIT -> false;
       case BACK_UP -> placement.requestBackup(lease);
@@ -266,10 +250,7 @@ public final class Stragglers {
   }
 
   private void refundBackup(Task task) {
-    Bets bets = backedUp.remove(task);
-    if (bets != null) {
-      bets.refund(task);
-    }
+    watch(task.stage()).bets().refundBackup(task);
   }
 
   /** Learns from an attempt that has ended, and splits its task if that is due. */
@@ -280,12 +261,7 @@ public final class Stragglers {
     Watch watch = watch(task.stage());
     if (ending == Ending.FINISHED) {
       watch.pace().finished(attempt, context.nowMs());
-      if (backedUp.remove(task) == null) {
-        // It was moved or given up at most once, and that was enough.
-        Stream.of(watch.onSlowness(), watch.onSilence())
-            .filter(bets -> bets.on(task) == 1)
-            .forEach(bets -> bets.refund(task));
-      }
+      watch.bets().finished(task);
     } else if (ending != Ending.YIELDED
         && task.runnable()
         && task.stage().spec().getMinSplit() > 0) {
@@ -295,7 +271,6 @@ public final class Stragglers {
   }
 
   public void jobEnded(Job job) {
-    backedUp.keySet().removeIf(task -> task.job().equals(job));
     watches.keySet().removeIf(stage -> stage.job().equals(job));
   }
 }
