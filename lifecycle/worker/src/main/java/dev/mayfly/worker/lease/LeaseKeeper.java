@@ -213,8 +213,8 @@ public final class LeaseKeeper {
   }
 
   /** Takes over an earlier invocation's {@link #dedicatedTo}. Call it before the first tick. */
-  public void inheritDedication(String job) {
-    dedicatedTo = job;
+  public void inheritDedication(String earlierJob) {
+    dedicatedTo = earlierJob;
   }
 
   /** The job whose own code may have run in this process, or empty. */

@@ -55,8 +55,7 @@ public final class Stragglers {
   }
 
   private Watch watch(Stage stage) {
-    return watches.computeIfAbsent(
-        stage, _ -> new Watch(new StagePace(), new Bets(context)));
+    return watches.computeIfAbsent(stage, _ -> new Watch(new StagePace(), new Bets(context)));
   }
 
   /**
