@@ -34,6 +34,19 @@ One JSON file of 2.08 GB, under `--profile aws` on a shared machine, took 80 s a
 What is read twice is mostly what sockets' buffers held at each hand-off, about 10 MB. The bundled store
 first reported 5.6 times the file, because it counted the ranges asked for and not the bytes sent.
 
+A file of 2.59 GB was measured later, with one worker killed in each run, while the machine's load fell.
+With no cap it took 56.6 and 53.1 s on the busy machine, and 47.8 and 48.5 s on the quieter one.
+
+| Lifetime | Attempts | Seconds | Bytes sent ÷ the file's |
+|---|---|---|---|
+| 10 s, busy | 8 | 56.4, 55.0, 54.9 | 1.05, 1.06, 1.05 |
+| 7 s, busy | 12 | 57.2 | 1.09 |
+| 7 s, quieter | 12, 11 | 55.6, 53.1 | 1.08, 1.08 |
+| 7 s, quieter, no worker lost | 10 | 48.5 | 1.05 |
+
+So nine hand-offs cost no time that could be measured, and the one loss cost 5 to 7 s. That is 10 to 16%
+of so short a job.
+
 ## zstd
 
 A frame's start is a mark that needs no state. Inside a frame a resume would need a window of megabytes,
