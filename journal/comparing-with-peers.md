@@ -47,3 +47,15 @@ kept the machine's other 16 busy:
 | Without | 4.53, 4.50, 4.52 | 1.72, 1.79, 1.79 |
 
 The option stays.
+
+## Trino
+
+`verify/benchmarks/peers/compare` alternates Mayfly with Trino, pipelined and with task retries, on
+files that DuckDB writes. Two of its four queries were fixed before either engine ran them, so that
+tuning could not flatter the result, and they tell another story. On a shared machine, over two rounds,
+Mayfly was 2.5 to 3.2 times as fast on the two joins that it was tuned to, and 0.7 to 1.9 times on the
+others. Those take Trino only 0.6 to 2.4 s, so our fixed costs are the likely cause. They were not
+profiled.
+
+Keeping all three engines warm at once was a mistake on a shared machine. Two heaps of 32 GB ran it out
+of memory, and so did two of 16 GB once other work began.
