@@ -36,7 +36,15 @@ guests probably move this figure by about 0.02 of the ideal.
 | SQL, from no workers | 3.70, 3.80, 3.68 | 4.13, 4.28, 4.47 |
 | Java, from no workers | 4.32, 3.64, 3.43 | 4.26, 4.11, 4.47 |
 
-The first guess was the new planning task, and it was wrong: a job this small has none, and both versions
+| Seconds | `1a8a18c` | `a9fe4cb` |
+|---|---|---|
+| SQL with `--passes 10`, warm, one run | 9.79, 9.91, 9.08 | 13.19, 10.65, 10.01 |
+| The same from no workers | 12.31, 12.67, 14.07 | 16.47, 15.03, 14.62 |
+| `bench small`, the median of 30 one-task jobs | 0.118, 0.114, 0.114 | 0.116, 0.129, 0.133 |
+
+The gap grows with the input, so it is not only a fixed cost.
+
+The first guess was the new planning task, and it was wrong: the 3 GB job has none, and both versions
 make 38 grants. The second was the fresh worker for each Java job, but this job has no code of its own
 and shares warm workers.
 
