@@ -331,3 +331,25 @@ One is **open**, and the manual now states it:
 
 Not covered: separate machines and partitions between schedulers, power cuts, MinIO as separate
 processes, an upgrade, and more than one level of mergers on real processes.
+
+### Repeated on the finished code
+
+Commit `a9fe4cb` had the whole check again, in 11 minutes.
+
+| Run | Result |
+|---|---|
+| The script: 17412 (TLS), 17413 (MinIO, 400 MB), 17414 (old logs and buckets) | No promise broken. 27 results exact, 82 appends, 48 roll-backs, 142 backups, 11 plans made again, 47 late commits refused. `get` refused one output, which was damaged at about its seal |
+| Chaos: 17401 to 17408, 17409 and 17410 on MinIO, and 17101 and 17110 | All 12 kept every promise, and 10 passed. **17401 and 17409 failed,** because their faults timed out |
+| 100,000 simulator seeds from 17,400,001 | None failed |
+| `bench full-size`, two shapes | Exact |
+
+Another benchmark used up the machine's memory just as those two runs began. The kernel killed a
+process of 19 GB, and everything stood still for two minutes, including two other clusters' first
+`put`. Each was then run once more with its seed, and passed. Earlier, chaos had reported all five of
+its mutations.
+
+| Later change | Verdict |
+|---|---|
+| A dedicated process stays warm after a hand-off | It keeps its job across invocations, says so when it dials, and returns another job's task, so it runs no other job. Another job's invocation can reach it, and then costs one more start. The simulator does not model this |
+| `DialTest` | Looser, by design: a worker that hears nothing at all may give up after 15 s, not 90. Three silent schedulers can so cost unsaved work, which the manual states. The old bounds hold for refused dials |
+| `OutputPathsTest`, `MisbehavingServerTest`, `BundledContractTest` | As strict. An overtaken append must still be planned twice, now also when its scan is planned at run time |
