@@ -46,7 +46,7 @@ class Mayfly:
 
 
 class Trino:
-    """One server with a heap of 2 GB for each core, which reads the files through its Hive connector."""
+    """One server with a heap of 1 GB for each core, which reads the files through its Hive connector."""
 
     TEXT = "format = 'TEXTFILE', textfile_field_separator = ','"
 
@@ -59,7 +59,7 @@ class Trino:
         home = installation / "opt/trino-server"
         self.configure(home, port)
         self.server = subprocess.Popen(
-            ["setpriv", "--pdeathsig", "KILL", installation / "bin/java", f"-Xms{2 * cores}g", f"-Xmx{2 * cores}g",
+            ["setpriv", "--pdeathsig", "KILL", installation / "bin/java", f"-Xms{cores}g", f"-Xmx{cores}g",
              "-XX:G1HeapRegionSize=32m", "-XX:ReservedCodeCacheSize=512m", "-XX:+UseTransparentHugePages",
              "-XX:PerMethodRecompilationCutoff=10000", "-XX:PerBytecodeRecompilationCutoff=10000",
              "-XX:+UnlockDiagnosticVMOptions", "-XX:-G1UsePreventiveGC", "-XX:GCLockerRetryAllocationCount=32",
@@ -77,7 +77,7 @@ class Trino:
                 self.once_ready(f"ANALYZE {table}", format)
 
     def configure(self, home, port):
-        memory = f"{4 * self.cores // 3}GB"
+        memory = f"{2 * self.cores // 3}GB"
         files = {
             "config": ["coordinator=true", "node.environment=peers", "node.bind-ip=127.0.0.1",
                        "node.internal-address=127.0.0.1", "node.external-address=127.0.0.1",
