@@ -16,14 +16,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Signs requests and gets them answered by some endpoint, retrying what may pass. Thread-safe. */
 final class S3Transport {
-  /**
-   * A write of more than this waits several times as long before it is sent again. A store that is
-   * behind with thousands of them is only put further behind by their copies.
-   */
-  private static final int BULK_BYTES = 4 << 20;
-
-  private static final int BULK_STALLS = 8;
-
   private static final int MOST_COPIES = 3;
 
   final UplinkEstimate link = new UplinkEstimate();
@@ -240,8 +232,7 @@ final class S3Transport {
   private Reply exchangeOn(HttpConnection connection, Try attempt) throws IOException {
     S3Request request = attempt.request();
     Endpoint endpoint = attempt.endpoint();
-    int stallMillis =
-        attempt.retries().stallMillis() * (request.bodyLength > BULK_BYTES ? BULK_STALLS : 1);
+    int stallMillis = attempt.retries().stallMillis();
     try {
       attempt.race().enter(connection);
       count(request);
