@@ -51,6 +51,54 @@ looked 15% late, by a speed seen over three seconds. A task that had just resume
 seven seconds. One run made 107 pieces in its first 20 s. With 3,000 workers some slot is always vacant,
 so running tasks now yield only near the end, or for a slot that nothing else would fill.
 
+## Forty terabytes
+
+One run, on 256 machines with 2,036 cores: 3,000 workers on 220 hosts, and 32 MinIO nodes. It was exact,
+and took 666 s against an ideal of 171.
+
+For 180 s it went as the rehearsals had. All slots had a task within 4.2 s, and the scan reached 98%.
+Then no task finished for 80 s. Tasks of equal length end together, so 3,000 workers offered the store
+111 GB at once, 94 uploads for each node. The node that I looked at had idle cores, had marked its peers
+offline, and held 11 GB of abandoned temporary files on a disk that was 92% full.
+
+| Attempts that failed to write | |
+|---|---|
+| No answer after several tries | 1,792 |
+| The store had lost a part of the upload | 584 |
+| Other errors from the store | About 200 |
+
+Each of those lost its work since its last checkpoint, and was split and run again. So the job read 49.6 TB,
+wrote 875 GB, and made 12,340 pieces. Storage also lost the output of 11 finished tasks. That rolled back
+a plan with 511 running mergers, the first time outside a test, and the answer was still exact.
+
+**My mistake was in the rehearsal.** I kept the number of storage nodes and multiplied the workers by
+twelve. I took the store's 4.8 GB/s to mean 23 s for the last writes, as if it would queue them. The
+rehearsal should have had the real run's 94 workers for each node, which 375 workers and four nodes would
+have given for an eighth of the price. The run then used the machine time that the run with outages and
+the storm needed.
+
+I made that rehearsal afterwards, twice side by side. My guess was that our own impatience fed the
+collapse, since an upload that is silent for 5 s is sent again. One fleet waited eight times as long
+for any write over 4 MB.
+
+| 5 TB, 375 workers, 4 nodes | Seconds | Scan ended | Failed attempts in the scan | Pieces |
+|---|---|---|---|---|
+| As it is | 273.6 | 226.7 | 11 | 2,029 |
+| Waiting longer | 278.8 | 213.8 | 12 | 1,358 |
+
+That shows no gain, and the change was taken back. Parts were lost in both. Neither broke down as the large
+fleet had, so the ratio is not the whole cause. Four nodes form one erasure set and talk to three peers
+each, where 32 pass most uploads on to another set.
+
+What to try next, in order:
+
+1. Let the leader admit large writes, a number at a time that it raises while they succeed. It alone sees
+   all of them. A random delay on each worker can't know what the store will bear.
+2. Keep a segment's blocks until it is durable, and send it again if the store loses it. Today a failed
+   upload of 37 MB costs up to a minute of scanning.
+3. Stop the splitter from cutting while the store is what everyone waits for. Each piece is one more write,
+   and four more reads for the mergers.
+
 ## What did not work
 
 - I took the store's requests to overlap with the tasks' work, and combined the two times as the root of
