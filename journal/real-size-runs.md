@@ -57,7 +57,7 @@ One run, on 256 machines with 2,036 cores: 3,000 workers on 220 hosts, and 32 Mi
 and took 666 s against an ideal of 171.
 
 For 180 s it went as the rehearsals had. All slots had a task within 4.2 s, and the scan reached 98%.
-Then no task finished for 80 s. Tasks of equal length end together, so 3,000 workers offered the store
+Then no task finished for over 70 s. Tasks of equal length end together, so 3,000 workers offered the store
 111 GB at once, 94 uploads for each node. The node that I looked at had idle cores, had marked its peers
 offline, and held 11 GB of abandoned temporary files on a disk that was 92% full.
 
@@ -68,8 +68,8 @@ offline, and held 11 GB of abandoned temporary files on a disk that was 92% full
 | Other errors from the store | About 200 |
 
 Each of those lost its work since its last checkpoint, and was split and run again. So the job read 49.6 TB,
-wrote 875 GB, and made 12,340 pieces. Storage also lost the output of 11 finished tasks. That rolled back
-a plan with 511 running mergers, the first time outside a test, and the answer was still exact.
+wrote 875 GB, and made 12,340 pieces. The acknowledged objects of 11 tasks then could not be read, and I did
+not find out why. That rolled back a plan with 511 running mergers, and the answer was still exact.
 
 **My mistake was in the rehearsal.** I kept the number of storage nodes and multiplied the workers by
 twelve. I took the store's 4.8 GB/s to mean 23 s for the last writes, as if it would queue them. The
