@@ -95,7 +95,7 @@ class ExchangeTest {
     Plan plan = facts.leftJoin(others, On.columns("k").partitioned()).plan();
 
     JobOutput output =
-        tables.check(tables.tester.withSlots(8), plan, TASK_PER_FILE, Tables.AS_IF_LARGE);
+        tables.check(tables.tester.withSlots(8), plan, TASK_PER_FILE, Costs.AS_IF_LARGE);
 
     assertThat(output.files()).allMatch(file -> file.rows() < output.rows() / 2);
   }

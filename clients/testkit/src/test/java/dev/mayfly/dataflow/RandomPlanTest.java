@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.testkit.JobOutput;
 import dev.mayfly.testkit.JobTester;
 import java.io.IOException;
@@ -62,7 +63,7 @@ class RandomPlanTest {
     JobTester tester = tables.tester.withFaults(seed).withSlots(2 + random.nextInt(11));
     Tuning tuning = new Tuning(Tuning.TASK_PER_FILE, random.nextInt(4) == 0 ? 3 : 0);
     JobTester sized = random.nextBoolean() ? tester : tester.withHeap(256 << 10);
-    STAGES.addAll(tables.check(sized, plan, tuning, Tables.AS_IF_LARGE).stages());
+    STAGES.addAll(tables.check(sized, plan, tuning, Costs.AS_IF_LARGE).stages());
   }
 
   @AfterAll

@@ -42,9 +42,6 @@ final class Tables {
 
   private static final Map<String, String> NO_HEADER = Map.of("header", "false");
 
-  /** With links and cores this slow, a few rows are planned as terabytes would be. */
-  static final Costs AS_IF_LARGE = new Costs(1e-3, 1e-3, 1e-3, 0.02, 0.03, 0.4, 0);
-
   final JobTester tester;
   private final Map<String, List<Row>> rows = new HashMap<>();
 

@@ -28,6 +28,9 @@ public record Costs(
   public static final Costs CLOUD =
       new Costs(1 / 78e6, 60e-9, 250e-9, 1 / 3000.0, 0.03, 0.4, 1L << 30);
 
+  /** For tests. With links and cores this slow, a few rows are planned as terabytes would be. */
+  public static final Costs AS_IF_LARGE = new Costs(1e-3, 1e-3, 1e-3, 0.02, 0.03, 0.4, 0);
+
   /** The bytes that take a task as long as one more of its many requests does. */
   long bytesPerRead() {
     return (long) (latency / Fetcher.CONCURRENT_FETCHES / perByte);

@@ -61,11 +61,7 @@ final class Levels {
    *
    * @param buckets those that mergers write, or zero if the stage is the readers themselves
    */
-  record Step(int ranges, int groups, int buckets, double seconds) {
-    boolean merges() {
-      return buckets > 0;
-    }
-  }
+  record Step(int ranges, int groups, int buckets, double seconds) {}
 
   private final Costs costs;
   private final int slots;

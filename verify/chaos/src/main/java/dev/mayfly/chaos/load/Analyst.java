@@ -34,9 +34,6 @@ final class Analyst implements Crew.Round {
   private static final Duration POLL = Duration.ofMillis(400);
   private static final int SHORT_TASK_MILLIS = 600;
 
-  /** With these, a small job is planned while it runs and merged in levels, as a large one is. */
-  private static final Costs AS_IF_LARGE = new Costs(1e-3, 1e-3, 1e-3, 0.02, 0.03, 0.4, 0);
-
   private final int number;
   private final MayflyClient client;
   private final Load.Shared shared;
@@ -138,7 +135,7 @@ final class Analyst implements Crew.Round {
     for (Map.Entry<String, String> file : LedgerJob.inputs(work).entrySet()) {
       client.store().put(prefix + file.getKey(), file.getValue().getBytes(UTF_8));
     }
-    Costs costs = work.seed() % 2 == 0 ? Costs.CLOUD : AS_IF_LARGE;
+    Costs costs = work.seed() % 2 == 0 ? Costs.CLOUD : Costs.AS_IF_LARGE;
     return Planner.plan(new LedgerJob().define(List.of(prefix)), client.catalog(), costs);
   }
 

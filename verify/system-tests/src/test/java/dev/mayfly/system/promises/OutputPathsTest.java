@@ -35,9 +35,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What is confirmed at an output path stays there, and stays its owner's. */
 class OutputPathsTest {
-  /** Makes a join wait for its right side's size, so that its left scan is planned by a task. */
-  private static final Costs AS_IF_LARGE = new Costs(1e-3, 1e-3, 1e-3, 0.02, 0.03, 0.4, 0);
-
   @TempDir Path folder;
 
   @ParameterizedTest
@@ -189,7 +186,8 @@ class OutputPathsTest {
         SELECT l.n FROM ledger l LEFT JOIN seed s ON l.n = s.n UNION ALL SELECT %d FROM seed
         """
             .formatted(row);
-    Costs costs = scannedLate ? AS_IF_LARGE : Costs.CLOUD;
+    // A large join waits for its right side's size, so its left scan is planned by a task.
+    Costs costs = scannedLate ? Costs.AS_IF_LARGE : Costs.CLOUD;
     TaskGraph graph =
         Planner.plan(
             new Output(Sql.compile(query), "csv", Map.of(), Tuning.AUTOMATIC), catalog, costs);
