@@ -2,14 +2,8 @@ package dev.mayfly.api.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.ByteOrder;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +31,6 @@ public final class Vector {
   /** The spare bytes after a VARCHAR vector's text, so that any value can be read in words. */
   public static final int PADDING = 16;
 
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
-  private static final long MICROS_PER_SECOND = 1_000_000;
-
   private final Type type;
   private final boolean text;
   private int size;
@@ -50,8 +40,7 @@ public final class Vector {
   private byte[] bytes;
   private boolean @Nullable [] nulls;
   private long @Nullable [] highs;
-  private @Nullable Source picked;
-  private int[] picks = {};
+  private final Picks picks = new Picks();
 
   public Vector(Type type) {
     this.type = type;
@@ -117,51 +106,40 @@ public final class Vector {
     size = 0;
     nulls = null;
     highs = null;
-    picked = null;
+    picks.forget();
   }
 
   /** What the rows are picked from, or null once the vector holds their text itself. */
   public @Nullable Source source() {
-    return picked;
+    return picks.source();
   }
 
   /** Each row's number in the {@link #source}. */
   public int[] picks() {
-    return picks;
+    return picks.rows();
   }
 
   /** Replaces the rows with some of a source, which must not change while they are in use. */
   public void pick(Source from, int[] rows, int count) {
-    startPicks(from, count);
-    System.arraycopy(rows, 0, picks, 0, count);
+    clear();
+    picks.choose(from, rows, count);
+    size = count;
   }
 
   /** Replaces the rows with some of another vector, picked from its source if it has one. */
   public void pickRows(Vector other, int[] rows, int count) {
-    if (other.picked == null) {
-      clear();
-      appendRows(other, rows, 0, count);
-      return;
-    }
-    startPicks(other.picked, count);
-    for (int index = 0; index < count; index++) {
-      picks[index] = other.picks[rows[index]];
-    }
-  }
-
-  private void startPicks(Source from, int count) {
     clear();
-    picked = from;
-    size = count;
-    picks = picks.length < count ? new int[count] : picks;
+    if (other.source() == null) {
+      appendRows(other, rows, 0, count);
+    } else {
+      picks.chooseAmong(other.picks, rows, count);
+      size = count;
+    }
   }
 
   private void copyPicks() {
-    if (picked != null) {
-      Source from = picked;
-      int count = size;
-      clear();
-      from.appendTo(this, picks, count);
+    if (picks.source() != null) {
+      picks.copyInto(this);
     }
   }
 
@@ -207,14 +185,22 @@ public final class Vector {
 
   /** Marks an existing row as null. In a VARCHAR vector it must be empty. */
   public void setNull(int row) {
+    nullFlags()[row] = true;
+    if (!text) {
+      setLong(row, 0);
+    }
+  }
+
+  /**
+   * As {@link #nulls}, but made if there is none, to mark many rows at once. The caller leaves zero
+   * or the empty string in each row that it marks.
+   */
+  public boolean[] nullFlags() {
     copyPicks();
     if (nulls == null) {
       nulls = new boolean[capacity];
     }
-    nulls[row] = true;
-    if (!text) {
-      setLong(row, 0);
-    }
+    return nulls;
   }
 
   /** Overwrites an existing row's element of {@link #longs}. */
@@ -309,103 +295,12 @@ public final class Vector {
 
   /** Appends the rows {@code rows[from..to)} of another vector of the same type. */
   public void appendRows(Vector source, int[] rows, int from, int to) {
-    int at = size;
-    reserve(at + to - from);
-    if (source.isAllEmpty()) {
-      appendEmpty(to - from);
-      return;
-    }
-    if (source.highs != null || highs != null) {
-      for (int index = from; index < to; index++) {
-        appendFrom(source, rows[index]);
-      }
-      return;
-    }
-    if (source.nulls != null) {
-      gatherNulls(source.nulls, rows, from, to);
-    }
-    if (text) {
-      gatherText(source, rows, from, to);
-    } else {
-      long[] in = source.longs;
-      long[] out = longs;
-      for (int index = from; index < to; index++) {
-        out[at++] = in[rows[index]];
-      }
-    }
-    size += to - from;
-  }
-
-  private void gatherNulls(boolean[] in, int[] rows, int from, int to) {
-    int index = from;
-    while (index < to && !in[rows[index]]) {
-      index++;
-    }
-    if (index < to) {
-      boolean[] out = nulls == null ? new boolean[capacity] : nulls;
-      nulls = out;
-      for (int shift = size - from; index < to; index++) {
-        out[index + shift] = in[rows[index]];
-      }
-    }
-  }
-
-  private void gatherText(Vector source, int[] rows, int from, int to) {
-    byte[] in = source.bytes;
-    int[] starts = source.offsets;
-    int[] ends = offsets;
-    byte[] out = bytes;
-    int end = ends[size];
-    for (int index = from, shift = size + 1 - from; index < to; index++) {
-      int start = starts[rows[index]];
-      int length = starts[rows[index] + 1] - start;
-      if (length > out.length - PADDING - end) {
-        reserveBytes(Math.addExact(end, length));
-        out = bytes;
-      }
-      // Most values are short, and their lengths can't be predicted.
-      if (length <= PADDING) {
-        WORDS.set(out, end, (long) WORDS.get(in, start));
-        WORDS.set(out, end + Long.BYTES, (long) WORDS.get(in, start + Long.BYTES));
-      } else {
-        System.arraycopy(in, start, out, end, length);
-      }
-      end += length;
-      ends[index + shift] = end;
-    }
+    RowCopies.gather(source, rows, from, to, this);
   }
 
   /** Appends the rows {@code [from, to)} of another vector of the same type. */
   public void appendRange(Vector source, int from, int to) {
-    reserve(size + to - from);
-    if (source.isAllEmpty()) {
-      appendEmpty(to - from);
-      return;
-    }
-    if (source.highs != null || highs != null) {
-      for (int row = from; row < to; row++) {
-        appendFrom(source, row);
-      }
-      return;
-    }
-    int shift = size - from;
-    if (text) {
-      int start = source.offsets[from];
-      int end = offsets[size];
-      reserveBytes(Math.addExact(end, source.offsets[to] - start));
-      System.arraycopy(source.bytes, start, bytes, end, source.offsets[to] - start);
-      for (int row = from + 1; row <= to; row++) {
-        offsets[row + shift] = source.offsets[row] - start + end;
-      }
-    } else {
-      System.arraycopy(source.longs, from, longs, size, to - from);
-    }
-    size += to - from;
-    for (int row = from; source.nulls != null && row < to; row++) {
-      if (source.nulls[row]) {
-        setNull(row + shift);
-      }
-    }
+    RowCopies.range(source, from, to, this);
   }
 
   /**
@@ -416,43 +311,7 @@ public final class Vector {
    * @throws ArithmeticException if it does not fit the type
    */
   public void append(@Nullable Object value) {
-    Type.Kind kind = type.kind();
-    if (value == null) {
-      appendNull();
-    } else if (value instanceof String string && text) {
-      appendString(string);
-    } else if ((value instanceof Long || value instanceof Integer) && type.isExact()) {
-      appendWhole(((Number) value).longValue());
-    } else if (value instanceof Double number && kind == Type.Kind.DOUBLE) {
-      appendDouble(number);
-    } else if (value instanceof BigDecimal decimal && kind == Type.Kind.DECIMAL) {
-      appendDecimal(decimal);
-    } else if (value instanceof Boolean flag && kind == Type.Kind.BOOLEAN) {
-      appendLong(flag ? 1 : 0);
-    } else if (value instanceof LocalDate date && kind == Type.Kind.DATE) {
-      appendLong(date.toEpochDay());
-    } else if (value instanceof LocalDateTime time && kind == Type.Kind.TIMESTAMP) {
-      long micros = Math.multiplyExact(time.toEpochSecond(ZoneOffset.UTC), MICROS_PER_SECOND);
-      appendLong(Math.addExact(micros, time.toLocalTime().toNanoOfDay() / 1000 % 1_000_000));
-    } else {
-      throw new IllegalArgumentException(
-          "Expected " + type + " but got the " + value.getClass().getSimpleName() + " " + value);
-    }
-  }
-
-  private boolean isAllEmpty() {
-    copyPicks();
-    return text && nulls == null && offsets[size] == 0;
-  }
-
-  private void appendWhole(long value) {
-    if (type.kind() == Type.Kind.DECIMAL) {
-      appendDecimal(BigDecimal.valueOf(value));
-    } else if (type.kind() == Type.Kind.INTEGER && value != (int) value) {
-      throw new ArithmeticException(value + " does not fit in INTEGER");
-    } else {
-      appendLong(value);
-    }
+    BoxedValues.append(value, this);
   }
 
   public boolean isNull(int row) {
@@ -488,22 +347,6 @@ public final class Vector {
 
   /** Reads a value as the class that {@link Row} lists for the type. */
   public @Nullable Object get(int row) {
-    if (isNull(row)) {
-      return null;
-    }
-    return switch (type.kind()) {
-      case BOOLEAN -> Boolean.valueOf(longs[row] != 0);
-      case INTEGER -> Integer.valueOf((int) longs[row]);
-      case BIGINT -> Long.valueOf(longs[row]);
-      case DOUBLE -> Double.valueOf(getDouble(row));
-      case DECIMAL -> getDecimal(row);
-      case VARCHAR -> getString(row);
-      case DATE -> LocalDate.ofEpochDay(longs[row]);
-      case TIMESTAMP ->
-          LocalDateTime.ofEpochSecond(
-              Math.floorDiv(longs[row], MICROS_PER_SECOND),
-              (int) Math.floorMod(longs[row], MICROS_PER_SECOND) * 1000,
-              ZoneOffset.UTC);
-    };
+    return BoxedValues.get(this, row);
   }
 }
