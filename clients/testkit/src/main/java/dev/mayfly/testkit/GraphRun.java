@@ -19,6 +19,7 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.worker.lease.Saved.Sequel;
 import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Sandbox;
+import dev.mayfly.worker.task.WriteTurns;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -154,7 +155,7 @@ final class GraphRun {
     int segmentsBefore = segments.getSegmentsCount();
     ClassLoader loader = Thread.currentThread().getContextClassLoader();
     boolean finished;
-    try (Attempt attempt = new Attempt(sandbox, task.build(), WORKER)) {
+    try (Attempt attempt = new Attempt(sandbox, task.build(), WORKER, WriteTurns.AT_ONCE)) {
       try {
         attempt.restore();
         finished = work(attempt, task);

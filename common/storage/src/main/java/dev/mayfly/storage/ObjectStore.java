@@ -85,6 +85,14 @@ public interface ObjectStore {
 
   /** An object being written. It appears on {@link #commit}; closing it first discards it. */
   abstract class Upload extends OutputStream {
+    /** The size of the parts in which a large object is sent. */
+    public static final int PART_BYTES = 16 << 20;
+
+    /** Writes {@link #PART_BYTES} that more will follow, so they can be sent at once. */
+    public void writePart(byte[] part) throws IOException {
+      write(part);
+    }
+
     /**
      * Ends the writing and sends all bytes, so that only the commit is left. The commit then takes
      * effect at most once, however late one of its tries arrives. A key that is written with

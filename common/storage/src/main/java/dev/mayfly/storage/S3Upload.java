@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Buffers one part at a time. An object that fits in one is a single PUT. Used by one thread. */
 final class S3Upload extends ObjectStore.Upload {
-  static final int PART_BYTES = 16 << 20;
   private static final int MAX_PARTS = 10_000;
 
   /** Parts grow by {@link #PART_BYTES} this often, so an object may have 468 GiB. */
@@ -61,12 +60,25 @@ final class S3Upload extends ObjectStore.Upload {
     }
   }
 
+  /** Sends it from where it lies, unless it has to be joined to other bytes. */
+  @Override
+  public void writePart(byte[] part) throws IOException {
+    if (buffered > 0 || part.length != partBytes()) {
+      write(part);
+    } else {
+      checkOpen();
+      ended = true;
+      sendPart(part, part.length);
+      ended = false;
+    }
+  }
+
   /** A plain PUT can be delivered twice, but an upload's id is spent by its first completion. */
   @Override
   public void stage() throws IOException {
     checkOpen();
     ended = true;
-    sendPart();
+    sendPart(buffer, buffered);
     buffer = new byte[0];
     staged = true;
   }
@@ -122,19 +134,22 @@ final class S3Upload extends ObjectStore.Upload {
     if (buffered < buffer.length) {
       return;
     }
-    int partBytes = PART_BYTES * (1 + parts / PARTS_PER_SIZE);
-    if (buffered < partBytes) {
+    if (buffered < partBytes()) {
       long size = Math.max(2L * buffered, (long) buffered + wanted);
-      buffer = Arrays.copyOf(buffer, (int) Math.min(partBytes, size));
+      buffer = Arrays.copyOf(buffer, (int) Math.min(partBytes(), size));
     } else {
       ended = true;
-      sendPart();
+      sendPart(buffer, buffered);
       ended = false;
     }
   }
 
-  /** Sends the buffer as the next part. */
-  private void sendPart() throws IOException {
+  private int partBytes() {
+    return PART_BYTES * (1 + parts / PARTS_PER_SIZE);
+  }
+
+  /** Sends the next part, and leaves nothing buffered. */
+  private void sendPart(byte[] bytes, int length) throws IOException {
     if (parts == MAX_PARTS) {
       throw new IOException(
           key + " is larger than " + sentBytes + " bytes, the most for an object");
@@ -146,7 +161,7 @@ final class S3Upload extends ObjectStore.Upload {
       id = Xml.required(transport.call(create).text(), "UploadId");
       uploadId = id;
     }
-    S3Request part = new S3Request("PUT", key).data(buffer, buffered);
+    S3Request part = new S3Request("PUT", key).data(bytes, length);
     part.parameter("partNumber", Integer.toString(++parts)).parameter("uploadId", id);
     String etag;
     try {
@@ -161,7 +176,7 @@ final class S3Upload extends ObjectStore.Upload {
     partList.append(
         Xml.element("ChecksumCRC32C", part.headers.getOrDefault("x-amz-checksum-crc32c", "")));
     partList.append("</Part>");
-    sentBytes += buffered;
+    sentBytes += length;
     buffered = 0;
   }
 

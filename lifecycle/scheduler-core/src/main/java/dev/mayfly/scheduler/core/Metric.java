@@ -12,7 +12,8 @@ public enum Metric {
   REFUSED_REQUESTS("reason", false, "Reservations, submits and cancels that were refused"),
   LOSSES("step", false, "Losses of history in the log or the bucket, found and accepted"),
   WORKER_STORAGE_REQUESTS("kind", false, "Storage reads and writes that workers reported"),
-  QUEUE_WAIT("start", true, "How long a runnable task waited for its grant");
+  QUEUE_WAIT("start", true, "How long a runnable task waited for its grant"),
+  STORE_WAIT("kind", true, "How long an attempt waited for its turn to make large writes");
 
   private final String labelName;
   private final boolean duration;

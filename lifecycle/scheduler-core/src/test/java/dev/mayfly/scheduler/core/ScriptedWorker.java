@@ -10,6 +10,7 @@ import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.proto.Writing;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.OwnCode;
 import java.util.ArrayList;
@@ -156,6 +157,15 @@ final class ScriptedWorker {
                     .setMessage("it broke")
                     .setLostKey(lostKey)
                     .setTimeLeftMs(timeLeftMs)));
+  }
+
+  /** Says where its turn to write stands. One that has ended lasted a second. */
+  void writing(Writing.State state, long bytes) {
+    inbox.removeIf(ToWorker::hasWriteNow);
+    Writing.Builder writing = Writing.newBuilder().setToken(token()).setState(state);
+    send(
+        FromWorker.newBuilder()
+            .setWriting(writing.setBytes(bytes).setMicros(bytes > 0 ? 1_000_000 : 0)));
   }
 
   void die() {

@@ -26,6 +26,9 @@ public sealed interface Action {
    */
   record Save(long token, boolean last) implements Action {}
 
+  /** Let the attempt's first queued write begin, and report {@code writeEnded} after it. */
+  record Write(long token) implements Action {}
+
   /** The attempt is over: stop it if it still runs. Comes once for each {@link Start}. */
   record Stop(long token, How how) implements Action {}
 

@@ -33,6 +33,8 @@ final class HeldLease {
     CLOSING
   }
 
+  final WriteTurn turn;
+
   private final Grant grant;
   private final Lifetime lifetime;
   private final CheckpointPacer pacer;
@@ -78,6 +80,7 @@ final class HeldLease {
     this.link = link;
     this.actions = actions;
     pacer = new CheckpointPacer(grant, lifetime.cap(), random);
+    turn = new WriteTurn(grant.getLease().getToken(), link, actions);
     grantedAt = now;
     committedAt = now;
     savesPaused = grant.getBackup();
@@ -324,6 +327,7 @@ final class HeldLease {
 
   private void handOff(Duration now) {
     retire();
+    turn.hurry(now);
     if (stage == Stage.RELEASING) {
       return;
     }

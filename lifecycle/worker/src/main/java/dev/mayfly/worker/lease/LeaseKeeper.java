@@ -107,6 +107,7 @@ public final class LeaseKeeper {
       case WELCOME -> {
         link.welcomed(connection, message.getWelcome(), now);
         if (lease != null) {
+          lease.turn.resend();
           lease.resend(now);
         }
       }
@@ -125,6 +126,7 @@ public final class LeaseKeeper {
       case LEASE_LOST -> ifHeld(message.getLeaseLost().getToken(), _ -> dropLease(How.LOST));
       case YIELD -> ifHeld(message.getYield().getToken(), held -> held.giveBack(now));
       case SAVE_NOW -> ifHeld(message.getSaveNow().getToken(), HeldLease::saveNow);
+      case WRITE_NOW -> ifHeld(message.getWriteNow().getToken(), held -> held.turn.granted(now));
       case PAUSE_SAVES -> {
         PauseSaves pause = message.getPauseSaves();
         ifHeld(pause.getToken(), held -> held.pauseSaves(pause.getPaused(), now));
@@ -148,6 +150,16 @@ public final class LeaseKeeper {
   /** An attempt is about to take its first step. */
   public void restored(long token, Duration now) {
     ifHeld(token, held -> held.restored(now));
+  }
+
+  /** An attempt has one more large write, which waits for {@link Action.Write}. */
+  public void writeQueued(long token, Duration now) {
+    ifHeld(token, held -> held.turn.queued(now));
+  }
+
+  /** One of those writes has ended, and storage took this many bytes. */
+  public void writeEnded(long token, long bytes, Duration now) {
+    ifHeld(token, held -> held.turn.ended(bytes, now));
   }
 
   /** An attempt's checkpoint is durable in storage. */

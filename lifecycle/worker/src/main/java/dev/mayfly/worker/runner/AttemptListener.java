@@ -7,6 +7,11 @@ import dev.mayfly.worker.lease.Saved;
 public interface AttemptListener {
   void restored(long token);
 
+  /** A large write waits for {@link AttemptRunner#allowWrite}. */
+  void writeQueued(long token);
+
+  void writeEnded(long token, long bytes);
+
   void saved(long token, Saved saved);
 
   void failed(long token, Failure failure);

@@ -16,6 +16,7 @@ public final class AttemptRunner {
   private final Sandbox sandbox;
   private final Attempt attempt;
   private final long token;
+  private final QueuedWrites writes;
   private final Console console;
   private final PrintedOutput printed;
   private final AttemptListener reports;
@@ -31,8 +32,9 @@ public final class AttemptRunner {
   public AttemptRunner(
       Sandbox sandbox, Grant grant, String workerId, Console console, AttemptListener reports) {
     this.sandbox = sandbox;
-    this.attempt = new Attempt(sandbox, grant, workerId);
     this.token = grant.getLease().getToken();
+    this.writes = new QueuedWrites(token, reports);
+    this.attempt = new Attempt(sandbox, grant, workerId, writes);
     this.console = console;
     this.printed = new PrintedOutput(sandbox, grant.getLease(), workerId);
     this.reports = reports;
@@ -56,9 +58,15 @@ public final class AttemptRunner {
     }
   }
 
+  /** Lets the first large write that waits begin. */
+  public void allowWrite() {
+    writes.release();
+  }
+
   void abandon() {
     abandoned = true;
     attempt.abandon();
+    writes.releaseAll();
   }
 
   void reportStopped() {
@@ -77,6 +85,7 @@ public final class AttemptRunner {
       fail(thrown);
     } finally {
       attempt.close();
+      writes.releaseAll();
       console.release();
     }
   }

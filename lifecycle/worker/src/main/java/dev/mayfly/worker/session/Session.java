@@ -154,6 +154,10 @@ final class Session implements ControlConnection.Listener, AttemptListener {
       if (run != null) {
         run.requestSave(last);
       }
+    } else if (action instanceof Action.Write) {
+      if (run != null) {
+        run.allowWrite();
+      }
     } else if (action instanceof Action.Stop(long token, Action.How how)) {
       if (run != null) {
         equipment.taskThread().stop(run);
@@ -191,6 +195,16 @@ final class Session implements ControlConnection.Listener, AttemptListener {
             keeper.restored(token, now);
           }
         });
+  }
+
+  @Override
+  public void writeQueued(long token) {
+    tell(now -> keeper.writeQueued(token, now));
+  }
+
+  @Override
+  public void writeEnded(long token, long bytes) {
+    tell(now -> keeper.writeEnded(token, bytes, now));
   }
 
   @Override

@@ -54,13 +54,13 @@ public final class Attempt implements AutoCloseable {
   private volatile long position;
 
   /** Prepares an attempt, whose objects will bear the worker's id. */
-  public Attempt(Sandbox sandbox, Grant grant, String workerId) {
+  public Attempt(Sandbox sandbox, Grant grant, String workerId, WriteTurns turns) {
     this.sandbox = sandbox;
     this.grant = grant;
     jobFolder = Layout.jobFolder(grant.getLease().getJob());
     reads = new Reads(sandbox.store(), jobFolder, activity);
     String folder = jobFolder + Layout.attemptFolder(grant.getLease().getToken(), workerId);
-    writes = new Writes(sandbox, folder, !grant.getIntermediate(), activity);
+    writes = new Writes(sandbox, folder, !grant.getIntermediate(), activity, turns);
     position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
   }
 

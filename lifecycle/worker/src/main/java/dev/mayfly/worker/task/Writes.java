@@ -31,7 +31,10 @@ final class Writes {
   private static final int SMALL_WRITE_BYTES = 256 << 10;
 
   /** An object up to this size is one request. A larger one streams in chunks of this size. */
-  private static final int CHUNK = 8 * InputFile.BLOCK_BYTES;
+  private static final int CHUNK = ObjectStore.Upload.PART_BYTES;
+
+  /** An object up to this size needs no turn. Its time is mostly that of any request. */
+  private static final int FREE_BYTES = 4 << 20;
 
   private static final int FIRST_BUFFER = 8 << 10;
 
@@ -55,6 +58,7 @@ final class Writes {
   private final String folder;
   private final boolean publishes;
   private final Activity activity;
+  private final WriteTurns turns;
   private final Semaphore window;
   private final Set<Writer> open = new HashSet<>();
   private final Map<String, CompletableFuture<Void>> uploads = new HashMap<>();
@@ -63,7 +67,8 @@ final class Writes {
   private int finished;
   private long handedOver;
 
-  Writes(Sandbox sandbox, String folder, boolean publishes, Activity activity) {
+  Writes(Sandbox sandbox, String folder, boolean publishes, Activity activity, WriteTurns turns) {
+    this.turns = turns;
     this.publishes = publishes;
     this.sandbox = sandbox;
     this.folder = folder;
@@ -212,7 +217,7 @@ final class Writes {
         buffer = Arrays.copyOf(buffer, Math.clamp(needed, FIRST_BUFFER, CHUNK));
       } else {
         byte[] chunk = buffer;
-        enqueue(() -> upload().write(chunk));
+        enqueue(() -> upload().writePart(chunk));
         buffer = new byte[CHUNK];
       }
     }
@@ -270,9 +275,15 @@ final class Writes {
       synchronized (Writes.this) {
         handedOver += length;
       }
+      WriteTurns pacing = size > FREE_BYTES ? turns : WriteTurns.AT_ONCE;
       tail =
-          tail.thenRunAsync(() -> run(transfer, length), sandbox.transfers())
-              .whenComplete((_, _) -> window.release(charge));
+          CompletableFuture.allOf(tail, pacing.ask())
+              .thenRunAsync(() -> run(transfer, length), sandbox.transfers())
+              .whenComplete(
+                  (_, failure) -> {
+                    window.release(charge);
+                    pacing.ended(failure == null ? length : 0);
+                  });
     }
 
     /** The buffer starts at a block, since a chunk is a whole number of them. */

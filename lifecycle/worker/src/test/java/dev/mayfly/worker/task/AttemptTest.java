@@ -221,7 +221,7 @@ class AttemptTest {
   }
 
   private Checkpoint checkpoint(Grant.Builder grant) throws Exception {
-    try (Attempt attempt = new Attempt(sandbox, grant.build(), "w")) {
+    try (Attempt attempt = new Attempt(sandbox, grant.build(), "w", WriteTurns.AT_ONCE)) {
       attempt.restore();
       assertThat(attempt.step()).isTrue();
       return attempt.save(CONTINUES).get().checkpoint();
@@ -229,7 +229,7 @@ class AttemptTest {
   }
 
   private Checkpoint finish(Grant.Builder grant) throws Exception {
-    try (Attempt attempt = new Attempt(sandbox, grant.build(), "w")) {
+    try (Attempt attempt = new Attempt(sandbox, grant.build(), "w", WriteTurns.AT_ONCE)) {
       return finish(attempt);
     }
   }
@@ -241,7 +241,7 @@ class AttemptTest {
   }
 
   private Failure failure(Grant.Builder grant) {
-    try (Attempt attempt = new Attempt(sandbox, grant.build(), "w")) {
+    try (Attempt attempt = new Attempt(sandbox, grant.build(), "w", WriteTurns.AT_ONCE)) {
       return attempt.explain(catchThrowable(() -> finish(attempt)));
     }
   }

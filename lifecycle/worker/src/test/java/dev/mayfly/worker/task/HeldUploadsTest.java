@@ -64,7 +64,8 @@ class HeldUploadsTest {
                 task.createSegment(extension).finish(0);
               }
             });
-    Attempt attempt = new Attempt(sandbox, grants.of(writes, 0, 1).build(), "w");
+    Attempt attempt =
+        new Attempt(sandbox, grants.of(writes, 0, 1).build(), "w", WriteTurns.AT_ONCE);
     attempt.restore();
     assertThat(attempt.step()).isFalse();
     return attempt;

@@ -16,6 +16,7 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.worker.lease.Saved.Sequel;
 import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Sandbox;
+import dev.mayfly.worker.task.WriteTurns;
 import dev.mayfly.worker.training.Grants;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,7 +88,7 @@ public final class StateComparison {
   }
 
   private static Attempt restored(Sandbox sandbox, Grant.Builder grant) throws Exception {
-    Attempt attempt = new Attempt(sandbox, grant.build(), "worker");
+    Attempt attempt = new Attempt(sandbox, grant.build(), "worker", WriteTurns.AT_ONCE);
     attempt.restore();
     return attempt;
   }

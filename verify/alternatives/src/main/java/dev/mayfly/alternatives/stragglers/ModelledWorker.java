@@ -104,6 +104,7 @@ final class ModelledWorker {
       case Action.Send(int number, FromWorker message) -> send(number, message);
       case Action.Close(int number) -> close(number);
       case Action.Start(Grant grant) -> reading = new Reading(grant);
+      case Action.Write _ -> {}
       case Action.Save save ->
           Objects.requireNonNull(reading).askedFor =
               save.last() ? Saved.Sequel.STOPS : Saved.Sequel.CONTINUES;

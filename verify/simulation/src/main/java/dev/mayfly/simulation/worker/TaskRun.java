@@ -7,6 +7,7 @@ import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.Usage;
 import dev.mayfly.simulation.job.StageCode;
 import dev.mayfly.simulation.storage.StorageClient;
+import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Fault;
 import dev.mayfly.simulation.world.World;
 import dev.mayfly.worker.lease.Saved;
@@ -14,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's task thread for one attempt: restores, steps, and uploads in the background. */
 final class TaskRun {
@@ -34,6 +37,9 @@ final class TaskRun {
 
   /** Checkpoints that are not reported yet. Only the first is being uploaded. */
   private final Deque<Runnable> uploads = new ArrayDeque<>();
+
+  /** The first of them, if it needs a turn. */
+  private @Nullable Runnable largeUpload;
 
   private long position;
   private long savedPosition;
@@ -151,10 +157,26 @@ final class TaskRun {
             Duration.ofMillis(1),
             snapshot.objects().values().stream().mapToLong(ByteString::size).sum(),
             snapshot.objects().size());
-    uploads.add(() -> upload(snapshot.objects(), saved, STORAGE_TRIES));
+    uploads.add(() -> beginUpload(snapshot.objects(), saved));
     if (uploads.size() == 1) {
       uploads.element().run();
     }
+  }
+
+  /** Some uploads count as large, and wait for a turn. */
+  private void beginUpload(Map<String, ByteString> objects, Saved saved) {
+    Runnable upload = () -> upload(objects, saved, STORAGE_TRIES);
+    if (objects.size() % 2 == 0) {
+      upload.run();
+    } else {
+      largeUpload = upload;
+      worker.tell((keeper, now) -> keeper.writeQueued(token, now));
+    }
+  }
+
+  void allowWrite() {
+    world.reach(Branch.WRITE_GIVEN_ITS_TURN);
+    worker.node.after(0, Objects.requireNonNull(largeUpload));
   }
 
   private void upload(Map<String, ByteString> objects, Saved saved, int tries) {
@@ -169,6 +191,10 @@ final class TaskRun {
 
   private void uploaded(Saved saved) {
     uploads.remove();
+    if (largeUpload != null) {
+      largeUpload = null;
+      worker.tell((keeper, now) -> keeper.writeEnded(token, saved.bytes(), now));
+    }
     // As in production, an upload that was under way is reported even if the attempt is over.
     worker.tell((keeper, now) -> keeper.saved(token, saved, now));
     if (saved.sequel() != Saved.Sequel.CONTINUES) {

@@ -175,6 +175,7 @@ final class Attempts {
     }
     workforce.update(proxy);
     if (attempt != null) {
+      workforce.writes.ended(attempt);
       workforce.stragglers.attemptEnded(attempt, end.ending(), workforce.spare());
     }
     workforce.placement.requeue(lease.task());

@@ -9,6 +9,7 @@ import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Welcome;
+import dev.mayfly.proto.Writing;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
@@ -134,6 +135,7 @@ final class Reception {
       case HEARTBEAT -> heartbeat(proxy, message.getHeartbeat());
       case COMMIT -> commit(proxy, message.getCommit());
       case FAILURE -> failure(proxy, message.getFailure());
+      case WRITING -> writing(proxy, message.getWriting());
       case GOODBYE -> proxy.enter(ExecutorProxy.State.GONE);
       case HELLO, MESSAGE_NOT_SET -> executors.hangUp(proxy);
     }
@@ -146,7 +148,10 @@ final class Reception {
     long token = heartbeat.getToken();
     if (attempt != null && attempt.lease.token() == token) {
       attempt.observe(
-          heartbeat, context.nowMs(), workforce.stragglers.usualPace(attempt.lease.task().stage()));
+          heartbeat,
+          context.nowMs(),
+          workforce.stragglers.usualPace(attempt.lease.task().stage()),
+          workforce.writes.holdsUp(attempt));
       return;
     }
     if (!proxy.hasReleased(token)) {
@@ -156,6 +161,13 @@ final class Reception {
     if (attempt != null && attempt.state() == LiveAttempt.State.WORKING && proxy.grantIsOverdue()) {
       attempts.sendGrant(proxy, attempt);
       proxy.tellWhetherToSave();
+    }
+  }
+
+  private void writing(ExecutorProxy proxy, Writing writing) {
+    LiveAttempt attempt = proxy.attempt(writing.getToken());
+    if (attempt != null) {
+      workforce.writes.told(proxy, attempt, writing);
     }
   }
 

@@ -14,6 +14,7 @@ import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.placement.StageOpener;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.Preemption;
+import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import dev.mayfly.scheduler.core.leader.stragglers.Stragglers;
 import dev.mayfly.scheduler.core.state.Job;
@@ -40,6 +41,7 @@ final class Workforce {
   final Fleet fleet;
   final Expiry expiry;
   final Stragglers stragglers;
+  final WriteAdmission writes;
 
   private final LeaderContext context;
   private final Preemption preemption;
@@ -62,6 +64,7 @@ final class Workforce {
     fleet = new Fleet(context);
     expiry = new Expiry(context, budgets);
     stragglers = new Stragglers(context, executors, placement, policy);
+    writes = new WriteAdmission(context);
     preemption = new Preemption(context, queue, executors);
   }
 
@@ -146,6 +149,7 @@ final class Workforce {
     inspectProxies();
     dismiss(placement.surplus(reserve(), wantedByNextStages()), "there is no work");
     queue.tick();
+    writes.tick();
     preemption.rebalance(fleet.capacity(alive()));
     if (context.since(reviewedAtMs) >= REVIEW_MS) {
       budgets.worked(queue.held() * context.since(reviewedAtMs));

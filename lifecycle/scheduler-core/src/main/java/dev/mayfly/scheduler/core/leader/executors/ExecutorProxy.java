@@ -14,6 +14,7 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.PauseSaves;
 import dev.mayfly.proto.SaveNow;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.proto.WriteNow;
 import dev.mayfly.proto.Yield;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.api.WorkerStatus;
@@ -332,6 +333,10 @@ public final class ExecutorProxy implements Executor {
               .setPaused(attempt.lease.task().backup() != null);
       send(ToWorker.newBuilder().setPauseSaves(pause));
     }
+  }
+
+  public void tellToWrite(LiveAttempt writer) {
+    send(ToWorker.newBuilder().setWriteNow(WriteNow.newBuilder().setToken(writer.lease.token())));
   }
 
   /** Asks for a checkpoint, after which the task is given back. */

@@ -27,6 +27,7 @@ public final class LiveAttempt {
   private long enteredAtMs;
   private Heartbeat.Phase phase = Heartbeat.Phase.FETCHING;
   private boolean awaitsStorage;
+  private boolean awaitsStore;
   private long savedAtMs;
 
   private long worstSilenceMs;
@@ -66,11 +67,13 @@ public final class LiveAttempt {
     return state.compareTo(State.YIELDING) <= 0;
   }
 
-  public void observe(Heartbeat heartbeat, long nowMs, Headway.Pace usual) {
+  /** With {@code heldUp}, the attempt waits or writes at a store that is full. */
+  public void observe(Heartbeat heartbeat, long nowMs, Headway.Pace usual, boolean heldUp) {
+    awaitsStore = heldUp;
     phase = heartbeat.getPhase();
     awaitsStorage = heartbeat.getAwaitsStorage();
     headway.observe(heartbeat, nowMs, usual);
-    if (awaitsLog()) {
+    if (awaitsLog() || heldUp) {
       headway.excuse(nowMs);
     }
   }
@@ -94,6 +97,11 @@ public final class LiveAttempt {
 
   public boolean awaitsLog() {
     return commitsInLog > 0;
+  }
+
+  /** Whether a full store held it up at its last heartbeat, as it would any other worker. */
+  public boolean awaitsStore() {
+    return awaitsStore;
   }
 
   void commitProposed() {

@@ -1,0 +1,103 @@
+package dev.mayfly.scheduler.core.leader.sharing;
+
+import dev.mayfly.proto.Writing;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.state.Job;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * Gives attempts their turns to make large writes, to each job in rotation. Tasks of one length end
+ * together, and a store that is offered far more than it can take loses uploads instead of queueing
+ * them. Turns only pace: no write's safety depends on them, so they are not logged.
+ */
+public final class WriteAdmission {
+  private record Waiter(ExecutorProxy proxy, long sinceMs) {}
+
+  private final LeaderContext context;
+  private final WriteLimit limit = new WriteLimit();
+  private final Map<LiveAttempt, ExecutorProxy> writers = new HashMap<>();
+
+  /** The job that was served longest ago is first. No queue is empty. */
+  private final SequencedMap<Job, SequencedMap<LiveAttempt, Waiter>> queues = new LinkedHashMap<>();
+
+  public WriteAdmission(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** Takes a worker's word for where its attempt's turn stands. */
+  public void told(ExecutorProxy proxy, LiveAttempt attempt, Writing writing) {
+    if (writing.getState() == Writing.State.WAITS) {
+      if (writers.containsKey(attempt)) {
+        // The answer was lost with a connection.
+        proxy.tellToWrite(attempt);
+      } else {
+        queues
+            .computeIfAbsent(attempt.lease.task().job(), _ -> new LinkedHashMap<>())
+            .putIfAbsent(attempt, new Waiter(proxy, context.nowMs()));
+        admit();
+      }
+    } else if (writing.getState() == Writing.State.WRITES) {
+      leaveQueue(attempt);
+      writers.put(attempt, proxy);
+    } else {
+      if (writing.getMicros() > 0) {
+        limit.turnEnded(
+            1e6 * (double) writing.getBytes() / (double) writing.getMicros(), writers.size());
+      }
+      ended(attempt);
+    }
+  }
+
+  /** Gives away the turns of workers that have gone quiet, and may be gone. */
+  public void tick() {
+    writers.values().removeIf(proxy -> !proxy.responsive());
+    admit();
+  }
+
+  /** The attempt, or its turn, is over. */
+  public void ended(LiveAttempt attempt) {
+    leaveQueue(attempt);
+    writers.remove(attempt);
+    admit();
+  }
+
+  /**
+   * Whether it waits or writes while the store is full, so that no other worker would be faster.
+   */
+  public boolean holdsUp(LiveAttempt attempt) {
+    Map<LiveAttempt, Waiter> queue = queues.get(attempt.lease.task().job());
+    return writers.containsKey(attempt)
+        ? !queues.isEmpty()
+        : queue != null && queue.containsKey(attempt);
+  }
+
+  private void leaveQueue(LiveAttempt attempt) {
+    queues.computeIfPresent(
+        attempt.lease.task().job(),
+        (_, queue) -> {
+          queue.remove(attempt);
+          return queue.isEmpty() ? null : queue;
+        });
+  }
+
+  private void admit() {
+    while (!queues.isEmpty() && writers.size() < limit.writers()) {
+      var turn = queues.pollFirstEntry();
+      var next = turn.getValue().pollFirstEntry();
+      if (!turn.getValue().isEmpty()) {
+        queues.putLast(turn.getKey(), turn.getValue());
+      }
+      writers.put(next.getKey(), next.getValue().proxy());
+      next.getValue().proxy().tellToWrite(next.getKey());
+      double waited = (double) context.since(next.getValue().sinceMs()) / 1000;
+      context.emit(new Effect.Measured(Metric.STORE_WAIT, "write", waited));
+    }
+  }
+}

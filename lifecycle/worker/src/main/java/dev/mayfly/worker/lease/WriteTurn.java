@@ -1,0 +1,93 @@
+package dev.mayfly.worker.lease;
+
+import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.Writing;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * Holds one attempt's large writes back until the leader gives it a turn at the store. Only the
+ * leader sees all the writers, and a small store breaks down if they all come at once.
+ */
+final class WriteTurn {
+  /** An attempt that writes without a pause lets others in after this many. */
+  private static final int WRITES_IN_A_TURN = 4;
+
+  private final long token;
+  private final LeaderLink link;
+  private final Consumer<Action> actions;
+
+  private Writing.State state = Writing.State.DONE;
+  private boolean hurried;
+  private int queued;
+  private int started;
+  private int ended;
+  private long bytes;
+  private Duration beganAt = Duration.ZERO;
+
+  WriteTurn(long token, LeaderLink link, Consumer<Action> actions) {
+    this.token = token;
+    this.link = link;
+    this.actions = actions;
+  }
+
+  void queued(Duration now) {
+    queued++;
+    advance(now);
+  }
+
+  void granted(Duration now) {
+    if (state == Writing.State.WAITS) {
+      begin(now);
+    }
+  }
+
+  /** From now on it waits for nobody, since its worker's life is ending. */
+  void hurry(Duration now) {
+    hurried = true;
+    advance(now);
+  }
+
+  void ended(long written, Duration now) {
+    ended++;
+    bytes += written;
+    advance(now);
+  }
+
+  /** Tells a leader that may not know it where the turn stands. */
+  void resend() {
+    send(Writing.newBuilder());
+  }
+
+  private void advance(Duration now) {
+    if (state == Writing.State.WRITES) {
+      for (; queued > 0 && started < WRITES_IN_A_TURN; queued--, started++) {
+        actions.accept(new Action.Write(token));
+      }
+      if (ended == started) {
+        state = Writing.State.DONE;
+        send(Writing.newBuilder().setBytes(bytes).setMicros(now.minus(beganAt).toNanos() / 1000));
+      }
+    }
+    if (queued > 0 && state != Writing.State.WRITES && hurried) {
+      begin(now);
+      resend();
+    } else if (queued > 0 && state == Writing.State.DONE) {
+      state = Writing.State.WAITS;
+      resend();
+    }
+  }
+
+  private void begin(Duration now) {
+    state = Writing.State.WRITES;
+    started = 0;
+    ended = 0;
+    bytes = 0;
+    beganAt = now;
+    advance(now);
+  }
+
+  private void send(Writing.Builder writing) {
+    link.send(FromWorker.newBuilder().setWriting(writing.setToken(token).setState(state)).build());
+  }
+}
