@@ -1,5 +1,6 @@
 package dev.mayfly.benchmarks;
 
+import dev.mayfly.benchmarks.finish.FinishBench;
 import dev.mayfly.benchmarks.front.FrontCommand;
 import dev.mayfly.benchmarks.fullsize.FullSizeBench;
 import dev.mayfly.benchmarks.join.JoinBench;
@@ -30,6 +31,7 @@ public final class BenchMain {
       description = "Runs a benchmark, sized to this machine. A wrong answer fails it.",
       subcommands = {
         FullSizeBench.class,
+        FinishBench.class,
         FrontCommand.class,
         JoinBench.class,
         NightlyBench.class,
