@@ -85,6 +85,19 @@ class BackupTest {
   }
 
   @Test
+  void aTaskThatCrawlsOnBothWorkersSoonSavesAgain() {
+    holder.stuck = true;
+    ScriptedWorker backup = awaitBackup();
+    holder.stuck = false;
+    holder.positionsPerBeat = 0;
+    assertThat(holder.savesPaused).isTrue();
+    rig.passSeconds(10);
+    assertThat(backup.working).isFalse();
+    assertThat(holder.working).isTrue();
+    assertThat(holder.savesPaused).isFalse();
+  }
+
+  @Test
   void aWrongGuessCostsTheHolderNothing() {
     holder.silent = true;
     ScriptedWorker backup = awaitBackup();

@@ -111,7 +111,16 @@ final class Scheduler implements AutoCloseable {
     Outside outside = new Outside(invoker::invoke, own(new ChoreRunner(store))::start);
     AuditTrail audit = options.audit == null ? null : own(new AuditTrail(options.audit));
     Driver driver =
-        own(new Driver(settings, tickets.clusterId(), clock, outside, metrics, audit, fatal));
+        own(
+            new Driver(
+                settings,
+                options.stragglerPolicy(),
+                tickets.clusterId(),
+                clock,
+                outside,
+                metrics,
+                audit,
+                fatal));
     ReplicatedLog log = own(ReplicatedLog.open(logSettings(), driver.listener()));
     openLog.complete(log);
     own(

@@ -3,6 +3,8 @@ package dev.mayfly.scheduler.server;
 import dev.mayfly.http.Durations;
 import dev.mayfly.replication.LogTuning;
 import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
+import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import dev.mayfly.scheduler.server.members.MemberAddress;
 import java.net.URI;
 import java.nio.file.Path;
@@ -81,6 +83,9 @@ final class SchedulerOptions {
 
   @Mixin SettingsOptions settings;
 
+  @Option(names = "--no-remedies", description = "Never move or back up a slow attempt.")
+  boolean noRemedies;
+
   @Option(names = "--default-deadline", description = "For a job that sets no --deadline.")
   Duration defaultDeadline = Duration.ofHours(6);
 
@@ -155,6 +160,10 @@ final class SchedulerOptions {
       throw new IllegalArgumentException("--dial needs one HOST:PORT for each --member");
     }
     return dial;
+  }
+
+  StragglerPolicy stragglerPolicy() {
+    return noRemedies ? _ -> StragglerPolicy.Remedy.WAIT : new Remedies();
   }
 
   JobLimits defaultLimits() {

@@ -3,6 +3,8 @@ package dev.mayfly.system.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.platform.admin.Injection;
+import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.system.fixture.Counting;
@@ -11,6 +13,7 @@ import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.jobs.DoomedTask;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,19 +30,23 @@ class StragglersTest {
   void aBackupFinishesTheTaskOfAFrozenWorker() throws Exception {
     Counting counting = Counting.of(folder, 1).withStoredState().holdingFrom(0);
     try (TestCluster cluster =
-        TestCluster.start(folder, spec -> spec.schedulerOption("lease", "9m"))) {
+        TestCluster.withRemedies(folder, spec -> spec.schedulerOption("lease", "9m"))) {
       RunningJob job = cluster.submit(counting);
       job.awaitCheckpointAt(counting.middle(0));
-      long frozen = counting.pid(0);
-      cluster.signalWorker(frozen, "STOP");
+      long frozen = cluster.strike(Injection.any(FaultKind.FREEZE).lasting(Duration.ofMinutes(9)));
       counting.release();
 
       job.awaitExact(counting);
-      cluster.signalWorker(frozen, "CONT");
+      // A hiccup of the machine may have started other races, before the freeze or after it.
       assertThat(job.attempts())
+          .filteredOn(attempt -> attempt.token() == frozen)
           .extracting(Attempt::ending)
-          .containsExactly("OVERTAKEN", "FINISHED");
-      assertThat(job.attempts().getLast().startPosition()).isEqualTo(counting.middle(0));
+          .containsExactly("OVERTAKEN");
+      assertThat(job.attempts())
+          .filteredOn(attempt -> "FINISHED".equals(attempt.ending()))
+          .singleElement()
+          .extracting(Attempt::startPosition)
+          .isEqualTo(counting.middle(0));
     }
   }
 

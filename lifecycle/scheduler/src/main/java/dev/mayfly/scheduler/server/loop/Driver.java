@@ -11,6 +11,7 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import dev.mayfly.scheduler.server.metrics.Metrics;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -70,6 +71,7 @@ public final class Driver implements AutoCloseable {
    */
   public Driver(
       Settings settings,
+      StragglerPolicy policy,
       String cluster,
       InstantSource clock,
       Outside outside,
@@ -80,7 +82,7 @@ public final class Driver implements AutoCloseable {
     this.outside = outside;
     this.metrics = metrics;
     this.audit = audit;
-    core = new SchedulerCore(settings, cluster, new SecureRandom(), this::perform);
+    core = new SchedulerCore(settings, policy, cluster, new SecureRandom(), this::perform);
     loop = new Loop(metrics, this::flush, fatal);
     feed = new LogFeed(this, loop, fatal);
     loop.start();

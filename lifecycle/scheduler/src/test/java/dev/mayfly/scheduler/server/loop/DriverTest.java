@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
 import dev.mayfly.scheduler.server.metrics.Metrics;
 import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,7 @@ class DriverTest {
   private final Driver driver =
       new Driver(
           Settings.DEFAULTS,
+          new Remedies(),
           "cluster",
           InstantSource.system(),
           new Outside((_, _) -> {}, (_, _) -> {}),

@@ -205,19 +205,17 @@ public final class Stragglers {
     }
     // Two attempts that stop at the same call may still report slightly different positions.
     double lead = backup.task().weightOf(second.headway.position() - first.headway.position());
+    boolean holderWorks = first.headway.pace().progress() > 0 && holder.silenceMs() <= 0;
     if (lead > watch(backup.task().stage()).pace().speed() && doubtMs(holder, first) > 0) {
       overtake(backup);
-    } else if (first.headway.lagMs() == 0
-        && first.headway.pace().progress() > 0
-        && holder.silenceMs() <= 0) {
-      // The holder has recovered, so the race is only a waste. Where positions are mute, bytes
-      // tell.
-      if (second.headway.position() >= first.headway.position()
-          && second.headway.progress() > first.headway.progress()) {
-        overtake(backup);
-      } else {
-        runner.revoke(Ending.WITHDRAWN, "the task's holder has recovered");
-      }
+    } else if (holderWorks && first.headway.lagMs() == 0) {
+      keepTheFurther(first, second, "the task's holder has recovered");
+    } else if (holderWorks
+        && first.headway.stillMs() == 0
+        && doubtMs(runner, second) > 0
+        && 2 * second.headway.lagMs() > first.headway.lagMs()) {
+      // It is the task that is slow. Neither would ever win, and neither may save while they race.
+      keepTheFurther(first, second, "the backup was slow too");
     } else if (runner.connected() && !runner.responsive()) {
       runner.revoke(Ending.WITHDRAWN, "the backup went silent too");
     } else if (holder.responsive()
@@ -226,6 +224,16 @@ public final class Stragglers {
       // What blocks both may pass. Each further backup waits twice as long, on the same bet.
       refundBackup(backup.task());
       runner.revoke(Ending.WITHDRAWN, "the backup stood still too");
+    }
+  }
+
+  /** Ends a race that is only a waste. Where positions are mute, bytes tell who has done more. */
+  private void keepTheFurther(LiveAttempt holder, LiveAttempt backup, String reason) {
+    if (backup.headway.position() >= holder.headway.position()
+        && backup.headway.progress() > holder.headway.progress()) {
+      overtake(backup.lease);
+    } else {
+      executors.holder(backup.lease).revoke(Ending.WITHDRAWN, reason);
     }
   }
 
