@@ -2,6 +2,7 @@ package dev.mayfly.formats;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.file.Share;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -12,16 +13,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** A task's payload: its files, each key stored as what differs from the one before. */
-final class FileList {
-  private static final int VERSION = 1;
+/** A task's payload: its files and its share of them. A key is stored as what differs from the one before. */
+record FileList(List<InputFile> files, Share share) {
+  private static final int VERSION = 2;
 
-  private FileList() {}
-
-  static byte[] encode(List<InputFile> files) {
+  byte[] encode() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (DataOutputStream out = new DataOutputStream(bytes)) {
       out.writeByte(VERSION);
+      out.writeLong(share.from());
+      out.writeLong(share.to());
+      out.writeLong(share.reach());
       out.writeInt(files.size());
       char[] previous = {};
       for (InputFile file : files) {
@@ -47,11 +49,12 @@ final class FileList {
   }
 
   /** Bytes after the list are ignored, so a payload may be padded. */
-  static List<InputFile> decode(byte[] payload) throws IOException {
+  static FileList decode(byte[] payload) throws IOException {
     DataInputStream in = new DataInputStream(new ByteArrayInputStream(payload));
     if (in.readByte() != VERSION) {
       throw new BadInputException("This job was planned by another version of Mayfly.");
     }
+    Share share = new Share(in.readLong(), in.readLong(), in.readLong());
     List<InputFile> files = new ArrayList<>();
     String key = "";
     for (int left = in.readInt(); left > 0; left--) {
@@ -62,7 +65,7 @@ final class FileList {
               ? new InputFile(key, file.size(), file.etag(), file.checksums(), in.readUTF())
               : file);
     }
-    return files;
+    return new FileList(files, share);
   }
 
   private static List<Integer> checksums(DataInputStream in) throws IOException {

@@ -8,6 +8,7 @@ import dev.mayfly.formats.file.Bookmark;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
+import dev.mayfly.formats.file.Share;
 import java.io.Closeable;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -18,7 +19,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the records, row groups and whole compressed files that start in one task's range. One
+ * Reads the records, Parquet rows and whole compressed files that start in one task's range. One
  * thread uses it.
  *
  * <p>The position is never before the start of anything that the scan has begun, and nothing that
@@ -46,7 +47,7 @@ public final class Scan implements Closeable {
   Scan(
       TableFormat format,
       FileSource source,
-      List<InputFile> planned,
+      FileList planned,
       long position,
       long end,
       @Nullable DataInput state)
@@ -56,7 +57,7 @@ public final class Scan implements Closeable {
     this.position = position;
     this.end = end;
     long start = 0;
-    for (InputFile file : planned) {
+    for (InputFile file : planned.files()) {
       if (start < end) {
         files.add(file);
       }
@@ -75,19 +76,20 @@ public final class Scan implements Closeable {
         && (state == null ? base + files.get(index).size() <= position : index < savedIndex)) {
       base += files.get(index++).size();
     }
-    this.readers = new Prefetcher(format, findings, source, unreadRanges(source));
+    this.readers = new Prefetcher(format, findings, source, unreadRanges(source, planned.share()));
   }
 
-  private List<FileRange> unreadRanges(FileSource source) {
+  private List<FileRange> unreadRanges(FileSource source, Share planned) {
     List<FileRange> ranges = new ArrayList<>();
     long start = base;
     for (InputFile file : files.subList(index, files.size())) {
       long from = Math.max(0, position - start);
       long to = Math.min(file.size(), end - start);
+      Share share = planned.inFile(start, file.size());
       ranges.add(
           ranges.isEmpty()
-              ? new FileRange(source, file, from, to, cursor, restored)
-              : new FileRange(source, file, from, to, FileRange.UNKNOWN, Bookmark.NONE));
+              ? new FileRange(source, file, share, from, to, cursor, restored)
+              : new FileRange(source, file, share, from, to, FileRange.UNKNOWN, Bookmark.NONE));
       start += file.size();
     }
     return ranges;

@@ -6,6 +6,8 @@ import dev.mayfly.api.task.TaskGraph.Task;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Compression;
 import dev.mayfly.formats.file.FileKind.Syntax;
+import dev.mayfly.formats.TaskCutter.Cuts;
+import dev.mayfly.formats.file.Share;
 import dev.mayfly.formats.text.TextFile;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,11 +26,11 @@ public final class TableFiles {
   /** What a request for one more file costs, in bytes that could have been read instead. */
   private static final long COST_OF_OPENING = 32 << 10;
 
-  /** Planning reads no footers, and narrower pieces would mostly hold no row group's start. */
-  private static final long NARROWEST_PARQUET_PIECE = 16 << 20;
+  /** A piece that starts inside a row group fetches some bytes in vain, so it should be large. */
+  static final long NARROWEST_PARQUET_PIECE = 16 << 20;
 
   private static final int COMPRESSED_TEXT_EXPANSION = 5;
-  private static final int PARQUET_EXPANSION = 3;
+  static final int PARQUET_EXPANSION = 3;
 
   private static final Pattern COMPRESSED = Pattern.compile("\\.(gz|gzip|zst|zstd)$");
 
@@ -124,36 +126,26 @@ public final class TableFiles {
   }
 
   private List<Task> cut(List<InputFile> files, long count) {
-    return new TaskCutter()
-        .cut(
-            files.stream()
-                .map(
-                    file ->
-                        new TaskCutter.Weighed(file, weight(file), narrowest(file), isWhole(file)))
-                .toList(),
-            count);
+    return new TaskCutter(files.stream().map(this::weighed).toList(), count).cut();
+  }
+
+  private TaskCutter.Weighed weighed(InputFile file) {
+    FileKind kind = FileKind.of(file.key(), options);
+    if (kind.syntax() == Syntax.PARQUET) {
+      return new TaskCutter.Weighed(file, weight(file), NARROWEST_PARQUET_PIECE, Cuts.AT_ROW_GROUPS);
+    }
+    return TextFile.isSeekable(kind, options)
+        ? new TaskCutter.Weighed(file, weight(file), 1, Cuts.ANYWHERE)
+        : new TaskCutter.Weighed(file, weight(file), file.size(), Cuts.NOWHERE);
   }
 
   private long weight(InputFile file) {
     return Math.max(COST_OF_OPENING, estimatedBytes(file));
   }
 
-  private long narrowest(InputFile file) {
-    FileKind kind = FileKind.of(file.key(), options);
-    if (kind.syntax() == Syntax.PARQUET) {
-      return NARROWEST_PARQUET_PIECE;
-    }
-    return isWhole(file) ? file.size() : 1;
-  }
-
-  private boolean isWhole(InputFile file) {
-    FileKind kind = FileKind.of(file.key(), options);
-    return kind.syntax() != Syntax.PARQUET && !TextFile.isSeekable(kind, options);
-  }
-
   private Task pack(List<InputFile> files) {
     long size = files.stream().mapToLong(InputFile::size).sum();
     long weight = files.stream().mapToLong(this::weight).sum();
-    return new Task(0, Math.max(1, size), weight, FileList.encode(files));
+    return new Task(0, Math.max(1, size), weight, new FileList(files, Share.ALL).encode());
   }
 }

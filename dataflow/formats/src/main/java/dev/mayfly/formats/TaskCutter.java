@@ -2,10 +2,9 @@ package dev.mayfly.formats;
 
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph.Task;
+import dev.mayfly.formats.file.Share;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Cuts files, in their order, into a number of tasks of even weight. One instance cuts once. */
 final class TaskCutter {
@@ -15,25 +14,35 @@ final class TaskCutter {
   /** A cut this near a file's edge, as a part of a task, moves to the edge and saves a request. */
   private static final int SLIVER_PARTS = 500;
 
-  /** Bounds what the scheduler is told of files that can't be cut. It hears of the largest. */
+  /** Bounds what the scheduler is told of files that can't be cut. */
   private static final int UNCUT_IN_A_TABLE = 100_000;
 
   private static final int UNCUT_IN_A_TASK = 256;
 
-  private record Span(long start, long end) {}
+  /** Where a file is best cut. */
+  enum Cuts {
+    ANYWHERE,
+    /** Anywhere, but the reader moves a planned cut to a row group's edge if one is near. */
+    AT_ROW_GROUPS,
+    /** Only the task in which it starts can read it. */
+    NOWHERE
+  }
 
   /**
    * A file to read.
    *
    * @param narrowest the fewest bytes that are worth cutting off it; its size if it can't be cut
-   * @param whole whether only the task in which it starts can read it
    */
-  record Weighed(InputFile file, long weight, long narrowest, boolean whole) {}
+  record Weighed(InputFile file, long weight, long narrowest, Cuts cuts) {}
 
+  private final List<Weighed> files;
   private final List<Task> tasks = new ArrayList<>();
   private final List<InputFile> open = new ArrayList<>();
-  private final List<Span> uncut = new ArrayList<>();
-  private long mostUncut;
+  private final WholeSpans uncut;
+
+  /** Half of a task's bytes of Parquet, so that two cuts never move to the same place. */
+  private final long reach;
+
   private double weightLeft;
   private long tasksLeft;
 
@@ -41,16 +50,23 @@ final class TaskCutter {
   private long start;
   private long end;
   private double filled;
+  private boolean cutsParquet;
 
-  // Tasks inside one large file share a payload.
-  private List<InputFile> encodedFiles = List.of();
-  private byte[] encoded = FileList.encode(List.of());
+  // Tasks inside one large text file share a payload.
+  private FileList payload = new FileList(List.of(), Share.ALL);
+  private byte[] encoded = payload.encode();
 
-  /** Returns at least one task, and over {@code count} only if there are too many files for it. */
-  List<Task> cut(List<Weighed> files, long count) {
-    tasksLeft = count;
-    mostUncut = Math.clamp(UNCUT_IN_A_TABLE / Math.max(1, count), 1, UNCUT_IN_A_TASK);
+  TaskCutter(List<Weighed> files, long count) {
+    this.files = files;
+    tasksLeft = Math.max(1, count);
     weightLeft = files.stream().mapToDouble(Weighed::weight).sum();
+    uncut = new WholeSpans(Math.clamp(UNCUT_IN_A_TABLE / tasksLeft, 1, UNCUT_IN_A_TASK));
+    double bytes = weightLeft / (double) tasksLeft / TableFiles.PARQUET_EXPANSION;
+    reach = Math.max((long) bytes, TableFiles.NARROWEST_PARQUET_PIECE) / 2;
+  }
+
+  /** Returns at least one task, and more than were asked for only if there are too many files. */
+  List<Task> cut() {
     files.forEach(this::add);
     if (!open.isEmpty() || tasks.isEmpty()) {
       close();
@@ -78,9 +94,10 @@ final class TaskCutter {
         end = from;
       }
       open.add(next.file());
-      if (next.whole() && size > TableFiles.MIN_SPLIT) {
-        uncut.add(new Span(end, end + size));
+      if (next.cuts() == Cuts.NOWHERE) {
+        uncut.add(end, end + size);
       }
+      cutsParquet |= next.cuts() == Cuts.AT_ROW_GROUPS && taken < size;
       end += taken;
       filled += (double) taken * weightPerByte;
       from += taken;
@@ -91,19 +108,14 @@ final class TaskCutter {
   }
 
   private void close() {
-    if (!open.equals(encodedFiles)) {
-      encodedFiles = List.copyOf(open);
-      encoded = FileList.encode(open);
+    Share share = cutsParquet ? new Share(start, end, reach) : Share.ALL;
+    FileList next = new FileList(List.copyOf(open), share);
+    if (!next.equals(payload)) {
+      payload = next;
+      encoded = next.encode();
     }
-    List<Long> bounds =
-        uncut.stream()
-            .sorted(Comparator.comparingLong(span -> span.start() - span.end()))
-            .limit(mostUncut)
-            .flatMap(span -> Stream.of(span.start(), span.end()))
-            .sorted()
-            .toList();
-    tasks.add(new Task(start, Math.max(1, end), Math.round(filled), encoded, bounds));
-    uncut.clear();
+    tasks.add(new Task(start, Math.max(1, end), Math.round(filled), encoded, uncut.take(end)));
+    cutsParquet = false;
     open.clear();
     weightLeft -= filled;
     filled = 0;

@@ -11,14 +11,12 @@ import dev.mayfly.formats.json.JsonPath;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.Random;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,10 +46,7 @@ class NestedValuesTest {
 
   @BeforeAll
   static void createTable() throws SQLException {
-    Properties settings = new Properties();
-    settings.putAll(
-        Map.of("threads", "1", "async_threads", "0", "autoinstall_known_extensions", "false"));
-    duck = DriverManager.getConnection("jdbc:duckdb:", settings);
+    duck = DuckDb.connect();
     try (Statement sql = duck.createStatement()) {
       sql.execute(TABLE);
     }

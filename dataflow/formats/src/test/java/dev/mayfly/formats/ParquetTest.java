@@ -71,11 +71,11 @@ class ParquetTest {
   }
 
   @Test
-  void aRowGroupBelongsToOneSideOfEveryCut() throws IOException {
-    MemoryTable table = table("id BIGINT").needing();
-    assertThat(table.rows(0, 1)).hasSize(110);
-    for (long cut = 0; cut <= table.size(); cut += 7) {
-      assertThat(table.rowsCutAt(cut)).hasSize(300);
+  void aCutAnywhereSharesOutTheRowsInProportion() throws IOException {
+    MemoryTable table = table(COLUMNS);
+    for (long cut = 0; cut <= table.size(); cut += 31) {
+      assertThat(table.rows(0, cut)).hasSize((int) (300 * cut / table.size()));
+      assertThat(table.rowsCutAt(cut)).isEqualTo(ROWS);
     }
   }
 

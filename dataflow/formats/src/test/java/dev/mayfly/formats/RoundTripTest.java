@@ -12,7 +12,6 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.LocalDate;
@@ -21,7 +20,6 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -123,10 +121,7 @@ class RoundTripTest {
             "snappy.parquet", "ROW_GROUP_SIZE 4096",
             "gzip.parquet", "COMPRESSION gzip",
             "v2.parquet", "COMPRESSION zstd, PARQUET_VERSION v2");
-    Properties settings = new Properties();
-    settings.putAll(
-        Map.of("threads", "1", "async_threads", "0", "autoinstall_known_extensions", "false"));
-    try (Connection duck = DriverManager.getConnection("jdbc:duckdb:", settings);
+    try (Connection duck = DuckDb.connect();
         Statement sql = duck.createStatement()) {
       sql.execute("CREATE TABLE t AS FROM " + duckReader(format, ours));
       for (var copy : copies.entrySet()) {

@@ -40,6 +40,22 @@ class TableFilesTest {
   }
 
   @Test
+  void aHugeTableJoinsItsSpansButLeavesNoCompressedFileOpenToACut() {
+    long size = 10_000;
+    String[] keys =
+        IntStream.range(0, 300_000).mapToObj(file -> file + ".csv.gz").toArray(String[]::new);
+    for (Task task : of(size, keys).evenTasks(3000)) {
+      List<Long> bounds = task.uncut();
+      assertThat(bounds).hasSizeBetween(40, 66).startsWith(0L);
+      assertThat(bounds).endsWith(task.end() - size, task.end());
+      for (int end = 1; end + 1 < bounds.size(); end += 2) {
+        assertThat(bounds.get(end)).isEqualTo(bounds.get(end + 1));
+        assertThat(bounds.get(end) % size).isZero();
+      }
+    }
+  }
+
+  @Test
   void anUnknownExtensionIsNamed() {
     assertThatThrownBy(() -> of(5, "in/a.csv", "in/notes.txt"))
         .isInstanceOf(BadInputException.class)

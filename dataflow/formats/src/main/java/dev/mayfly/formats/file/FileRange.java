@@ -4,13 +4,14 @@ import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.FileSource;
 
 /**
- * The part of a file that a task owns: the records, row groups or whole compressed file that start
- * in {@code [from, to)}.
+ * The part of a file that a task owns: the records or the whole compressed file that start in
+ * {@code [from, to)}, or the Parquet rows that those positions stand for.
  *
+ * @param share the planned part of the file, within which the range lies
  * @param cursor where an earlier attempt stopped, which overrides {@code from}, or {@link #UNKNOWN}
  */
 public record FileRange(
-    FileSource source, InputFile file, long from, long to, long cursor, Bookmark bookmark) {
+    FileSource source, InputFile file, Share share, long from, long to, long cursor, Bookmark bookmark) {
   /** The cursor of a reader that has not yet found its first record. */
   public static final long UNKNOWN = -1;
 
@@ -21,6 +22,6 @@ public record FileRange(
 
   /** The same range, with its bytes from elsewhere. */
   public FileRange readFrom(FileSource other) {
-    return new FileRange(other, file, from, to, cursor, bookmark);
+    return new FileRange(other, file, share, from, to, cursor, bookmark);
   }
 }

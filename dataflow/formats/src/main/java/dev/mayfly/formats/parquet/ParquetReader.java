@@ -24,23 +24,16 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
-import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the row groups that start in a range, unless their statistics show that the job keeps none
- * of their rows. The cursor is the number of the next row in the file.
- *
- * <p>A group starts at the sum of the sizes of those before it. That is close to its true offset,
- * and ascends whatever a writer put in the optional offset fields.
+ * Reads the rows that a range {@link RowPositions stands for}, less the row groups whose statistics
+ * show that the job keeps none of their rows. The cursor is the number of the next row in the file.
  */
 public final class ParquetReader implements RowReader {
-  private record Group(RowGroup stored, long start, long size, long firstRow) {
-    long endRow() {
-      return firstRow + stored.getNum_rows();
-    }
-  }
+  /** A row group, whose rows before {@code endRow} are wanted. */
+  private record Group(RowGroup stored, long firstRow, long endRow) {}
 
   private final FileRange range;
   private final TableFormat format;
@@ -58,7 +51,8 @@ public final class ParquetReader implements RowReader {
   private List<List<InputStream>> streams = List.of();
 
   private @Nullable Exception failure;
-  private boolean planned;
+  private @Nullable RowPositions positions;
+  private long startRow;
   private int nextGroup;
   private @Nullable Group group;
   private long cursor;
@@ -94,7 +88,7 @@ public final class ParquetReader implements RowReader {
         throw checked;
       } else if (failure instanceof RuntimeException unchecked) {
         throw unchecked;
-      } else if (!planned) {
+      } else if (positions == null) {
         plan();
       }
       if (group == null || cursor == group.endRow()) {
@@ -134,23 +128,23 @@ public final class ParquetReader implements RowReader {
       columns.add(reader);
       leaves.addAll(reader == null ? List.of() : reader.leaves());
     }
-    long offset = 0;
+    RowPositions rows = new RowPositions(footer.rowGroups(), range.file().size(), range.share());
+    startRow = cursor == FileRange.UNKNOWN ? rows.rowAt(range.from()) : cursor;
+    chooseGroups(footer, rows.rowAt(range.to()));
+    streams = chunks.open(locateChunks());
+    positions = rows;
+  }
+
+  private void chooseGroups(Footer footer, long endRow) {
     long row = 0;
     for (RowGroup stored : footer.rowGroups()) {
-      long start = Math.clamp(offset, 0, range.file().size() - 1);
-      Group next = new Group(stored, start, storedSize(stored), row);
-      boolean unread = cursor == FileRange.UNKNOWN ? start >= range.from() : next.endRow() > cursor;
-      if (unread
-          && start < range.to()
-          && stored.getNum_rows() > 0
+      long next = row + Math.max(0, stored.getNum_rows());
+      if (Math.max(row, startRow) < Math.min(next, endRow)
           && format.filter().mayKeep(name -> bounds(name, stored, footer))) {
-        groups.add(next);
+        groups.add(new Group(stored, row, Math.min(next, endRow)));
       }
-      offset += next.size();
-      row = next.endRow();
+      row = next;
     }
-    streams = chunks.open(locateChunks());
-    planned = true;
   }
 
   private Bounds bounds(String name, RowGroup stored, Footer footer) {
@@ -172,14 +166,6 @@ public final class ParquetReader implements RowReader {
       }
     }
     return located;
-  }
-
-  private static long storedSize(RowGroup group) {
-    long size = 0;
-    for (ColumnChunk chunk : group.getColumns()) {
-      size += chunk.isSetMeta_data() ? chunk.getMeta_data().getTotal_compressed_size() : 0;
-    }
-    return size;
   }
 
   private FieldReader reader(Field field, Column column) {
@@ -221,7 +207,7 @@ public final class ParquetReader implements RowReader {
   private Group start(int index) throws IOException {
     Group next = groups.get(index);
     Iterator<InputStream> bytes = streams.get(index).iterator();
-    cursor = Math.max(cursor, next.firstRow());
+    cursor = Math.max(startRow, next.firstRow());
     for (ColumnReader leaf : leaves) {
       leaf.start(next.stored(), bytes.next());
     }
@@ -274,11 +260,7 @@ public final class ParquetReader implements RowReader {
 
   @Override
   public long progress() {
-    if (group == null) {
-      return 0;
-    }
-    double done = (double) (cursor - group.firstRow()) / (double) group.stored().getNum_rows();
-    return Math.min(range.file().size(), group.start() + (long) (done * (double) group.size()));
+    return positions == null ? 0 : positions.positionOf(cursor);
   }
 
   @Override
