@@ -45,6 +45,21 @@ The figures are Mbit/s over the scan's attempts, and a median where there were t
   write then looked late, and its copies took its bandwidth. The allowance now goes by the fastest
   transfer that the worker has seen, and starts at 1 MB/s.
 
+## Narrow columns on many workers
+
+Two narrow columns of small row groups took about 150 requests a second on one worker. That is right for
+one worker, and 80 times what S3 gives to each of 3,000.
+
+| Option | |
+|---|---|
+| A larger fixed gap | Any one value is wrong at some width: 53 MB suits 3,000 workers, and would make one worker read whole files |
+| Widen the gap when the store answers "slow down" | It follows the true limit, but only after thousands of workers have been refused, and each learns alone. Not built |
+| Read the narrowest gaps until bytes and requests take the same time | Chosen. The plan knows how many workers will scan, and tells each task |
+
+A worker's time for a file is the larger of its bytes over the link and its requests over its share of
+the rate. Reading a gap trades one for the other, so the least time is where they meet. The rate is taken
+as 4,400 a second, which leaves a fifth for late requests and for other readers of the prefix.
+
 ## Late requests
 
 A late request is raced, and not abandoned: the first is often just about to answer. The caller waits on
@@ -95,4 +110,4 @@ They are known by their `Server` header, and any other server gets the careful p
 ## Left
 
 A scan does not read into the next task. A slot has one long scan task, so that would save one latency for
-each split. A few narrow columns of small row groups still cost two requests for each group.
+each split.

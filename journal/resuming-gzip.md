@@ -60,5 +60,8 @@ decoder of our own, and was not built. A file of one frame is still read again f
 | The worker reports where its file ends | Says nothing of waiting or lost tasks, or of later files |
 | The plan lists the spans to leave whole | Chosen. The leader moves each cut to an edge, and asks for no yield if none is left |
 
-The list is advice. A scan is still exact at any cut, so it may leave out small files. Parquet's row
-groups are not known at planning, so a cut inside a file's last group still makes an empty task.
+The list is advice, and a scan is still exact at any cut. It is bounded, at 33 spans a task on 3,000
+workers. It first kept the largest files, and a cut in one of the others could still make an empty task.
+Now neighbours are joined until the list fits. The spans shrink towards the task's end, where most splits
+are made, so that the last files are still listed one by one. Parquet needs no list, because it
+[can be cut at any row](split-boundaries.md#parquet).

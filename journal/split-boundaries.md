@@ -28,6 +28,27 @@ that longer multi-line values need an option, and that a range under 64 KiB read
 The limit is now 1 MiB ([why](misleading-files.md#long-quoted-values)), and the search has since been
 made exact for [malformed files](findings.md#splitting-a-damaged-file) too.
 
+## Parquet
+
+A row group first belonged to the task in which it started. A piece that held no group's start was
+empty, so a straggler in its last group yielded for nothing, and a file of one group had one reader
+however many slots were idle. These options were weighed on paper, and the last was built.
+
+| Option | Why not |
+|---|---|
+| The plan lists the groups, as it lists gzip files | It would read up to 300,000 footers for 40 TB, and the list has room for 33 spans a task |
+| The worker reports the groups ahead of it | It says nothing of a task that has not started, or of the plan's own cuts |
+| Every position stands for a row | Each of the plan's cuts would have two tasks fetch and decompress one group |
+| **The same, but the plan's cuts move to a group's edge that is within half a task** | Chosen |
+
+A task's payload holds its planned range. Its reader moves both ends, and spreads the rows between them
+evenly over the positions. The pieces of a split share that payload, so they agree with no message
+between them, and the scheduler did not change. A planned cut never moves to a file's edge, since the
+positions up to that edge would then stand for no row.
+
+The price is paid by a piece that starts inside a group: it fetches the earlier pages of its columns,
+though it does not decompress them.
+
 ## Position and state
 
 The position could have stood still inside a gzip file or a row group, but then the task would look

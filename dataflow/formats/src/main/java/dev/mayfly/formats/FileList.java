@@ -13,8 +13,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** A task's payload: its files and its share of them. A key is stored as what differs from the one before. */
-record FileList(List<InputFile> files, Share share) {
+/**
+ * A task's payload: its files and its share of them. A key is stored as what differs from the one
+ * before.
+ *
+ * @param readers how many workers may read the table at once
+ */
+record FileList(List<InputFile> files, Share share, int readers) {
   private static final int VERSION = 2;
 
   byte[] encode() {
@@ -24,6 +29,7 @@ record FileList(List<InputFile> files, Share share) {
       out.writeLong(share.from());
       out.writeLong(share.to());
       out.writeLong(share.reach());
+      out.writeInt(readers);
       out.writeInt(files.size());
       char[] previous = {};
       for (InputFile file : files) {
@@ -55,6 +61,7 @@ record FileList(List<InputFile> files, Share share) {
       throw new BadInputException("This job was planned by another version of Mayfly.");
     }
     Share share = new Share(in.readLong(), in.readLong(), in.readLong());
+    int readers = in.readInt();
     List<InputFile> files = new ArrayList<>();
     String key = "";
     for (int left = in.readInt(); left > 0; left--) {
@@ -65,7 +72,7 @@ record FileList(List<InputFile> files, Share share) {
               ? new InputFile(key, file.size(), file.etag(), file.checksums(), in.readUTF())
               : file);
     }
-    return new FileList(files, share);
+    return new FileList(files, share, readers);
   }
 
   private static List<Integer> checksums(DataInputStream in) throws IOException {

@@ -49,12 +49,17 @@ final class Prefetcher implements AutoCloseable {
     RowReader open() throws IOException;
   }
 
-  Prefetcher(TableFormat format, Findings findings, FileSource source, List<FileRange> ranges) {
+  Prefetcher(
+      TableFormat format,
+      Findings findings,
+      FileSource source,
+      int readers,
+      List<FileRange> ranges) {
     this.findings = findings;
     this.format = format;
     this.source = source;
     this.ranges = ranges;
-    this.queue = new ReadAhead(source);
+    this.queue = new ReadAhead(source, readers);
   }
 
   /** Opens the next file. */

@@ -76,7 +76,9 @@ public final class Scan implements Closeable {
         && (state == null ? base + files.get(index).size() <= position : index < savedIndex)) {
       base += files.get(index++).size();
     }
-    this.readers = new Prefetcher(format, findings, source, unreadRanges(source, planned.share()));
+    this.readers =
+        new Prefetcher(
+            format, findings, source, planned.readers(), unreadRanges(source, planned.share()));
   }
 
   private List<FileRange> unreadRanges(FileSource source, Share planned) {

@@ -3,10 +3,10 @@ package dev.mayfly.formats;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph.Task;
+import dev.mayfly.formats.TaskCutter.Cuts;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Compression;
 import dev.mayfly.formats.file.FileKind.Syntax;
-import dev.mayfly.formats.TaskCutter.Cuts;
 import dev.mayfly.formats.file.Share;
 import dev.mayfly.formats.text.TextFile;
 import java.util.ArrayList;
@@ -36,8 +36,10 @@ public final class TableFiles {
 
   private final List<InputFile> files;
   private final TableOptions options;
+  private final int slots;
 
-  private TableFiles(List<InputFile> files, TableOptions options) {
+  private TableFiles(List<InputFile> files, TableOptions options, int slots) {
+    this.slots = slots;
     this.files = List.copyOf(files);
     this.options = options;
   }
@@ -59,7 +61,7 @@ public final class TableFiles {
             file.key() + ": has no bytes, which a complete file of its format never does.");
       }
     }
-    return new TableFiles(files, options);
+    return new TableFiles(files, options, 1);
   }
 
   private static void refuseCompressedCopies(List<InputFile> listed) {
@@ -72,6 +74,11 @@ public final class TableFiles {
                 .formatted(other, file.key()));
       }
     }
+  }
+
+  /** The same files, for this many workers at once, whose tasks share the store's request rate. */
+  public TableFiles readBy(int workers) {
+    return new TableFiles(files, options, Math.max(1, workers));
   }
 
   /** The files that hold data, in order. */
@@ -101,7 +108,7 @@ public final class TableFiles {
   public List<Task> taskPerFile() {
     return files.isEmpty()
         ? List.of(whole())
-        : files.stream().map(file -> cut(List.of(file), 1).getFirst()).toList();
+        : files.stream().map(file -> cut(List.of(file), 1, files.size()).getFirst()).toList();
   }
 
   /** The work of reading it all: its {@link #estimatedBytes}, and a little for each file. */
@@ -122,17 +129,20 @@ public final class TableFiles {
    * its files allow. There is always at least one.
    */
   public List<Task> evenTasks(long count) {
-    return cut(files, count);
+    return cut(files, count, count);
   }
 
-  private List<Task> cut(List<InputFile> files, long count) {
-    return new TaskCutter(files.stream().map(this::weighed).toList(), count).cut();
+  private List<Task> cut(List<InputFile> files, long count, long allTasks) {
+    return new TaskCutter(
+            files.stream().map(this::weighed).toList(), count, Math.clamp(allTasks, 1, slots))
+        .cut();
   }
 
   private TaskCutter.Weighed weighed(InputFile file) {
     FileKind kind = FileKind.of(file.key(), options);
     if (kind.syntax() == Syntax.PARQUET) {
-      return new TaskCutter.Weighed(file, weight(file), NARROWEST_PARQUET_PIECE, Cuts.AT_ROW_GROUPS);
+      return new TaskCutter.Weighed(
+          file, weight(file), NARROWEST_PARQUET_PIECE, Cuts.AT_ROW_GROUPS);
     }
     return TextFile.isSeekable(kind, options)
         ? new TaskCutter.Weighed(file, weight(file), 1, Cuts.ANYWHERE)
@@ -146,6 +156,6 @@ public final class TableFiles {
   private Task pack(List<InputFile> files) {
     long size = files.stream().mapToLong(InputFile::size).sum();
     long weight = files.stream().mapToLong(this::weight).sum();
-    return new Task(0, Math.max(1, size), weight, new FileList(files, Share.ALL).encode());
+    return new Task(0, Math.max(1, size), weight, new FileList(files, Share.ALL, 1).encode());
   }
 }

@@ -36,6 +36,7 @@ final class TaskCutter {
   record Weighed(InputFile file, long weight, long narrowest, Cuts cuts) {}
 
   private final List<Weighed> files;
+  private final int readers;
   private final List<Task> tasks = new ArrayList<>();
   private final List<InputFile> open = new ArrayList<>();
   private final WholeSpans uncut;
@@ -53,11 +54,12 @@ final class TaskCutter {
   private boolean cutsParquet;
 
   // Tasks inside one large text file share a payload.
-  private FileList payload = new FileList(List.of(), Share.ALL);
+  private FileList payload = new FileList(List.of(), Share.ALL, 1);
   private byte[] encoded = payload.encode();
 
-  TaskCutter(List<Weighed> files, long count) {
+  TaskCutter(List<Weighed> files, long count, int readers) {
     this.files = files;
+    this.readers = readers;
     tasksLeft = Math.max(1, count);
     weightLeft = files.stream().mapToDouble(Weighed::weight).sum();
     uncut = new WholeSpans(Math.clamp(UNCUT_IN_A_TABLE / tasksLeft, 1, UNCUT_IN_A_TASK));
@@ -109,7 +111,7 @@ final class TaskCutter {
 
   private void close() {
     Share share = cutsParquet ? new Share(start, end, reach) : Share.ALL;
-    FileList next = new FileList(List.copyOf(open), share);
+    FileList next = new FileList(List.copyOf(open), share, readers);
     if (!next.equals(payload)) {
       payload = next;
       encoded = next.encode();

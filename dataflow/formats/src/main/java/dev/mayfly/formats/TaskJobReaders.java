@@ -27,6 +27,7 @@ public final class TaskJobReaders implements TableReader.Factory {
     public List<TaskGraph.Task> tasks(Catalog catalog, long bytesPerTask) throws IOException {
       TableOptions options = format.options();
       return TableFiles.of(catalog.resolve(format.location(), options.hiddenFiles()), options)
+          .readBy(catalog.slots())
           .tasks(bytesPerTask);
     }
 

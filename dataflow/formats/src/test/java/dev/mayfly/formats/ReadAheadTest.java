@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.TaskGraph.Task;
 import dev.mayfly.formats.ahead.ReadAhead;
 import dev.mayfly.formats.ahead.ReadAhead.Range;
 import java.io.ByteArrayInputStream;
@@ -19,9 +20,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
@@ -59,7 +62,8 @@ class ReadAheadTest {
       }
       List<Integer> order = new ArrayList<>(IntStream.range(0, ranges.size()).boxed().toList());
       Collections.shuffle(order.subList(0, seed % 50), random);
-      try (ReadAhead queue = new ReadAhead(this::read, 1 + random.nextInt(4 * MB))) {
+      try (ReadAhead queue =
+          new ReadAhead(this::read, 1 << seed % 13, 1 + random.nextInt(4 * MB))) {
         List<InputStream> streams = queue.ranges(file, ranges);
         for (int index : order) {
           int start = (int) ranges.get(index).start();
@@ -84,7 +88,7 @@ class ReadAheadTest {
         pieces.add(new Range((column * 8 + round) * MB, (column * 8 + round + 1) * MB));
       }
     }
-    try (ReadAhead queue = new ReadAhead(this::read, 4 * MB)) {
+    try (ReadAhead queue = new ReadAhead(this::read, 3000, 4 * MB)) {
       long taken = 0;
       for (InputStream piece : queue.ranges(file, pieces)) {
         taken += piece.readAllBytes().length;
@@ -98,12 +102,45 @@ class ReadAheadTest {
   void nearRangesShareARequestAndFarOnesDoNot() throws IOException {
     List<Range> ranges =
         List.of(new Range(0, 10), new Range(50_000, 60_000), new Range(MB, MB + 5));
-    try (ReadAhead queue = new ReadAhead(this::read)) {
+    try (ReadAhead queue = new ReadAhead(this::read, 1)) {
       for (InputStream in : queue.ranges(file, ranges)) {
         in.readAllBytes();
       }
     }
     assertThat(requests).containsExactlyInAnyOrder(new Range(0, 60_000), new Range(MB, MB + 5));
+  }
+
+  /** The ranges are a narrow column of 24 row groups. */
+  @ParameterizedTest
+  @CsvSource({"1, 24", "16, 20", "100, 8", "3000, 1"})
+  void theMoreWorkersShareTheRequestRateTheMoreGapsAreRead(int workers, int expected)
+      throws IOException {
+    List<Range> ranges =
+        LongStream.range(0, 24).mapToObj(n -> new Range(n * MB, n * MB + 50_000)).toList();
+    try (ReadAhead queue = new ReadAhead(this::read, workers)) {
+      for (InputStream in : queue.ranges(file, ranges)) {
+        assertThat(in.readAllBytes()).hasSize(50_000);
+      }
+    }
+    assertThat(requests).hasSize(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "3000, 1"})
+  void thePlanTellsItsTasksHowManyWorkersReadTheTable(int slots, int expected) throws IOException {
+    MemoryTable table = new MemoryTable("a BIGINT");
+    List<Row> rows = new Random(1).longs(200_000).mapToObj(Row::of).toList();
+    byte[] content = MemoryTable.write(OutputFormat.PARQUET, table.format().declared(), rows);
+    IntStream.range(0, 3000).forEach(name -> table.with(name + ".parquet", content));
+    Task task = table.files().readBy(slots).evenTasks(3000).getFirst();
+    FileSource source =
+        (each, offset, length) -> {
+          requests.add(new Range(offset, offset + length));
+          return table.read(each, offset, length);
+        };
+    Scan scan = table.format().open(source, task.payload(), 0, task.end(), null);
+    assertThat(MemoryTable.drain(scan).equals(rows)).isTrue();
+    assertThat(requests).hasSize(expected);
   }
 
   @Test
@@ -115,7 +152,7 @@ class ReadAheadTest {
           }
           return read(file, offset, length);
         };
-    try (ReadAhead queue = new ReadAhead(failing)) {
+    try (ReadAhead queue = new ReadAhead(failing, 1)) {
       var streams = queue.ranges(file, List.of(new Range(0, 10), new Range(9 * MB, 20 * MB)));
       assertThat(streams.getFirst().readAllBytes()).hasSize(10);
       assertThatThrownBy(streams.getLast()::read).hasMessage("storage is down");

@@ -41,9 +41,14 @@ public final class ReadAhead implements AutoCloseable {
   private static final long LEAST_LEAD = 2 << 20;
 
   /** {@code [start, end)} of a file. */
-  public record Range(long start, long end) {}
+  public record Range(long start, long end) {
+    public long length() {
+      return end - start;
+    }
+  }
 
   final FileSource source;
+  private final Gaps gaps;
   private final long window;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("read-ahead").daemon().factory());
@@ -56,12 +61,16 @@ public final class ReadAhead implements AutoCloseable {
   private int running;
   private boolean closed;
 
-  /** Has a window that suits this process's heap. */
-  public ReadAhead(FileSource source) {
-    this(source, Math.min(LARGEST_WINDOW, Runtime.getRuntime().maxMemory() / HEAP_PER_WINDOW));
+  /** For one of a scan's {@code readers}, with a window that suits this process's heap. */
+  public ReadAhead(FileSource source, int readers) {
+    this(
+        source,
+        readers,
+        Math.min(LARGEST_WINDOW, Runtime.getRuntime().maxMemory() / HEAP_PER_WINDOW));
   }
 
-  public ReadAhead(FileSource source, long window) {
+  public ReadAhead(FileSource source, int readers, long window) {
+    this.gaps = new Gaps(readers);
     this.source = source;
     this.window = window;
   }
@@ -69,6 +78,11 @@ public final class ReadAhead implements AutoCloseable {
   /** The most bytes that are held before the reader asks for them. */
   public long window() {
     return window;
+  }
+
+  /** How many bytes it is worth fetching in vain to save a request. */
+  public long bytesPerRequest() {
+    return gaps.bytesPerRequest;
   }
 
   /** Whether the queue is too short to fill the window, should the reader be held up. */
@@ -83,7 +97,7 @@ public final class ReadAhead implements AutoCloseable {
    */
   public synchronized InputStream stream(InputFile file, Range range, boolean now) {
     Part part = new Request(this, file, range.start()).add(range, true);
-    ungranted += range.end() - range.start();
+    ungranted += range.length();
     if (now) {
       waiting.addFirst(part);
     } else {
@@ -98,15 +112,19 @@ public final class ReadAhead implements AutoCloseable {
    * Each stream must be read to its end or closed.
    */
   public synchronized List<InputStream> ranges(InputFile file, List<Range> ranges) {
-    List<InputStream> streams = new ArrayList<>();
+    List<Part> streams = new ArrayList<>();
     Deque<Request> recent = new ArrayDeque<>();
+    int[] follows = gaps.choose(file, ranges);
     for (Range range : ranges) {
-      Request request = takeNeighbour(recent, range);
-      request = request == null ? new Request(this, file, range.start()) : request;
+      int before = follows[streams.size()];
+      Request request =
+          before != Gaps.NONE && recent.remove(streams.get(before).request)
+              ? streams.get(before).request
+              : new Request(this, file, range.start());
       Part part = request.add(range, false);
       streams.add(part);
-      ungranted += range.end() - range.start();
-      if (range.end() > range.start()) {
+      ungranted += range.length();
+      if (range.length() > 0) {
         waiting.addLast(part);
         recent.addFirst(request);
       }
@@ -116,18 +134,7 @@ public final class ReadAhead implements AutoCloseable {
       }
     }
     grantMore();
-    return streams;
-  }
-
-  private static @Nullable Request takeNeighbour(Deque<Request> recent, Range range) {
-    Request nearest = null;
-    for (Request request : recent) {
-      if (request.leadsTo(range) && (nearest == null || request.end > nearest.end)) {
-        nearest = request;
-      }
-    }
-    recent.remove(nearest);
-    return nearest;
+    return List.copyOf(streams);
   }
 
   private void grantMore() {

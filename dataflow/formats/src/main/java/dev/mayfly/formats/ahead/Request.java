@@ -11,14 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One read of storage, which fills the slices of one or more parts and drops the gaps between. */
 final class Request implements Runnable {
-  /** Requests are rationed too. This gap takes under 2 ms of a function's link. */
-  private static final long FREE_GAP = 128 << 10;
-
-  /** A longer gap is read if the range after it is this many times as long. */
-  private static final int RANGE_PER_GAP = 8;
+  private static final int GAP_BUFFER_BYTES = 64 << 10;
 
   final Deque<Slice> unfilled = new ArrayDeque<>(2);
-  long end;
   boolean started;
   boolean paused;
   boolean ended;
@@ -26,6 +21,7 @@ final class Request implements Runnable {
   private final ReadAhead queue;
   private final InputFile file;
   private final long start;
+  private long end;
   private final Deque<Part> ungranted = new ArrayDeque<>(2);
   private volatile @Nullable Throwable failure;
 
@@ -34,19 +30,6 @@ final class Request implements Runnable {
     this.file = file;
     this.start = start;
     this.end = start;
-  }
-
-  /** Whether reading on to a range is better than another request for it. */
-  boolean leadsTo(Range range) {
-    long gap = range.start() - end;
-    // A file with checksums is fetched in whole blocks anyway.
-    boolean nextBlock =
-        !file.checksums().isEmpty()
-            && range.start() / InputFile.BLOCK_BYTES <= Math.ceilDiv(end, InputFile.BLOCK_BYTES);
-    long length = range.end() - range.start();
-    return gap >= 0
-        && length > 0
-        && (nextBlock || gap <= Math.max(FREE_GAP, length / RANGE_PER_GAP));
   }
 
   Part add(Range range, boolean limitsLead) {
@@ -87,9 +70,8 @@ final class Request implements Runnable {
     try (InputStream in = queue.source.read(file, start, end - start)) {
       long offset = start;
       for (Slice slice; (slice = queue.next(this)) != null; ) {
-        while (offset < slice.offset) {
-          offset += read(in, slice.bytes, 0, (int) Math.min(slice.length, slice.offset - offset));
-        }
+        drop(in, slice.offset - offset, slice.bytes);
+        offset = slice.offset;
         int count;
         do {
           count = read(in, slice.bytes, slice.filled, slice.length - slice.filled);
@@ -100,6 +82,14 @@ final class Request implements Runnable {
       failure = e;
     } finally {
       queue.ended(this);
+    }
+  }
+
+  private void drop(InputStream in, long gap, byte[] spare) throws IOException {
+    int wanted = (int) Math.min(gap, GAP_BUFFER_BYTES);
+    byte[] buffer = spare.length < wanted ? new byte[wanted] : spare;
+    for (long left = gap; left > 0; ) {
+      left -= read(in, buffer, 0, (int) Math.min(buffer.length, left));
     }
   }
 

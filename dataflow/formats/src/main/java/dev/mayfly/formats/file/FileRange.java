@@ -11,7 +11,13 @@ import dev.mayfly.formats.FileSource;
  * @param cursor where an earlier attempt stopped, which overrides {@code from}, or {@link #UNKNOWN}
  */
 public record FileRange(
-    FileSource source, InputFile file, Share share, long from, long to, long cursor, Bookmark bookmark) {
+    FileSource source,
+    InputFile file,
+    Share share,
+    long from,
+    long to,
+    long cursor,
+    Bookmark bookmark) {
   /** The cursor of a reader that has not yet found its first record. */
   public static final long UNKNOWN = -1;
 

@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
  * leads to. A small file is all tail.
  */
 final class Chunks {
-  /** Up to this size, one request for everything beats one for the footer and more for columns. */
+  /**
+   * Up to this size, one request for everything beats one for the footer and more for columns. The
+   * size is larger where requests are scarce.
+   */
   private static final int SMALL_FILE = 1 << 20;
 
   private static final int SHORTEST_TAIL = 32 << 10;
@@ -44,8 +47,9 @@ final class Chunks {
     this.file = range.file();
     this.queue = queue;
     long size = file.size();
+    long small = Math.min(queue.bytesPerRequest(), queue.window() / ROUNDS_PER_WINDOW);
     tailStart =
-        size <= SMALL_FILE
+        size <= Math.max(SMALL_FILE, small)
             ? 0
             : size - Math.clamp(size / FILE_PER_FOOTER, SHORTEST_TAIL, SMALL_FILE);
     tailStream = queue.stream(file, new Range(tailStart, size), false);
@@ -102,13 +106,13 @@ final class Chunks {
       if (chunk.start() < 0 || chunk.end() < chunk.start() || chunk.end() > file.size()) {
         throw new IOException("a column chunk lies outside the file");
       }
-      bytes += chunk.end() - chunk.start();
+      bytes += chunk.length();
     }
     long rounds = Math.ceilDiv(bytes * ROUNDS_PER_WINDOW + 1, queue.window());
     List<List<InputStream>> chunks = new ArrayList<>();
     for (Range chunk : group) {
       chunks.add(new ArrayList<>());
-      long length = chunk.end() - chunk.start();
+      long length = chunk.length();
       long count = Math.clamp(length / SHORTEST_PIECE, 1, rounds);
       for (long i = 0; i < count; i++) {
         Range piece =
@@ -120,8 +124,7 @@ final class Chunks {
   }
 
   private InputStream inTail(Range piece) {
-    return new ByteArrayInputStream(
-        tail(0), (int) piece.start(), (int) (piece.end() - piece.start()));
+    return new ByteArrayInputStream(tail(0), (int) piece.start(), (int) piece.length());
   }
 
   private static InputStream joined(List<InputStream> pieces) {

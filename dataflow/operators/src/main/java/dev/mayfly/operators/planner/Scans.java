@@ -150,7 +150,8 @@ final class Scans implements Serializable {
           TableOptions options = TableOptions.parse(scan.options());
           List<InputFile> all = listing(scan.location(), options.hiddenFiles());
           return TableFiles.of(
-              all.stream().filter(FolderFilters.of(scan, options)).toList(), options);
+                  all.stream().filter(FolderFilters.of(scan, options)).toList(), options)
+              .readBy(slots);
         });
   }
 

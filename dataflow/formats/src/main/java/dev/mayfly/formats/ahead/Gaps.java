@@ -1,0 +1,93 @@
+package dev.mayfly.formats.ahead;
+
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.ahead.ReadAhead.Range;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the gaps between a file's ranges that are read through, to save a request each.
+ *
+ * <p>A worker has its link to itself, but shares the store's request rate with the other workers of
+ * its scan. It takes as long as the scarcer of the two makes it. So the narrowest gaps are read
+ * until bytes and requests take the same time.
+ */
+final class Gaps {
+  static final int NONE = -1;
+
+  /** A function's link, in bytes a second. */
+  private static final long LINK = 78_000_000;
+
+  /** Four fifths of the 5,500 reads a second that S3 serves under one prefix. */
+  private static final long REQUEST_RATE = 4400;
+
+  /** This gap takes under 2 ms of the link, which no request is cheaper than. */
+  private static final long FREE_GAP = 128 << 10;
+
+  /** A longer gap is as good as free if the range after it is this many times as long. */
+  private static final int RANGE_PER_GAP = 8;
+
+  private record Gap(int before, int after, long bytes, boolean free) {}
+
+  /** What the link carries in the time that a worker must leave between its requests. */
+  final long bytesPerRequest;
+
+  /** For a scan that this many workers run at once. */
+  Gaps(int readers) {
+    bytesPerRequest = LINK * readers / REQUEST_RATE;
+  }
+
+  /**
+   * Returns, for each range, the earlier one whose request should read on to it, or {@link #NONE}.
+   *
+   * @param ranges in the order in which they are needed
+   */
+  int[] choose(InputFile file, List<Range> ranges) {
+    int[] follows = new int[ranges.size()];
+    Arrays.fill(follows, NONE);
+    long bytes = ranges.stream().mapToLong(Range::length).sum();
+    // Whatever led to these ranges, such as a footer, took a request too.
+    long requests = 1 + ranges.stream().filter(range -> range.length() > 0).count();
+    for (Gap gap : cheapestFirst(file, ranges)) {
+      if (gap.free() || bytes + gap.bytes() < requests * bytesPerRequest) {
+        follows[gap.after()] = gap.before();
+        bytes += gap.bytes();
+        requests--;
+      }
+    }
+    return follows;
+  }
+
+  /** A request only goes forwards, and passes over no range that another would have to fetch. */
+  private static List<Gap> cheapestFirst(InputFile file, List<Range> ranges) {
+    List<Integer> inFile =
+        IntStream.range(0, ranges.size())
+            .filter(index -> ranges.get(index).length() > 0)
+            .boxed()
+            .sorted(Comparator.comparingLong(index -> ranges.get(index).start()))
+            .toList();
+    List<Gap> gaps = new ArrayList<>();
+    for (int place = 1; place < inFile.size(); place++) {
+      int before = inFile.get(place - 1);
+      int after = inFile.get(place);
+      long end = ranges.get(before).end();
+      Range next = ranges.get(after);
+      if (before < after && end <= next.start()) {
+        gaps.add(new Gap(before, after, next.start() - end, isFree(file, end, next)));
+      }
+    }
+    gaps.sort(Comparator.comparingLong(gap -> gap.free() ? 0 : gap.bytes()));
+    return gaps;
+  }
+
+  private static boolean isFree(InputFile file, long end, Range next) {
+    // A file with checksums is fetched in whole blocks anyway.
+    boolean nextBlock =
+        !file.checksums().isEmpty()
+            && next.start() / InputFile.BLOCK_BYTES <= Math.ceilDiv(end, InputFile.BLOCK_BYTES);
+    return nextBlock || next.start() - end <= Math.max(FREE_GAP, next.length() / RANGE_PER_GAP);
+  }
+}
