@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param basePort the first of {@link Ports#BLOCK} ports, or zero to find a free block
  * @param options each role's command-line options, by name without the dashes
  * @param javaOptions each role's JVM options, after the usual ones
+ * @param worker the command that hosts run for each sandbox, or null for the installation's
  */
 public record ClusterSpec(
     int schedulers,
@@ -35,7 +36,8 @@ public record ClusterSpec(
     boolean tls,
     int basePort,
     Map<Role, Map<String, String>> options,
-    Map<Role, List<String>> javaOptions) {
+    Map<Role, List<String>> javaOptions,
+    @Nullable List<String> worker) {
 
   /** The profile with the real services' limits. */
   public static final Path AWS = Path.of("aws");
@@ -114,6 +116,7 @@ public record ClusterSpec(
     private @Nullable String storageFront;
     private boolean tls;
     private int basePort;
+    private @Nullable List<String> worker;
 
     private Builder() {}
 
@@ -215,6 +218,11 @@ public record ClusterSpec(
       return option(Role.PLATFORM, name, value);
     }
 
+    public Builder worker(List<String> command) {
+      worker = List.copyOf(command);
+      return this;
+    }
+
     public Builder hostOption(String name, String value) {
       return option(Role.HOST, name, value);
     }
@@ -249,7 +257,8 @@ public record ClusterSpec(
           tls,
           basePort,
           copied,
-          java);
+          java,
+          worker);
     }
   }
 }

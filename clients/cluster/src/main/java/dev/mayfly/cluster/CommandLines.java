@@ -32,7 +32,7 @@ record CommandLines(Installation installation, Path folder, Topology topology) {
     }
     if (node.role() == Role.HOST) {
       command.add("--");
-      command.addAll(installation.workerCommand());
+      command.addAll(spec.worker() == null ? installation.workerCommand() : spec.worker());
     }
     return command;
   }

@@ -27,8 +27,9 @@ final class HostCommand implements Callable<Integer> {
 
   @Option(
       names = "--starts-at-once",
-      description = "Processes that may be starting up at once. Default: 0, for no limit.")
-  int startsAtOnce;
+      description =
+          "Processes that may be starting up at once; 0 is no limit. Default: one a core.")
+  int startsAtOnce = Runtime.getRuntime().availableProcessors();
 
   @Parameters(
       arity = "1..*",

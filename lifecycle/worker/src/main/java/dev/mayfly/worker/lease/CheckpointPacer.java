@@ -46,7 +46,7 @@ final class CheckpointPacer {
     long told = grant.getMeanTimeToLossMs();
     timeToLoss = told > 0 ? Duration.ofMillis(told) : ASSUMED_TIME_TO_LOSS;
     // A few checkpoints in each life keep the estimate for its hand-off current.
-    ceiling = lifetime.dividedBy(3);
+    ceiling = DurationMath.part(lifetime, 3);
     floor = DurationMath.min(FLOOR, ceiling);
     bytes = grant.getHead().getState().getStored().getLength();
     for (ObjectRef kept : grant.getHead().getKeptList()) {
@@ -54,7 +54,7 @@ final class CheckpointPacer {
     }
     // Kept objects are not written again.
     saveTime = transferTime(grant.getHead().getState().getStored().getLength());
-    cost = saveTime.plus(REQUEST_COST.multipliedBy(3));
+    cost = saveTime.plus(DurationMath.scale(REQUEST_COST, 3));
   }
 
   private static Duration transferTime(long bytes) {
@@ -75,7 +75,8 @@ final class CheckpointPacer {
   void timedRestore(Duration restoring) {
     if (saveTime.compareTo(WORTH_TIMING) >= 0) {
       saveTime =
-          DurationMath.clamp(saveTime, restoring, restoring.multipliedBy(WRITE_TO_READ_TIME));
+          DurationMath.clamp(
+              saveTime, restoring, DurationMath.scale(restoring, WRITE_TO_READ_TIME));
     }
   }
 
@@ -83,7 +84,7 @@ final class CheckpointPacer {
   Duration restored(Duration now, Duration handOffAt) {
     measuredAt = now;
     // The state's size is unknown until it is saved once, so do that with time to spare.
-    Duration halfway = DurationMath.max(handOffAt.minus(now).dividedBy(2), floor);
+    Duration halfway = DurationMath.max(DurationMath.part(handOffAt.minus(now), 2), floor);
     return now.plus(DurationMath.min(interval(), halfway));
   }
 
@@ -94,7 +95,7 @@ final class CheckpointPacer {
         saved
             .pause()
             .plus(transferTime(saved.bytes()))
-            .plus(REQUEST_COST.multipliedBy(saved.objects() + 1L));
+            .plus(DurationMath.scale(REQUEST_COST, saved.objects() + 1));
     Duration due = DurationMath.max(askedAt.plus(saved.pause()).plus(interval()), now);
     double grown = Math.max(0, saved.bytes() - bytes) / (saved.bytes() + 1.0);
     double horizon =
@@ -110,7 +111,8 @@ final class CheckpointPacer {
     Duration young =
         DurationMath.ofSeconds(
             Math.sqrt(2 * DurationMath.seconds(cost) * DurationMath.seconds(timeToLoss)));
-    Duration best = hasSlack ? young : DurationMath.min(young, cost.multipliedBy(AFFORDABLE_PARTS));
+    Duration best =
+        hasSlack ? young : DurationMath.min(young, DurationMath.scale(cost, AFFORDABLE_PARTS));
     return DurationMath.scale(
         DurationMath.clamp(best, floor, ceiling), 1 + 0.25 * random.nextDouble());
   }

@@ -134,7 +134,7 @@ final class Dialer {
     member.connection = NONE;
     member.problem = problem;
     member.due = now.plus(DurationMath.scale(member.backoff, 0.5 + 0.5 * random.nextDouble()));
-    member.backoff = DurationMath.min(member.backoff.multipliedBy(2), LONGEST_BACKOFF);
+    member.backoff = DurationMath.min(DurationMath.scale(member.backoff, 2), LONGEST_BACKOFF);
     nextDialAt = now;
   }
 

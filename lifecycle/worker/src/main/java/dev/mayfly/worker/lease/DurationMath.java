@@ -2,7 +2,10 @@ package dev.mayfly.worker.lease;
 
 import java.time.Duration;
 
-/** Arithmetic that {@link Duration} lacks. */
+/**
+ * Arithmetic that {@link Duration} lacks, or does in {@code BigDecimal}, whose initializer costs a
+ * cold JVM a tenth of its start.
+ */
 final class DurationMath {
   /** Later than any lifetime, yet safe to add to. */
   static final Duration NEVER = Duration.ofDays(10_000);
@@ -24,6 +27,10 @@ final class DurationMath {
 
   static Duration scale(Duration value, double factor) {
     return Duration.ofNanos((long) (value.toNanos() * factor));
+  }
+
+  static Duration part(Duration value, int parts) {
+    return Duration.ofNanos(value.toNanos() / parts);
   }
 
   static boolean reached(Duration now, Duration moment) {

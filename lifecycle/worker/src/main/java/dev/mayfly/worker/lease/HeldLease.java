@@ -126,7 +126,8 @@ final class HeldLease {
       return false;
     }
     // Restoring takes about as long as saving, and should be followed by as much work.
-    Duration needed = lifetime.isFresh(now) ? Duration.ZERO : pacer.saveTime().multipliedBy(2);
+    Duration needed =
+        lifetime.isFresh(now) ? Duration.ZERO : DurationMath.scale(pacer.saveTime(), 2);
     if (timeLeft(now).compareTo(needed) <= 0) {
       retire(Failure.Cause.RETURNED, "the grant came too late in the worker's life", now);
       return false;
@@ -333,7 +334,7 @@ final class HeldLease {
     }
     Duration restoring = DurationMath.min(restoredAt, now).minus(grantedAt);
     Duration working = now.minus(DurationMath.min(restoredAt, now));
-    if (lifetime.isFresh(grantedAt) && working.multipliedBy(10).compareTo(restoring) < 0) {
+    if (lifetime.isFresh(grantedAt) && DurationMath.scale(working, 10).compareTo(restoring) < 0) {
       // No successor would do better, and a step or two for each lifetime would never end.
       String problem =
           "restoring took " + DurationMath.describe(restoring) + " and left no time to work; ";

@@ -14,10 +14,13 @@ final class Lifetime {
     this.cap = cap;
     // Long enough for a step, a small upload and a commit; at full size, for a failover too.
     baseMargin =
-        DurationMath.clamp(cap.dividedBy(10), Duration.ofMillis(750), Duration.ofSeconds(10));
+        DurationMath.clamp(
+            DurationMath.part(cap, 10), Duration.ofMillis(750), Duration.ofSeconds(10));
     // Workers that were started together must not all be replaced together.
     jitter = DurationMath.scale(cap, 0.1 * random.nextDouble());
-    reserve = DurationMath.clamp(cap.dividedBy(50), Duration.ofMillis(200), Duration.ofSeconds(1));
+    reserve =
+        DurationMath.clamp(
+            DurationMath.part(cap, 50), Duration.ofMillis(200), Duration.ofSeconds(1));
   }
 
   Duration cap() {
@@ -26,7 +29,7 @@ final class Lifetime {
 
   /** When to start a hand-off whose checkpoint should take {@code saveTime}. */
   Duration handOffAt(Duration saveTime) {
-    Duration margin = baseMargin.plus(saveTime.multipliedBy(2)).plus(jitter);
+    Duration margin = baseMargin.plus(DurationMath.scale(saveTime, 2)).plus(jitter);
     return cap.minus(DurationMath.min(margin, DurationMath.scale(cap, 0.65)));
   }
 
@@ -37,11 +40,11 @@ final class Lifetime {
 
   /** When to end the invocation whatever is unanswered. */
   Duration endAt() {
-    return cap.minus(reserve.dividedBy(2));
+    return cap.minus(DurationMath.part(reserve, 2));
   }
 
   /** Whether an attempt that starts now has about as long as any worker could give it. */
   boolean isFresh(Duration now) {
-    return !DurationMath.reached(now, cap.dividedBy(4));
+    return !DurationMath.reached(now, DurationMath.part(cap, 4));
   }
 }

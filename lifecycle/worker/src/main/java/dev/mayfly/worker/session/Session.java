@@ -72,7 +72,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
     for (ControlConnection connection : connections.values()) {
       connection.finish(HANG_UP_LIMIT);
     }
-    Duration spare = lifetime.minus(now()).dividedBy(2);
+    Duration spare = Duration.ofNanos(lifetime.minus(now()).toNanos() / 2);
     boolean reusable =
         !keeper.isSpent()
             && ending.reason() != Reason.OUT_OF_MEMORY

@@ -11,10 +11,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 
 /**
- * What the platform and storage need by themselves. The same worker program is invoked directly,
- * and gets the same task from a {@link Dealer} as soon as it dials.
+ * What the platform and storage need by themselves. The worker program is invoked directly, and
+ * gets the same task from a {@link Dealer} as soon as it dials. The bare floor is lower: a {@link
+ * BareFetch} in the worker's place only reads the payload.
  *
  * @param platformAheadMs what to add to this machine's clock to get the platform's. It includes one
  *     request's way there, which the floor's times leave out as well.
@@ -27,18 +29,28 @@ record Floor(Arrivals arrivals, long platformAheadMs) {
   /** Leaves the platform with no sandboxes. */
   static Floor measure(Testbed bed, StormJob job) throws IOException, InterruptedException {
     try (Dealer dealer = new Dealer(bed.profile().schedulers().getFirst(), job, LIMIT)) {
-      return measure(bed, job, dealer);
+      return measure(bed, job, task -> dealer.invocation(task).toJson().replace("\"", ""));
     }
   }
 
-  private static Floor measure(Testbed bed, StormJob job, Dealer dealer)
+  static Floor measureBare(Testbed bed, StormJob job, HostProgram program)
+      throws IOException, InterruptedException {
+    program.useBareFetch();
+    try {
+      return measure(bed, job, job::bareFetch);
+    } finally {
+      program.useWorker();
+    }
+  }
+
+  private static Floor measure(Testbed bed, StormJob job, IntFunction<String> payloads)
       throws IOException, InterruptedException {
     PlatformClient platform = bed.platform();
     coolDown(bed);
     AtomicReference<IOException> problem = new AtomicReference<>();
     long startMs = System.currentTimeMillis();
     for (int task = 0; task < job.tasks(); task++) {
-      String payload = dealer.invocation(task).toJson().replace("\"", "");
+      String payload = payloads.apply(task);
       Thread.startVirtualThread(
           () -> {
             try {

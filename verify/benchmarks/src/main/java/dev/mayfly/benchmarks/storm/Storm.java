@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One scenario: its floor, then the storm itself, from no sandboxes to a checked answer. */
 final class Storm {
@@ -35,7 +36,10 @@ final class Storm {
     this.report = report;
   }
 
-  void run() throws IOException, InterruptedException {
+  /** The program is that of a host which this benchmark started, if it did. */
+  void run(@Nullable HostProgram program) throws IOException, InterruptedException {
+    Floor bare =
+        program == null || scenario.hasOutage() ? null : Floor.measureBare(bed, job, program);
     Floor floor = Floor.measure(bed, job);
     Report.progress("%s: the floor is %s", scenario, floor.arrivals());
     // No task may end before the last has begun, or its worker would take a second one.
@@ -69,6 +73,13 @@ final class Storm {
           name("heartbeat reply at p99, ms, rounded up to a bucket"),
           100,
           storm.percentileMs(HEARTBEATS, 0.99));
+    }
+    if (bare != null) {
+      report.atMost(
+          name("p99 of tasks running, against the bare floor"),
+          1.25,
+          arrivals.percentile(0.99) / bare.arrivals().percentile(0.99));
+      report.figure(name("bare floor"), bare.arrivals().toString());
     }
     report.figure(name("floor"), floor.arrivals().toString());
     report.figure(name("tasks running"), arrivals.toString());

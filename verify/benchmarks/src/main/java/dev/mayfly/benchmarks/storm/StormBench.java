@@ -43,8 +43,8 @@ public final class StormBench implements Callable<Integer> {
       names = "--starts-at-once",
       description =
           "Processes that the local host starts up at once, for the floor too; 0 is no limit."
-              + " Default: one a core.")
-  private int startsAtOnce = Runtime.getRuntime().availableProcessors();
+              + " Default: the host's own, one a core.")
+  private @Nullable Integer startsAtOnce;
 
   @Option(names = "--payload-bytes", description = "Default: ${DEFAULT-VALUE}.")
   private int payloadBytes = 4 << 20;
@@ -65,21 +65,23 @@ public final class StormBench implements Callable<Integer> {
         ClusterSpec.builder()
             .workers(
                 workers > 0 ? workers : Machine.holds(1000, WORKERS_PER_CORE, BYTES_PER_WORKER))
-            .hostOption("starts-at-once", Integer.toString(startsAtOnce))
             .javaOptions(Role.SCHEDULER, "-Xmx1g");
-    try (Testbed bed = Testbed.open(options, spec)) {
+    if (startsAtOnce != null) {
+      spec.hostOption("starts-at-once", startsAtOnce.toString());
+      report.figure("processes starting up at once", startsAtOnce);
+    }
+    try (HostProgram program = options.namesCluster() ? null : new HostProgram();
+        Testbed bed =
+            Testbed.open(options, program == null ? spec : spec.worker(program.command()))) {
       int tasks = workers > 0 ? workers : bed.client().api().cluster().slots();
       report.figure("real workers", tasks);
-      if (!options.namesCluster()) {
-        report.figure("processes starting up at once", startsAtOnce);
-      }
       report.figure("payload bytes", payloadBytes);
       report.figure(
           "scheduler heap, MiB",
           (long) Scrape.of(bed.profile()).most("jvm_memory_max_bytes{area=\"heap\"") >> 20);
       Profile original = bed.platform().profile();
       try {
-        run(bed, tasks, report);
+        run(bed, program, tasks, report);
       } finally {
         bed.platform().setProfile(original);
       }
@@ -88,7 +90,8 @@ public final class StormBench implements Callable<Integer> {
     return 0;
   }
 
-  private void run(Testbed bed, int tasks, Report report) throws IOException, InterruptedException {
+  private void run(Testbed bed, @Nullable HostProgram program, int tasks, Report report)
+      throws IOException, InterruptedException {
     List<Scenario> usual =
         Stream.of(Scenario.values()).filter(one -> one != Scenario.KILL || bed.isLocal()).toList();
     boolean warmedUp = false;
@@ -117,7 +120,7 @@ public final class StormBench implements Callable<Integer> {
         Report.progress("Warming up the platform: %s", Floor.measure(bed, job).arrivals());
         warmedUp = true;
       }
-      new Storm(bed, scenario, job, report).run();
+      new Storm(bed, scenario, job, report).run(program);
     }
   }
 }

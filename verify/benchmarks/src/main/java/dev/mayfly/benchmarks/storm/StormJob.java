@@ -92,6 +92,12 @@ final class StormJob {
     return payloads.get(task % payloads.size());
   }
 
+  /** The invocation of a {@link BareFetch} that reads a task's payload. */
+  String bareFetch(int task) {
+    SubmitRequest.Stored stored = payload(task).stored();
+    return Layout.jobFolder(id()) + stored.name() + " " + stored.length();
+  }
+
   /** A grant that moves the same bytes as the job's own task does. */
   Grant.Builder floorGrant(int task, Duration taskTime) {
     return Grant.newBuilder()
