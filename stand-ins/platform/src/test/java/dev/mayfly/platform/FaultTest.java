@@ -105,6 +105,23 @@ final class FaultTest extends SharedRig {
   }
 
   @Test
+  void aStallHoldsBackWhatStorageSends() throws Exception {
+    rig.admin.changeProfile(Map.of("bandwidthMbit", 100));
+    try (ServerSocket server = listen()) {
+      CompletableFuture<InvokeResponse> call =
+          rig.invokeInBackground("download " + server.getLocalPort());
+      long stalledAt;
+      try (Socket worker = server.accept()) {
+        stalledAt = System.nanoTime();
+        inject(Injection.all(FaultKind.STALL).lasting(A_WHILE));
+        worker.getOutputStream().write(0);
+      }
+      assertThat(answer(call.get())).startsWith("1 ");
+      assertThat(Duration.ofNanos(System.nanoTime() - stalledAt)).isGreaterThanOrEqualTo(A_WHILE);
+    }
+  }
+
+  @Test
   void aCutWithoutARelayIsRefusedWithAdvice() {
     assertThatThrownBy(() -> rig.admin.inject(Injection.any(FaultKind.CUT_RESET)))
         .hasMessageContaining("--relay");

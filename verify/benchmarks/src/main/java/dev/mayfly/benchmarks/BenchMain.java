@@ -3,6 +3,7 @@ package dev.mayfly.benchmarks;
 import dev.mayfly.benchmarks.finish.FinishBench;
 import dev.mayfly.benchmarks.front.FrontCommand;
 import dev.mayfly.benchmarks.fullsize.FullSizeBench;
+import dev.mayfly.benchmarks.fullsize.StragglerBench;
 import dev.mayfly.benchmarks.join.JoinBench;
 import dev.mayfly.benchmarks.longtask.LongBench;
 import dev.mayfly.benchmarks.night.NightBench;
@@ -38,6 +39,7 @@ public final class BenchMain {
         LongBench.class,
         NightBench.class,
         RecoveryBench.class,
+        StragglerBench.class,
         SmallBench.class,
         StormBench.class,
         StoreBench.class,

@@ -151,7 +151,9 @@ final class FaultDealer {
   }
 
   static boolean canTake(Run run, Fault fault) {
-    return run.spec.relay() || !fault.kind().needsRelay();
+    return fault.kind() == FaultKind.STALL
+        ? run.spec.bandwidthMbit() > 0
+        : run.spec.relay() || !fault.kind().needsRelay();
   }
 
   private static boolean canInherit(Run run, Timed timed) {

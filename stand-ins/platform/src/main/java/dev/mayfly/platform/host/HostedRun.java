@@ -8,7 +8,6 @@ import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.link.ToPlatform;
 import dev.mayfly.platform.profile.FaultKind;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** One run of an invocation on this host, and the faults that are carried out on it. */
 final class HostedRun {
@@ -46,11 +45,11 @@ final class HostedRun {
   /** Carries out a fault now, and reports that it fired or that there was nothing to hit. */
   void strike(Fault fault) {
     WorkerProcess process = sandbox.liveProcess();
-    boolean fired = process != null && apply(fault, process, sandbox.controlRelay());
+    boolean fired = process != null && apply(fault, process);
     report(fired ? new ToPlatform.Fired(fault, activity.working()) : new ToPlatform.Missed(fault));
   }
 
-  private boolean apply(Fault fault, WorkerProcess process, @Nullable Relay relay) {
+  private boolean apply(Fault fault, WorkerProcess process) {
     switch (fault.kind()) {
       case KILL ->
           sandbox.destroy(
@@ -58,7 +57,9 @@ final class HostedRun {
               error("Runtime.ExitError", "Runtime exited with error: signal: killed"));
       case FREEZE -> sabotage.freeze(process, fault.duration());
       case SLOW -> sabotage.slow(process, fault.speed(), fault.duration());
-      case CUT_RESET, CUT_SILENT -> {
+      case CUT_RESET, CUT_SILENT, STALL -> {
+        Relay relay =
+            fault.kind() == FaultKind.STALL ? sandbox.storageRelay() : sandbox.controlRelay();
         if (relay == null) {
           return false;
         }

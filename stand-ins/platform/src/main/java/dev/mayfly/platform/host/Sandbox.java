@@ -47,6 +47,7 @@ final class Sandbox {
   private final List<Runnable> closers = new ArrayList<>();
   private @Nullable WorkerProcess process;
   private @Nullable Relay controlRelay;
+  private @Nullable Relay storageRelay;
   private @Nullable HostedRun invocation;
 
   /** The worker's unanswered {@code invocation/next}. It is frozen for as long as this is set. */
@@ -99,6 +100,10 @@ final class Sandbox {
     return controlRelay;
   }
 
+  @Nullable Relay storageRelay() {
+    return storageRelay;
+  }
+
   void run(HostedRun next) {
     invocation = next;
     if (process == null) {
@@ -134,7 +139,8 @@ final class Sandbox {
         addresses.put("MAYFLY_DIAL_PROXY", loopback(controlRelay.port()));
       }
       if (spec.bandwidthMbit() > 0) {
-        addresses.put("MAYFLY_STORAGE_PROXY", loopback(openRelay(spec.bandwidthMbit()).port()));
+        storageRelay = openRelay(spec.bandwidthMbit());
+        addresses.put("MAYFLY_STORAGE_PROXY", loopback(storageRelay.port()));
       }
     } catch (IOException e) {
       exited(e.toString());

@@ -17,6 +17,8 @@ public enum FaultKind {
   FREEZE,
   /** The process runs for only a share of the time. */
   SLOW,
+  /** Its requests to storage hang, and its heartbeats go on. */
+  STALL,
   /** The request is accepted and never runs. */
   DROP,
   /** The request is accepted and starts late. */

@@ -23,7 +23,7 @@ final class FaultDeckTest {
       List<FaultKind> drawn = draws("5%", seed, 400);
       assertThat(Stream.of(FaultKind.values()).map(kind -> Collections.frequency(drawn, kind)))
           .as("seed " + seed)
-          .containsExactly(6, 6, 3, 3, 2, 0, 0, 0);
+          .containsExactly(6, 6, 3, 3, 2, 0, 0, 0, 0);
       assertThat(drawn.subList(0, 40)).filteredOn(Objects::nonNull).hasSize(2);
     }
   }

@@ -12,12 +12,12 @@ import java.util.List;
 enum JobShape {
   /** The main job: a long scan that flushes its state, and two short merges. */
   SCAN_AND_MERGES(
-      200,
-      new Work(200, 170, Input.SPLITTABLE, 100),
-      new Work(50, 3, Input.WHOLE, 0),
+      100,
+      new Work(100, 170, Input.SPLITTABLE, 37),
+      new Work(25, 3, Input.WHOLE, 0),
       new Work(8, 2, Input.WHOLE, 0)),
-  SHORT_SCAN(100, new Work(100, 20, Input.SPLITTABLE, 0)),
-  WAVES(50, new Work(500, 2, Input.WHOLE, 0)),
+  SHORT_SCAN(60, new Work(60, 20, Input.SPLITTABLE, 37)),
+  WAVES(30, new Work(300, 2, Input.WHOLE, 0)),
   GZIP_FILES(24, new Work(20, 80, Input.GZIP, 0));
 
   /** The position of a gzip file's reader says nothing of how far it is. */

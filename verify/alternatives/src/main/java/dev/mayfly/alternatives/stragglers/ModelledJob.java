@@ -33,25 +33,30 @@ final class ModelledJob {
    * @param seconds from the submit until the last task is committed
    * @param billedSeconds the lives of all workers until then
    * @param attempts how many leases were granted, backups included
+   * @param bytesWritten all that the store took, wasted or not
    */
-  record Result(double seconds, double billedSeconds, long attempts) {}
+  record Result(double seconds, double billedSeconds, long attempts, long bytesWritten) {}
 
   private record Connection(Consumer<ToWorker> send, Runnable close) {}
 
   final Agenda agenda = new Agenda();
   final SplittableRandom random;
   final JobShape shape;
+  final ModelledStore store;
   private final Trouble trouble;
   private final SchedulerCore core;
   private final List<Connection> connections = new ArrayList<>();
   private final List<ModelledWorker> workers = new ArrayList<>();
   private long billedMs;
   private int started;
+  private int victimsRank;
+  private boolean struck;
 
   ModelledJob(JobShape shape, Trouble trouble, StragglerPolicy policy, long seed) {
     this.shape = shape;
     this.trouble = trouble;
     random = new SplittableRandom(seed);
+    store = new ModelledStore(trouble, shape.slots);
     core =
         new SchedulerCore(
             Settings.DEFAULTS.withSlots(shape.slots),
@@ -85,12 +90,9 @@ final class ModelledJob {
                     .setMaxTasks(Long.MAX_VALUE)
                     .setMaxPlanBytes(Long.MAX_VALUE))
             .build());
-    long idealMs = 1000L * shape.idealSeconds();
-    agenda.after(
-        trouble == Trouble.ONE_FREEZES_LATE
-            ? idealMs - random.nextLong(3000)
-            : random.nextLong(1000, idealMs),
-        this::strikeOne);
+    agenda.after(random.nextLong(1000, 1000L * shape.idealSeconds()), this::strikeOne);
+    // The victim is one of the last wave, since the stage waits for those.
+    victimsRank = random.nextInt(Math.min(shape.slots, shape.stages.getLast().tasks()));
     tick();
     Job job = Objects.requireNonNull(core.state().job(JOB));
     while (job.state() == JobState.RUNNING
@@ -103,7 +105,10 @@ final class ModelledJob {
     }
     List.copyOf(workers).forEach(worker -> worker.exit(Event.InvocationResult.RETURNED));
     return new Result(
-        (double) agenda.nowMs() / 1000, (double) billedMs / 1000, job.tally(Tally.GRANTS));
+        (double) agenda.nowMs() / 1000,
+        (double) billedMs / 1000,
+        job.tally(Tally.GRANTS),
+        store.bytesWritten());
   }
 
   private Instant now() {
@@ -139,6 +144,11 @@ final class ModelledJob {
     if (started++ == 0 && trouble == Trouble.ONE_FETCHES_SLOWLY) {
       worker.fetchSlowly();
     }
+    if (trouble == Trouble.BLIPS && random.nextInt(5) == 0) {
+      agenda.after(
+          random.nextLong(1000L * shape.idealSeconds()),
+          () -> worker.cutOff(random.nextLong(1000, 3000), true));
+    }
     double draw = random.nextDouble() / (trouble == Trouble.FAULTS_40 ? 0.4 : 0.05);
     long outageMs = random.nextLong(5000, 60_000);
     if ((trouble == Trouble.FAULTS_5 || trouble == Trouble.FAULTS_40) && draw < 0.7) {
@@ -150,7 +160,7 @@ final class ModelledJob {
             } else if (draw < 0.6) {
               worker.cutOff(outageMs, draw < 0.45);
             } else {
-              worker.freeze(outageMs);
+              worker.freeze();
             }
           });
     }
@@ -160,14 +170,32 @@ final class ModelledJob {
     List<ModelledWorker> busy = workers.stream().filter(ModelledWorker::busy).toList();
     if (busy.isEmpty()) {
       agenda.after(50, this::strikeOne);
-      return;
+    } else {
+      strike(Trouble.Moment.ANY, busy.get(random.nextInt(busy.size())), 0);
     }
-    ModelledWorker victim = busy.get(random.nextInt(busy.size()));
-    switch (trouble) {
-      case ONE_FREEZES, ONE_FREEZES_LATE -> victim.freeze(random.nextLong(5000, 60_000));
-      case ONE_CRAWLS -> victim.slowDown(0.1);
-      case ONE_STALLS, ONE_STALLS_IN_OWN_CODE -> victim.slowDown(0);
-      default -> {}
+  }
+
+  void began(ModelledWorker worker, Grant grant) {
+    if (isVictim(grant, shape.stages.size() - 1)) {
+      strike(Trouble.Moment.LAST_STAGE, worker, random.nextLong(1000));
+    }
+  }
+
+  void beganLastWrite(ModelledWorker worker, Grant grant) {
+    if (isVictim(grant, 0)) {
+      strike(Trouble.Moment.LAST_WRITE, worker, 0);
+    }
+  }
+
+  private boolean isVictim(Grant grant, int stage) {
+    return grant.getLease().getStage() == stage
+        && grant.getLease().getTask() == shape.stages.get(stage).tasks() - 1 - victimsRank;
+  }
+
+  private void strike(Trouble.Moment moment, ModelledWorker victim, long delayMs) {
+    if (moment == trouble.moment && !struck) {
+      struck = true;
+      agenda.after(delayMs, () -> trouble.harm.accept(victim));
     }
   }
 
@@ -183,8 +211,14 @@ final class ModelledJob {
         : 0;
   }
 
-  double storeSpeed(Grant grant) {
-    return trouble == Trouble.SLOW_STORE && grant.getOrigin() % 3 == 0 ? 0.2 : 1;
+  /** The share of a worker's speed at which this part of the input can be read. */
+  double inputSpeed(Grant grant, long offset) {
+    boolean hardStretch = offset / (4000 * JobShape.BYTES_PER_MS) % 2 == 0;
+    return switch (trouble) {
+      case SLOW_STORE -> grant.getOrigin() % 3 == 0 ? 0.2 : 1;
+      case UNEVEN_DATA -> grant.getOrigin() % 20 == 0 && hardStretch ? 0.1 : 1;
+      default -> 1;
+    };
   }
 
   /** Returns the number of a new connection. */

@@ -3,6 +3,7 @@ package dev.mayfly.alternatives.stragglers;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat;
@@ -18,6 +19,8 @@ import dev.mayfly.worker.lease.Identity;
 import dev.mayfly.worker.lease.LeaseKeeper;
 import dev.mayfly.worker.lease.Saved;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class ModelledWorker {
   private static final int STEP_MS = 100;
   private static final int LATENCY_MS = 2;
+  private static final int WRITE_MS = 40;
+  private static final int LARGE_WRITE_BYTES = 4 << 20;
 
   private final ModelledJob run;
   private final Agenda agenda;
@@ -43,6 +48,7 @@ final class ModelledWorker {
   private long cutUntilMs;
   private long wakeAtMs = Long.MAX_VALUE;
   private boolean alive = true;
+  private boolean writing;
   private @Nullable Reading reading;
 
   ModelledWorker(ModelledJob run, long invocation) {
@@ -74,22 +80,31 @@ final class ModelledWorker {
     return Duration.ofMillis(agenda.nowMs() - startedAtMs);
   }
 
-  /** Runs something in this process, once it is not frozen, and then lets the keeper act. */
-  private void after(long delayMs, Runnable action) {
+  /** Runs something in this process, once it is not frozen. */
+  private void quietlyAfter(long delayMs, Runnable action) {
     agenda.after(
         delayMs,
         () -> {
           if (agenda.nowMs() < frozenUntilMs) {
-            after(frozenUntilMs - agenda.nowMs(), action);
+            quietlyAfter(frozenUntilMs - agenda.nowMs(), action);
           } else if (alive) {
             action.run();
-            keeper.tick(now());
-            long dueAtMs =
-                Math.max(agenda.nowMs() + 1, startedAtMs + keeper.nextTick().toMillis() + 1);
-            if (dueAtMs < wakeAtMs || wakeAtMs <= agenda.nowMs()) {
-              wakeAtMs = dueAtMs;
-              after(dueAtMs - agenda.nowMs(), () -> {});
-            }
+          }
+        });
+  }
+
+  /** The same, and then lets the keeper act. */
+  private void after(long delayMs, Runnable action) {
+    quietlyAfter(
+        delayMs,
+        () -> {
+          action.run();
+          keeper.tick(now());
+          long dueAtMs =
+              Math.max(agenda.nowMs() + 1, startedAtMs + keeper.nextTick().toMillis() + 1);
+          if (dueAtMs < wakeAtMs || wakeAtMs <= agenda.nowMs()) {
+            wakeAtMs = dueAtMs;
+            after(dueAtMs - agenda.nowMs(), () -> {});
           }
         });
   }
@@ -104,12 +119,13 @@ final class ModelledWorker {
       case Action.Send(int number, FromWorker message) -> send(number, message);
       case Action.Close(int number) -> close(number);
       case Action.Start(Grant grant) -> reading = new Reading(grant);
-      case Action.Write _ -> {}
+      case Action.Write _ -> Objects.requireNonNull(reading).beginWrite();
       case Action.Save save ->
           Objects.requireNonNull(reading).askedFor =
               save.last() ? Saved.Sequel.STOPS : Saved.Sequel.CONTINUES;
       case Action.Stop stop -> {
         reading = null;
+        stopWriting();
         after(1, () -> keeper.stopped(stop.token(), now()));
       }
       case Action.End _ -> exit(Event.InvocationResult.RETURNED);
@@ -135,7 +151,7 @@ final class ModelledWorker {
     if (message.hasHeartbeat()) {
       ToWorker ack =
           ToWorker.newBuilder().setHeartbeatAck(HeartbeatAck.getDefaultInstance()).build();
-      after(2 * transitMs(), () -> keeper.received(number, ack, now()));
+      quietlyAfter(2 * transitMs(), () -> keeper.received(number, ack, now()));
     }
   }
 
@@ -149,14 +165,15 @@ final class ModelledWorker {
   void exit(Event.InvocationResult result) {
     if (alive) {
       alive = false;
+      stopWriting();
       List.copyOf(connections.keySet()).forEach(this::close);
       run.exited(this, now().toMillis());
       run.deliver(20, new Event.InvocationEnded(invocation, result, "it ended"));
     }
   }
 
-  void freeze(long durationMs) {
-    frozenUntilMs = agenda.nowMs() + durationMs;
+  void freeze() {
+    frozenUntilMs = agenda.nowMs() + run.random.nextLong(5000, 60_000);
   }
 
   void cutOff(long durationMs, boolean silently) {
@@ -169,8 +186,20 @@ final class ModelledWorker {
     cutUntilMs = agenda.nowMs() + durationMs;
   }
 
-  void slowDown(double factor) {
-    speed *= factor;
+  void crawl() {
+    speed /= 10;
+  }
+
+  /** Its task stands still, and its heartbeats go on. */
+  void stall() {
+    speed = 0;
+  }
+
+  private void stopWriting() {
+    if (writing) {
+      writing = false;
+      run.store.closed();
+    }
   }
 
   void fetchSlowly() {
@@ -183,8 +212,9 @@ final class ModelledWorker {
     private final long token;
     private final JobShape.Work work;
     private long offset;
+    private long savedOffset;
     private long progress;
-    private long uploadedAtMs;
+    private final Deque<Saved> unsent = new ArrayDeque<>();
     private boolean called;
     private Saved.@Nullable Sequel askedFor;
 
@@ -196,6 +226,8 @@ final class ModelledWorker {
           grant.hasHead()
               ? Long.parseLong(grant.getHead().getState().getInline().toStringUtf8())
               : grant.getStart();
+      savedOffset = offset;
+      run.began(ModelledWorker.this, grant);
       after(
           fetchMs,
           () -> {
@@ -214,7 +246,7 @@ final class ModelledWorker {
       if (!equals(reading)) {
         return;
       }
-      double pace = speed * run.storeSpeed(grant) * run.random.nextDouble(0.5, 1.5);
+      double pace = speed * run.inputSpeed(grant, offset) * run.random.nextDouble(0.5, 1.5);
       long bytes =
           Math.min(grant.getEnd() - offset, (long) (STEP_MS * JobShape.BYTES_PER_MS * pace));
       long callMs = run.callMs(grant, offset, offset + bytes);
@@ -234,15 +266,15 @@ final class ModelledWorker {
         pauseMs = save(sequel);
       }
       if (sequel == null || sequel == Saved.Sequel.CONTINUES) {
-        after(STEP_MS + pauseMs, this::step);
+        quietlyAfter(STEP_MS + pauseMs, this::step);
       }
     }
 
     /** Returns how long stepping pauses. The table fills in the first ten seconds of input. */
     private long save(Saved.Sequel sequel) {
-      long bytes = Math.min(work.flushMegabytes() * 1_000_000L, progress / 8);
+      long bytes = Math.min(work.flushMegabytes() * 1_000_000L, (offset - savedOffset) / 8);
+      savedOffset = offset;
       long pauseMs = (long) ((double) bytes / (4 * JobShape.BYTES_PER_MS) / speed);
-      long uploadMs = 40 + (long) ((double) bytes / JobShape.BYTES_PER_MS / speed);
       Checkpoint.Builder checkpoint =
           Checkpoint.newBuilder()
               .setPosition(position())
@@ -255,18 +287,56 @@ final class ModelledWorker {
               Duration.ofMillis(pauseMs),
               bytes,
               1);
-      long fromMs = Math.max(agenda.nowMs() + pauseMs, uploadedAtMs);
-      uploadedAtMs = fromMs + uploadMs;
-      for (long atMs = fromMs; atMs < uploadedAtMs; atMs += STEP_MS) {
-        after(
-            atMs - agenda.nowMs(),
-            () -> {
-              progress += bytes * STEP_MS / uploadMs;
-              keeper.progressed(token, Heartbeat.Phase.RUNNING, position(), progress);
-            });
+      if (sequel == Saved.Sequel.FINISHES) {
+        run.beganLastWrite(ModelledWorker.this, grant);
       }
-      after(uploadedAtMs - agenda.nowMs(), () -> keeper.saved(token, saved, now()));
+      unsent.add(saved);
+      if (unsent.size() == 1) {
+        after(pauseMs, this::queueWrite);
+      }
       return pauseMs;
+    }
+
+    private void queueWrite() {
+      if (!equals(reading) || unsent.isEmpty()) {
+        return;
+      }
+      if (unsent.element().bytes() > LARGE_WRITE_BYTES) {
+        keeper.writeQueued(token, now());
+      } else {
+        beginWrite();
+      }
+    }
+
+    private void beginWrite() {
+      writing = true;
+      run.store.opened();
+      long beganAtMs = agenda.nowMs();
+      after(WRITE_MS, () -> write(unsent.element().bytes(), beganAtMs));
+    }
+
+    private void write(long bytesLeft, long beganAtMs) {
+      if (!equals(reading)) {
+        return;
+      }
+      if (bytesLeft > 0 || speed == 0) {
+        long offered = Math.min(bytesLeft, (long) (STEP_MS * JobShape.BYTES_PER_MS * speed));
+        long taken = run.store.take(offered, STEP_MS);
+        progress += taken;
+        keeper.progressed(token, Heartbeat.Phase.RUNNING, position(), progress);
+        after(STEP_MS, () -> write(bytesLeft - taken, beganAtMs));
+        return;
+      }
+      stopWriting();
+      if (run.store.loses(agenda.nowMs() - beganAtMs, run.random)) {
+        keeper.failed(token, Failure.newBuilder().setCause(Failure.Cause.STORAGE).build(), now());
+      } else {
+        if (unsent.element().bytes() > LARGE_WRITE_BYTES) {
+          keeper.writeEnded(token, unsent.element().bytes(), now());
+        }
+        keeper.saved(token, unsent.remove(), now());
+        queueWrite();
+      }
     }
   }
 }

@@ -22,7 +22,8 @@ public final class StragglerComparison {
             ? Arrays.stream(arguments).skip(1).map(Rival::valueOf).toList()
             : List.of(Rival.values());
     System.out.println(
-        "Seconds added at the median (and p95), the change of the bill, and attempts");
+        "Seconds added at the median (and p95), the change of the bill, attempts and bytes"
+            + " written");
     for (JobShape shape : JobShape.values()) {
       List<ModelledJob.Result> calm = run(shape, Trouble.NONE, Rival.PRODUCT, seeds);
       System.out.printf(
@@ -54,11 +55,12 @@ public final class StragglerComparison {
     double bill = percentile(calm, ModelledJob.Result::billedSeconds, 0.5);
     return String.format(
         Locale.ROOT,
-        "%+.1f (%+.1f) s, %+.1f%%, %.0f",
+        "%+.1f (%+.1f) s, %+.1f%%, %.0f, %.1f GB",
         percentile(results, ModelledJob.Result::seconds, 0.5) - seconds,
         percentile(results, ModelledJob.Result::seconds, 0.95) - seconds,
         100 * (percentile(results, ModelledJob.Result::billedSeconds, 0.5) / bill - 1),
-        percentile(results, each -> (double) each.attempts(), 0.5));
+        percentile(results, each -> (double) each.attempts(), 0.5),
+        percentile(results, each -> (double) each.bytesWritten() / 1e9, 0.5));
   }
 
   private static double percentile(

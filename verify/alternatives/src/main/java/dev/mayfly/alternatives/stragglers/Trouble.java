@@ -1,24 +1,60 @@
 package dev.mayfly.alternatives.stragglers;
 
-/** What goes wrong in one run. A fault of one worker strikes at a random moment of the job. */
+import java.util.function.Consumer;
+
+/** What goes wrong in one run. */
 enum Trouble {
   NONE,
   /** The mix of {@code --faults 5%}. Duplicates only add a worker, so they are left out. */
   FAULTS_5,
   FAULTS_40,
-  ONE_FREEZES,
-  /** One worker freezes in the last three seconds of the job's ideal time. */
-  ONE_FREEZES_LATE,
-  /** One worker goes on at a tenth of its speed. */
-  ONE_CRAWLS,
-  /** One worker's task stands still, and its heartbeats go on. */
-  ONE_STALLS,
-  /** The same in a job with code of its own, where it could be a long call. */
-  ONE_STALLS_IN_OWN_CODE,
+  ONE_FREEZES(Moment.ANY, ModelledWorker::freeze),
+  ONE_FREEZES_WRITING(Moment.LAST_WRITE, ModelledWorker::freeze),
+  ONE_FREEZES_LATE(Moment.LAST_STAGE, ModelledWorker::freeze),
+  ONE_CRAWLS(Moment.ANY, ModelledWorker::crawl),
+  ONE_CRAWLS_WRITING(Moment.LAST_WRITE, ModelledWorker::crawl),
+  ONE_CRAWLS_LATE(Moment.LAST_STAGE, ModelledWorker::crawl),
+  ONE_STALLS(Moment.ANY, ModelledWorker::stall),
+  ONE_STALLS_WRITING(Moment.LAST_WRITE, ModelledWorker::stall),
+  ONE_STALLS_LATE(Moment.LAST_STAGE, ModelledWorker::stall),
+  /** The job has code of its own, so the stall could be a long call. */
+  ONE_STALLS_IN_OWN_CODE(Moment.ANY, ModelledWorker::stall),
   /** One worker takes 20 s to fetch each task. */
   ONE_FETCHES_SLOWLY,
   /** One call in one task blocks for 30 s, wherever it runs, so nothing can help. */
   ONE_LONG_CALL,
-  /** A third of the tasks read at a fifth of the speed wherever they run, so nothing can help. */
-  SLOW_STORE
+  /** A third of the tasks read at a fifth of the speed wherever they run. */
+  SLOW_STORE,
+  /** One task in twenty is ten times as slow in every other stretch of its input, anywhere. */
+  UNEVEN_DATA,
+  /** One worker in five is silent once, for one to three seconds. */
+  BLIPS,
+  /** All writes share 1.6 MB/s for each slot, as in the run of 40 TB. */
+  FULL_STORE,
+  /** The same, and one in five of the writes that take over five seconds fails. */
+  FAILING_STORE;
+
+  /** When the fault of one worker strikes. */
+  enum Moment {
+    NEVER,
+    ANY,
+    /** As it begins its last write of the first stage. */
+    LAST_WRITE,
+    /** In the first second of a task of the last stage. */
+    LAST_STAGE
+  }
+
+  final Moment moment;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  final Consumer<ModelledWorker> harm;
+
+  Trouble() {
+    this(Moment.NEVER, _ -> {});
+  }
+
+  Trouble(Moment moment, Consumer<ModelledWorker> harm) {
+    this.moment = moment;
+    this.harm = harm;
+  }
 }

@@ -3,11 +3,13 @@ package dev.mayfly.benchmarks.fullsize;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobStatus;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Where a job's time went. Times are seconds since the scheduler took the job. */
 record Timeline(JobStatus job, List<Attempt> attempts, int workers) {
@@ -43,10 +45,51 @@ record Timeline(JobStatus job, List<Attempt> attempts, int workers) {
         ran.stream().mapToDouble(each -> at(each.startedAt())).min().orElse(0),
         Report.percentile(ends, 1),
         Report.percentile(ends, 0.9),
-        ran.stream().mapToDouble(each -> at(each.endedAt()) - at(each.startedAt())).sum() / workers,
+        ran.stream().mapToDouble(this::length).sum() / workers,
         stage.tasks(),
         endings,
         stage.name());
+  }
+
+  double seconds() {
+    return at(job.endedAt());
+  }
+
+  /** Of the stages with a higher number, the one whose attempts took the most time. */
+  int busiestStageAfter(int stage) {
+    return IntStream.range(stage + 1, job.stages().size())
+        .boxed()
+        .max(Comparator.comparingDouble(each -> lengths(each).stream().reduce(0.0, Double::sum)))
+        .orElseThrow();
+  }
+
+  /** The length of a stage's median attempt. */
+  double usualSeconds(int stage) {
+    return Report.percentile(lengths(stage), 0.5);
+  }
+
+  private List<Double> lengths(int stage) {
+    return attempts.stream().filter(each -> each.stage() == stage).map(this::length).toList();
+  }
+
+  /** The share of all attempts' time in which an earlier attempt of the same task still ran. */
+  double shareInBackups() {
+    double doubled = 0;
+    for (Attempt backup : attempts) {
+      for (Attempt holder : attempts) {
+        if (holder.stage() == backup.stage()
+            && holder.task() == backup.task()
+            && holder.token() < backup.token()) {
+          long untilMs = Math.min(holder.endedAt(), backup.endedAt());
+          doubled += Math.max(0, at(untilMs) - at(backup.startedAt()));
+        }
+      }
+    }
+    return doubled / attempts.stream().mapToDouble(this::length).sum();
+  }
+
+  private double length(Attempt attempt) {
+    return at(attempt.endedAt()) - at(attempt.startedAt());
   }
 
   private double at(long millis) {
