@@ -15,13 +15,20 @@ QUERIES = {
     "variant": """
         SELECT region, plan, count(*) AS clicks, count(DISTINCT user_id) AS users, sum(bytes * rate) AS cost
         FROM clicks JOIN billing USING (account_id) WHERE bytes * rate > 100 GROUP BY region, plan""",
-    # Mayfly was not tuned to these two. They were fixed before either engine ran them.
     "categories": """
         SELECT split_part(url, '/', 5) AS category, count(*) AS clicks, sum(duration_ms) AS ms, max(bytes) AS largest
         FROM clicks WHERE url LIKE '%/item/1%' GROUP BY split_part(url, '/', 5)""",
     "regulars": """
         SELECT user_id, count(*) AS clicks, sum(bytes) AS bytes
         FROM clicks GROUP BY user_id HAVING count(*) >= 4""",
+    # Mayfly was not tuned to these two. They were fixed before either engine ran them.
+    "hourly": """
+        SELECT ts / 3600000 AS hour_number, plan, count(*) AS clicks, sum(duration_ms) AS ms,
+            sum(CASE WHEN duration_ms > 3000 THEN 1 ELSE 0 END) AS slow
+        FROM clicks JOIN billing USING (account_id) WHERE region = 'eu' GROUP BY ts / 3600000, plan""",
+    "pages": """
+        SELECT url, count(*) AS clicks, sum(bytes) AS bytes FROM clicks
+        WHERE ts >= 1767312000000 AND ts < 1767398400000 GROUP BY url ORDER BY clicks DESC, url LIMIT 100""",
 }
 
 
