@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.dataflow.Dataflow;
+import dev.mayfly.api.dataflow.Measure;
 import dev.mayfly.api.dataflow.On;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
@@ -54,6 +55,17 @@ class ExchangeTest {
               tables.tester.withFaults(1), flow.plan(), new Tuning(Tuning.TASK_PER_FILE, 2));
       assertThat(output.faults().resumes()).isPositive();
     }
+  }
+
+  @Test
+  void keysThatRarelyRepeatAreAggregatedAfterTheExchange() throws IOException {
+    Dataflow flow =
+        tables
+            .random("t/", 160_000, 900, 2, random)
+            .groupBy("id")
+            .aggregate(
+                count(), sum(column("wide")), Measure.max(column("s")), Measure.min(column("d")));
+    tables.check(tables.tester, flow.plan(), new Tuning(Tuning.TASK_PER_FILE, 2));
   }
 
   @Test

@@ -36,6 +36,8 @@ public final class PartialAggregation implements Sink {
   private final long memory;
   private final Selection chosen = new Selection();
 
+  private final Bypass bypass;
+
   private long rows;
   private int mostGroups = Integer.MAX_VALUE;
 
@@ -47,6 +49,7 @@ public final class PartialAggregation implements Sink {
   private PartialAggregation(Spec spec, Setup setup) throws IOException {
     this.table = new SavedTable(spec.grouping(), setup);
     this.next = spec.next().open(setup);
+    this.bypass = new Bypass(spec.grouping(), next);
     this.memory = (long) (PEAK_SHARES * (double) setup.memory());
   }
 
@@ -56,10 +59,16 @@ public final class PartialAggregation implements Sink {
   }
 
   @Override
-  public void add(Batch batch) throws IOException {
+  public void add(Batch given) throws IOException {
+    Batch batch = bypass.divert(given);
+    if (batch.size() == 0) {
+      return;
+    }
+    int before = table.groups().size();
     table.add(batch);
     rows += batch.size();
     int groups = table.groups().size();
+    bypass.added(batch.size(), groups - before);
     draining = groups > mostGroups || table.groups().peakBytes() > memory;
     // A table that was reloaded has groups from rows that were not counted.
     if (draining && rows >= groups && (double) rows < WORTHWHILE_ROWS * groups) {

@@ -4,15 +4,20 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 
-/** Repeats a literal. */
+/** Repeats a value. */
 final class Constant implements Evaluator {
   private final Vector value;
   private final Vector result;
 
   Constant(Expr.Literal literal) {
-    value = new Vector(literal.type());
+    this(new Vector(literal.type()));
     value.append(literal.value());
-    result = new Vector(literal.type());
+  }
+
+  /** Keeps a vector of one row. */
+  Constant(Vector value) {
+    this.value = value;
+    this.result = new Vector(value.type());
   }
 
   /** A new vector that holds the value this many times. */

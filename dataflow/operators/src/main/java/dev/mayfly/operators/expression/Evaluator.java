@@ -53,22 +53,22 @@ public interface Evaluator {
     } else if (expr instanceof Expr.Literal literal) {
       return new Constant(literal);
     } else if (expr instanceof Expr.Arithmetic e) {
-      return new Application(new Arithmetic(e), List.of(e.left(), e.right()), e.type());
+      return Application.of(new Arithmetic(e), List.of(e.left(), e.right()), e.type());
     } else if (expr instanceof Expr.Compare e) {
-      return new Application(new Comparing(e.comparison()), List.of(e.left(), e.right()), e.type());
+      return Application.of(new Comparing(e.comparison()), List.of(e.left(), e.right()), e.type());
     } else if (expr instanceof Expr.Logic logic) {
       return new Conditionals.Logic(logic);
     } else if (expr instanceof Expr.Case choice) {
       return new Conditionals.Case(choice);
     } else if (expr instanceof Expr.Not e) {
-      return new Application(Conditionals::not, List.of(e.operand()), e.type());
+      return Application.of(Conditionals::not, List.of(e.operand()), e.type());
     } else if (expr instanceof Expr.IsNull e) {
-      return new Application(Conditionals::isNull, List.of(e.operand()), e.type());
+      return Application.of(Conditionals::isNull, List.of(e.operand()), e.type());
     } else if (expr instanceof Expr.Cast e) {
-      return new Application(
+      return Application.of(
           Casts.bind(e.operand().type(), e.type()), List.of(e.operand()), e.type());
     }
     Expr.Call call = (Expr.Call) expr;
-    return new Application(Functions.bind(call), call.arguments(), call.type());
+    return Application.of(Functions.bind(call), call.arguments(), call.type());
   }
 }

@@ -52,7 +52,7 @@ public final class Functions {
                   definition.result(),
                   arguments.stream().map(Expr::type).toList()));
     }
-    return JsonFunctions.withStoredFields(call, ScalarFunction.strict(definition.code()));
+    return JsonFunctions.withStoredFields(call, definition.code());
   }
 
   /** Whether a call succeeds on any arguments, so that the planner may move it below a join. */

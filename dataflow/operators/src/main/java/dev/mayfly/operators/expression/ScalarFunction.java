@@ -19,18 +19,27 @@ public interface ScalarFunction {
   /** A function that is null wherever an argument is, and calls {@code function} elsewhere. */
   static ScalarFunction strict(OfRow function) {
     return (arguments, rows, result) -> {
+      boolean hasNulls = false;
+      for (Vector argument : arguments) {
+        hasNulls |= argument.nulls() != null;
+      }
       for (int row = 0; row < rows; row++) {
-        boolean anyNull = false;
-        for (Vector argument : arguments) {
-          anyNull |= argument.isNull(row);
-        }
-        if (anyNull) {
+        if (hasNulls && anyIsNull(arguments, row)) {
           result.appendNull();
         } else {
           function.apply(arguments, row, result);
         }
       }
     };
+  }
+
+  private static boolean anyIsNull(Vector[] arguments, int row) {
+    for (Vector argument : arguments) {
+      if (argument.isNull(row)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Makes the result null wherever an argument is. */

@@ -1,9 +1,12 @@
 package dev.mayfly.operators.function;
 
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.value.Words;
 import java.util.Arrays;
 
-/** Moves through valid UTF-8 by code points, without decoding it. */
+/**
+ * Moves through a vector's UTF-8 by code points, without decoding it. It reads into the padding.
+ */
 final class CodePoints {
   private CodePoints() {}
 
@@ -21,9 +24,10 @@ final class CodePoints {
 
   /** The number of code points in a range. */
   static int count(byte[] bytes, int from, int to) {
-    int count = 0;
-    for (int at = from; at < to; at++) {
-      count += continues(bytes[at]) ? 0 : 1;
+    int count = to - from;
+    for (int at = from; at < to; at += Long.BYTES) {
+      long word = Words.first(bytes, at, Math.min(Long.BYTES, to - at));
+      count -= Long.bitCount(word & ~(word << 1) & Words.HIGH_BITS);
     }
     return count;
   }
@@ -59,14 +63,32 @@ final class CodePoints {
 
   /** Where a row's text first occurs in the range, or -1. */
   static int find(byte[] bytes, int from, int to, Vector part, int row) {
-    int size = size(part, row);
-    if (size == 0) {
-      return from;
+    return find(bytes, from, to, part.bytes(), start(part, row), size(part, row));
+  }
+
+  /** Tries eight places at once, by the part's first, middle and last bytes. */
+  static int find(byte[] bytes, int from, int to, byte[] part, int start, int size) {
+    if (size <= 1) {
+      int at = size == 0 ? from : Words.indexOf(bytes, from, to, part[start]);
+      return at + size <= to ? at : -1;
     }
-    byte first = part.bytes()[start(part, row)];
-    for (int at = from; at <= to - size; at++) {
-      if (bytes[at] == first && startsWith(bytes, at, to, part, row)) {
-        return at;
+    int half = size / 2;
+    long first = Words.ONES * (part[start] & 0xff);
+    long middle = Words.ONES * (part[start + half] & 0xff);
+    long last = Words.ONES * (part[start + size - 1] & 0xff);
+    int places = to - size + 1;
+    for (int at = from; at < places; at += Long.BYTES) {
+      long word =
+          (Words.at(bytes, at) ^ first)
+              | (Words.at(bytes, at + half) ^ middle)
+              | (Words.at(bytes, at + size - 1) ^ last);
+      for (long likely = (word - Words.ONES) & ~word & Words.HIGH_BITS;
+          likely != 0;
+          likely &= likely - 1) {
+        int place = at + (Long.numberOfTrailingZeros(likely) >>> 3);
+        if (place < places && Words.difference(bytes, place, part, start, size) == 0) {
+          return place;
+        }
       }
     }
     return -1;

@@ -11,9 +11,13 @@ import java.util.List;
  * @param mayFail whether some arguments fail the job
  */
 public record Definition(
-    List<Type> parameters, int required, Type result, boolean mayFail, ScalarFunction.OfRow code) {
+    List<Type> parameters, int required, Type result, boolean mayFail, ScalarFunction code) {
 
   static Definition of(Type result, List<Type> parameters, ScalarFunction.OfRow code) {
+    return ofVectors(result, parameters, ScalarFunction.strict(code));
+  }
+
+  static Definition ofVectors(Type result, List<Type> parameters, ScalarFunction code) {
     return new Definition(parameters, parameters.size(), result, false, code);
   }
 

@@ -2,11 +2,24 @@ package dev.mayfly.operators.function;
 
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.value.Words;
+import dev.mayfly.operators.expression.ScalarFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Matches LIKE patterns in place. It backs up only to the last {@code %}, so it never explodes. */
 final class Like {
   private Like() {}
+
+  /** The arguments are the texts and the patterns. */
+  static void applyToAll(Vector[] in, int rows, Vector out) {
+    LiteralLike literal = LiteralLike.of(in[1], rows);
+    if (literal == null) {
+      ScalarFunction.strict(Like::apply).apply(in, rows, out);
+      return;
+    }
+    out.resize(rows);
+    literal.match(in[0], rows, out.longs());
+    ScalarFunction.propagateNulls(in, rows, out);
+  }
 
   /** The arguments are the text, the pattern, and perhaps an escape character. */
   static void apply(Vector[] in, int row, Vector out) {

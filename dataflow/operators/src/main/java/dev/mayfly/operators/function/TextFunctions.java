@@ -13,8 +13,6 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of text. Positions and lengths count code points, from 1. */
@@ -35,10 +33,10 @@ public final class TextFunctions {
   /** The function of that name, or null. */
   public static @Nullable Definition find(String name) {
     return switch (name) {
-      case "lower" -> mapping(text -> text.toLowerCase(Locale.ROOT));
-      case "upper" -> mapping(text -> text.toUpperCase(Locale.ROOT));
-      case "fold case" -> mapping(TextFunctions::foldCase);
-      case "reverse" -> mapping(text -> new StringBuilder(text).reverse().toString());
+      case "lower" -> Definition.ofVectors(VARCHAR, TEXT, LetterCase.lower());
+      case "upper" -> Definition.ofVectors(VARCHAR, TEXT, LetterCase.upper());
+      case "fold case" -> Definition.ofVectors(VARCHAR, TEXT, LetterCase.folded());
+      case "reverse" -> Definition.of(VARCHAR, TEXT, TextFunctions::reverse);
       case "md5" -> md5();
       case "length" ->
           Definition.of(BIGINT, TEXT, (in, row, out) -> out.appendLong(length(in[0], row)));
@@ -77,7 +75,7 @@ public final class TextFunctions {
               TWO_TEXTS,
               (in, row, out) ->
                   occursAt(in, row, out, end(in[0], row) - CodePoints.size(in[1], row)));
-      case "like" -> Definition.of(BOOLEAN, TWO_TEXTS, Like::apply);
+      case "like" -> Definition.ofVectors(BOOLEAN, TWO_TEXTS, Like::applyToAll);
       case "like escape" -> Definition.of(BOOLEAN, THREE_TEXTS, Like::apply).failing();
       case "regexp_matches" -> Definition.of(BOOLEAN, TWO_TEXTS, new Regex()::matches).failing();
       case "regexp_extract" ->
@@ -92,9 +90,8 @@ public final class TextFunctions {
     };
   }
 
-  private static Definition mapping(UnaryOperator<String> function) {
-    return Definition.of(
-        VARCHAR, TEXT, (in, row, out) -> out.appendString(function.apply(in[0].getString(row))));
+  private static void reverse(Vector[] in, int row, Vector out) {
+    out.appendString(new StringBuilder(in[0].getString(row)).reverse().toString());
   }
 
   private static Definition md5() {
@@ -110,15 +107,6 @@ public final class TextFunctions {
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException(e);
     }
-  }
-
-  /** Folds each code point by itself, so that a pattern's wildcards change nothing beside them. */
-  private static String foldCase(String text) {
-    StringBuilder folded = new StringBuilder(text.length());
-    text.codePoints()
-        .forEach(
-            each -> folded.appendCodePoint(Character.toLowerCase(Character.toUpperCase(each))));
-    return folded.toString();
   }
 
   private static int length(Vector text, int row) {
@@ -278,12 +266,16 @@ public final class TextFunctions {
         wanted++;
       }
     }
-    int to = occurrence(in, row, from);
+    byte[] bytes = in[0].bytes();
+    byte[] separator = in[1].bytes();
+    int start = start(in[1], row);
+    int end = end(in[0], row);
+    int to = step == 0 ? -1 : CodePoints.find(bytes, from, end, separator, start, step);
     for (; wanted > 1 && to >= 0; wanted--) {
       from = to + step;
-      to = occurrence(in, row, from);
+      to = CodePoints.find(bytes, from, end, separator, start, step);
     }
-    out.appendUtf8(in[0].bytes(), from, wanted != 1 ? 0 : (to < 0 ? end(in[0], row) : to) - from);
+    out.appendUtf8(bytes, from, wanted != 1 ? 0 : (to < 0 ? end : to) - from);
   }
 
   private static int position(Vector[] in, int row) {
