@@ -45,6 +45,17 @@ and a `put`. The cost does not depend on the number of tasks.
 The first search for a job's own manifest could answer late, after the same leader had sealed the
 job and written the manifest, and then logged success with no marker. Two of 3,000 seeds found it.
 
+## A task that misses its input
+
+A task often meets an old bucket before the leader does. It found its input gone, and bad input ends
+a job at once, so putting the right disk back came too late. Now a report of bad input or of a lost
+object waits for one listing of the markers. If that shows a loss, the attempt ends as returned, costs
+nothing and rolls nothing back. No task is granted during a loss, so the job simply waits.
+
+The other way was to end the attempt free of charge, look, and try the task again. That doubles the
+work before every honest failure, and the second try has the same race. One window stays: the right
+disk can come back between the task's read and the listing. The job then fails, and publishes nothing.
+
 ## Unreachable is not stale
 
 Status requests share one listing for 250 ms, and wait for it for at most 2 s. Making them wait for

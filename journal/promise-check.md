@@ -313,7 +313,7 @@ All four are **fixed**:
 19. **Chaos needed a real zombie's commit, and left it to chance.** Runs that passed saw one to four.
     It now cuts workers off until there is one. `storage` must also drop a run-time plan.
 
-One is **open**, and the manual now states it:
+One more was open then, and is [since fixed](log-and-bucket.md#a-task-that-misses-its-input):
 
 20. **An old bucket can fail a running job.** Its task finds the input gone, and bad input ends a job at
     once, so putting the right disk back does not save it. Nothing wrong is published. A fix would look

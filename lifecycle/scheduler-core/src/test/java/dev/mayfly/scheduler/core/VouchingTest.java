@@ -6,6 +6,7 @@ import static dev.mayfly.scheduler.core.Rig.refusalOf;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.Failure;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobState;
@@ -14,6 +15,8 @@ import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class VouchingTest {
   private final Rig rig = new Rig(4);
@@ -110,6 +113,38 @@ class VouchingTest {
     restoreMarkers(current);
     rig.passSeconds(6);
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BAD_INPUT", "LOST_OBJECT"})
+  void whatATaskMissesInAnOldBucketHoldsItsJobUntilTheRightOneIsBack(Failure.Cause cause) {
+    List<String> old = List.copyOf(rig.markers);
+    String job = rig.submit(ANA, stage(1), stage(1, 0));
+    String segment = rig.dial().finish();
+    List<String> current = List.copyOf(rig.markers);
+    ScriptedWorker reader = rig.nextAttempt("host");
+    restoreMarkers(old);
+    reader.fail(cause, segment);
+    rig.passSeconds(60);
+    assertThat(rig.core.loss().orElseThrow()).contains("bucket is older");
+    assertThat(rig.endings(job)).containsExactly("FINISHED", "RETURNED");
+
+    restoreMarkers(current);
+    rig.passSeconds(6);
+    rig.nextAttempt("host").finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rig.status(job).counts().rollbacks()).isZero();
+  }
+
+  @Test
+  void badInputFailsItsJobOnceTheBucketIsKnownToBeCurrent() {
+    String job = rig.submit(ANA, stage(1));
+    rig.storageFails = work -> work instanceof Effect.ListMarkers;
+    rig.dial().fail(Failure.Cause.BAD_INPUT, "");
+    assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING);
+    rig.storageFails = _ -> false;
+    rig.passSeconds(2);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.FAILED);
   }
 
   @Test

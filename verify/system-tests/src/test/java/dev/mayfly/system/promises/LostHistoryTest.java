@@ -5,12 +5,18 @@ import static dev.mayfly.system.fixture.TestCluster.SCHEDULER;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.dataflow.Dataflow;
+import dev.mayfly.api.plan.Output;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Profile;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.system.fixture.Audit;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Counting;
+import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Folders;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
@@ -106,6 +112,32 @@ class LostHistoryTest {
       }
       mayfly(cluster, "accept-loss").assertSucceeded();
       mayfly(cluster, "doctor").assertSucceeded();
+    }
+  }
+
+  @Test
+  void aJobWhoseInputAnOldBucketLacksWaitsForTheRightOne() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      whileStopped(cluster, List.of(STORAGE), (disk, copy) -> Folders.copy(disk, copy));
+      cluster.nodes().stop("host-1");
+      Path input = Files.writeString(folder.resolve("n.csv"), "n\n7\n");
+      cluster.client().put(input, "in");
+      Output rows = Dataflow.read("in/", Schema.parse("n BIGINT")).write("csv");
+      RunningJob job =
+          cluster.submit(
+              Submission.compiled(
+                  "copy", List.of(), catalog -> Planner.plan(rows, catalog), "out"));
+      // A put waits for its marker, so after it the leader has no reason to look at the bucket.
+      cluster.client().put(input, "elsewhere");
+
+      whileStopped(cluster, List.of(STORAGE), this::swap);
+      cluster.nodes().start("host-1");
+      Eventually.until("the task misses its input", () -> !job.audit().endings().isEmpty());
+      whileStopped(cluster, List.of(STORAGE), this::swap);
+
+      Eventually.until("the job succeeds", () -> !job.audit().done("publish").isEmpty());
+      assertThat(job.audit().done("end_lease").getFirst().detail()).contains("n.csv was deleted");
+      assertThat(cluster.lines("out")).containsExactly("n", "7");
     }
   }
 

@@ -62,8 +62,8 @@ public final class Leader {
     workforce = new Workforce(context, chores, policy);
     attempts = new Attempts(context, workforce);
     recovery = new Recovery(context, workforce.stages, chores);
-    reception = new Reception(context, workforce, attempts, recovery, timeline);
     vouching = new Vouching(context, chores, cluster);
+    reception = new Reception(context, workforce, attempts, recovery, vouching, timeline);
     Adoption adoption = new Adoption(context, chores);
     inquiries = new Inquiries(context, vouching, adoption);
     publisher = new Publisher(context, chores, recovery, vouching, adoption);

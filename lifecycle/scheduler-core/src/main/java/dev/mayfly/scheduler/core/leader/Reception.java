@@ -28,6 +28,7 @@ final class Reception {
   private final Executors executors;
   private final Attempts attempts;
   private final Recovery recovery;
+  private final Vouching vouching;
   private final Timeline timeline;
 
   Reception(
@@ -35,12 +36,14 @@ final class Reception {
       Workforce workforce,
       Attempts attempts,
       Recovery recovery,
+      Vouching vouching,
       Timeline timeline) {
     this.context = context;
     this.workforce = workforce;
     this.executors = workforce.executors;
     this.attempts = attempts;
     this.recovery = recovery;
+    this.vouching = vouching;
     this.timeline = timeline;
   }
 
@@ -192,7 +195,26 @@ final class Reception {
       proxy.tellLeaseLost(token, "the lease has ended");
       return;
     }
-    if (attempt.state() == LiveAttempt.State.REVOKED) {
+    if (failure.getCause() != Failure.Cause.BAD_INPUT
+        && failure.getCause() != Failure.Cause.LOST_OBJECT) {
+      end(proxy, failure);
+      return;
+    }
+    // What is missing or changed may only be so in a bucket that has gone back in time.
+    boolean lostAlready = vouching.loss() != null;
+    vouching.look(
+        () -> {
+          boolean excused = lostAlready || vouching.loss() != null;
+          end(
+              proxy,
+              excused ? failure.toBuilder().setCause(Failure.Cause.RETURNED).build() : failure);
+        });
+  }
+
+  private void end(ExecutorProxy proxy, Failure failure) {
+    long token = failure.getLease().getToken();
+    LiveAttempt attempt = proxy.attempt(token);
+    if (attempt == null || attempt.state() == LiveAttempt.State.REVOKED) {
       return;
     }
     proxy.released(token);
