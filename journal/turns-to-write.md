@@ -55,6 +55,22 @@ node of the 40 TB run. One run each, on the same machines.
 | Tasks done after 19 s | 14 | 187 |
 | Seconds to read it back | 30.3 | 24.5 |
 
+## Who lost the parts
+
+"Storage lost a part" turned out to be partly our doing. Against MinIO on four drives, a script cut off
+one request of an upload after up to 30 ms and sent it again.
+
+| Cut off and repeated | Uploads | Completed | Part missing | Other refusals | Acknowledged, then unreadable |
+|---|---|---|---|---|---|
+| Nothing | 960 | 960 | 0 | 0 | 0 |
+| The part | 799 | 799 | 0 | 0 | 0 |
+| The completion | 831 | 235 | 85 | 511 | 0 |
+
+So a slow completion that the client gave up after 5 s usually cost the whole upload. The earlier trial of
+longer timeouts had lengthened those of the parts, which were the harmless ones. A completion now gets 40 s,
+except on S3 and the bundled store, where repeating it is safe. The test did not reproduce the 11 objects that
+the 40 TB run could not read back. With one parity drive, two nodes of a set that count as offline would do that.
+
 ## Not built
 
 - Keeping an object's parts, to send them again if the store loses one. With turns, none was lost. A second

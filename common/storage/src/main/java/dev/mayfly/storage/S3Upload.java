@@ -23,6 +23,11 @@ final class S3Upload extends ObjectStore.Upload {
    */
   private static final Set<String> COMPLETE_ATOMICALLY = Set.of("AmazonS3", S3Store.BUNDLED_SERVER);
 
+  /**
+   * On the others, it is awaited this many stalls longer. That outlasts MinIO's wait for a peer.
+   */
+  private static final int COMPLETION_STALLS = 7;
+
   private final S3Transport transport;
   private final String key;
   private final String mark = S3Put.newMark();
@@ -37,6 +42,7 @@ final class S3Upload extends ObjectStore.Upload {
   private boolean ended;
 
   private boolean staged;
+  private boolean completesAtomically;
 
   S3Upload(S3Transport transport, String key) {
     this.transport = transport;
@@ -158,7 +164,9 @@ final class S3Upload extends ObjectStore.Upload {
     if (id == null) {
       S3Request create = new S3Request("POST", key).parameter("uploads", "");
       create.header("x-amz-checksum-algorithm", "CRC32C").header(S3Put.MARK_HEADER, mark);
-      id = Xml.required(transport.call(create).text(), "UploadId");
+      S3Transport.Answer created = transport.call(create);
+      completesAtomically = COMPLETE_ATOMICALLY.contains(created.reply().header("server"));
+      id = Xml.required(created.text(), "UploadId");
       uploadId = id;
     }
     S3Request part = new S3Request("PUT", key).data(bytes, length);
@@ -184,6 +192,9 @@ final class S3Upload extends ObjectStore.Upload {
     S3Request complete = new S3Request("POST", key).parameter("uploadId", id);
     complete.xml("CompleteMultipartUpload", partList).workMillis =
         sentBytes / COMPLETION_BYTES_PER_MILLI;
+    if (!completesAtomically) {
+      complete.workMillis += (long) COMPLETION_STALLS * transport.newRetries().stallMillis();
+    }
     try {
       return Xml.text(transport.call(complete).text(), "ETag");
     } catch (S3Exception e) {
@@ -212,8 +223,7 @@ final class S3Upload extends ObjectStore.Upload {
   private Optional<String> storedEtag() throws IOException {
     try {
       return Optional.of(transport.call(new S3Request("HEAD", key)).reply())
-          .filter(reply -> reply.header(S3Put.MARK_HEADER).equals(mark))
-          .filter(reply -> COMPLETE_ATOMICALLY.contains(reply.header("server")))
+          .filter(reply -> completesAtomically && reply.header(S3Put.MARK_HEADER).equals(mark))
           .map(reply -> reply.header("etag"));
     } catch (S3Exception refused) {
       return Optional.empty();

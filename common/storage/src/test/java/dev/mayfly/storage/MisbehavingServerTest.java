@@ -35,7 +35,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Replies that S3 may give but that no real server gives on demand. */
 @Timeout(60)
 class MisbehavingServerTest {
-  private record Scripted(int status, String body) {}
+  private record Scripted(int status, String body, Duration delay) {
+    Scripted(int status, String body) {
+      this(status, body, Duration.ZERO);
+    }
+  }
 
   private static final String OBJECT = "an object";
 
@@ -75,6 +79,22 @@ class MisbehavingServerTest {
     serverName = name;
 
     assertThatThrownBy(this::completeOnAnUnansweredTry).isInstanceOf(LostUploadException.class);
+  }
+
+  @Test
+  void aSlowCompletionIsNotCutOffWhereThatWouldLoseTheUpload() throws IOException {
+    serverName = "MinIO";
+    Duration stall = Duration.ofSeconds(4);
+    ok("<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>", "");
+    String done = "<CompleteMultipartUploadResult><ETag>e</ETag></CompleteMultipartUploadResult>";
+    script.add(new Scripted(200, done, stall.plusSeconds(1)));
+    try (var patient = client(stall, server.getAddress().getPort());
+        ObjectStore.Upload upload = patient.upload("k")) {
+      upload.write(1);
+      upload.stage();
+      assertThat(upload.commit()).isEqualTo("e");
+    }
+    assertThat(seen).containsExactly("POST", "PUT", "POST");
   }
 
   private void completeOnAnUnansweredTry() throws IOException {
@@ -227,12 +247,15 @@ class MisbehavingServerTest {
       exchange.getResponseHeaders().add("x-amz-meta-mayfly-upload", mark);
       exchange.getResponseHeaders().add("server", serverName);
       Scripted next = script.remove();
+      Thread.sleep(next.delay());
       // An object must come with its length. The other replies are chunked, as S3's may be.
       int length = next.body().equals(OBJECT) ? OBJECT.length() : 0;
       exchange.sendResponseHeaders(next.status(), next.body().isEmpty() ? -1 : length);
       if (!next.body().isEmpty()) {
         exchange.getResponseBody().write(next.body().getBytes(UTF_8));
       }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
