@@ -31,7 +31,11 @@ attempt while one of its commits is in the log's queue.
 
 ## Resets
 
-A lone reset gets 1.5 s to redial. Each other reset in the same burst adds 250 ms, up to the whole
+A lone reset gets 1.5 s to redial. Each other holder that is away at the same time adds 250 ms, up to the whole
 term, because a crowd of resets points at the network rather than at the workers. A death that the
 platform reports gets nothing, unless the invocation ran twice: the report does not say which run
 it is about.
+
+A crowd was at first a run of resets under 100 ms apart. On a starved machine, one cut of 45 workers
+reached the leader as a trickle. The first nine each counted as alone, and lost their leases a moment
+before they redialled. Counting who is away needs no such gap, and less code.

@@ -59,6 +59,16 @@ class DedicatedWorkerTest {
   }
 
   @Test
+  void oneThatComesBackAfterItsLeaseEndedGetsNoTaskSinceItWillExit() {
+    String job = submitWithJar(ANA, 1);
+    ScriptedWorker late = rig.dial();
+    late.reset();
+    rig.passSeconds(2);
+    late.dial(false);
+    assertThat(rig.endings(job)).containsExactly("DISCONNECTED");
+  }
+
+  @Test
   void aNewLeaderLearnsOfItFromTheWorker() {
     submitWithJar(ANA, 2);
     ScriptedWorker idle = dial(2).getFirst();

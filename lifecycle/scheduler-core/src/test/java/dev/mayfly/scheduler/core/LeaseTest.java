@@ -70,6 +70,18 @@ class LeaseTest {
   }
 
   @Test
+  void resetsThatTrickleInAreACrowdToo() {
+    String job = rig.submit(ANA, stage(10));
+    List<ScriptedWorker> workers = Stream.generate(rig::dial).limit(10).toList();
+    for (ScriptedWorker worker : workers) {
+      worker.reset();
+      rig.pass(Duration.ofMillis(200));
+    }
+    workers.forEach(worker -> worker.dial(true));
+    assertThat(lost(job)).isZero();
+  }
+
+  @Test
   void reportedDeathHasNoGrace() {
     String job = rig.submit(ANA, stage(1));
     rig.dial().die();

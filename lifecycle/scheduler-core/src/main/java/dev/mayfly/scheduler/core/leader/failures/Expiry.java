@@ -21,11 +21,9 @@ public final class Expiry {
 
   private final LeaderContext context;
   private final Budgets budgets;
-  private int recentResets;
-  private long lastResetAtMs = LeaderContext.NEVER;
   private int endsLeft;
 
-  /** Disconnected holders, with the crowd that each was last seen in. */
+  /** Disconnected holders, each with the most that have been away together since it left. */
   private final Map<ExecutorProxy, Integer> crowds = new HashMap<>();
 
   public Expiry(LeaderContext context, Budgets budgets) {
@@ -34,12 +32,7 @@ public final class Expiry {
   }
 
   public void reset(ExecutorProxy proxy) {
-    if (context.since(lastResetAtMs) > 100) {
-      recentResets = 0;
-    }
-    recentResets++;
-    lastResetAtMs = context.nowMs();
-    crowds.put(proxy, recentResets);
+    crowds.put(proxy, crowds.size() + 1);
   }
 
   public void forget(ExecutorProxy proxy) {
@@ -49,11 +42,7 @@ public final class Expiry {
   public void startTick() {
     endsLeft = ENDS_PER_TICK;
     // The first resets of a crowd get the same grace as its last.
-    crowds.replaceAll(
-        (proxy, crowd) ->
-            Math.abs(lastResetAtMs - proxy.disconnectedAtMs()) < GRACE_MS / 3
-                ? Math.max(crowd, recentResets)
-                : crowd);
+    crowds.replaceAll((_, crowd) -> Math.max(crowd, crowds.size()));
   }
 
   /** Ends the proxy's lease if it is overdue and this tick has not ended too many. */
