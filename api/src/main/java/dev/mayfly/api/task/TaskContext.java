@@ -11,7 +11,7 @@ import java.util.concurrent.Callable;
 /** What one attempt of a task may see and touch. The read methods are thread-safe. */
 public interface TaskContext {
   /** The longest note that a segment may carry. */
-  int NOTE_BYTES = 20 << 10;
+  int NOTE_BYTES = 24 << 10;
 
   /** The index of the planned task that this one is, or was split from. */
   int origin();

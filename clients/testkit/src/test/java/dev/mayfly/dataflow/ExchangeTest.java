@@ -22,6 +22,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,7 @@ class ExchangeTest {
 
   private final Random random = new Random(1);
   private final AtomicInteger segmentReads = new AtomicInteger();
+  private final AtomicLong segmentBytes = new AtomicLong();
   private final Tables tables = new Tables(countingStore());
 
   @Test
@@ -78,6 +80,20 @@ class ExchangeTest {
   }
 
   @Test
+  void manyGroupsAreExchangedInOrderOfTheirKeys() throws IOException {
+    List<Row> rows =
+        random.longs(400_000, 0, 200_000).mapToObj(key -> Row.of(key % 3, key)).toList();
+    Dataflow keys = tables.add("t/", Schema.parse("day BIGINT, k BIGINT"), rows, 2);
+    Plan plan = keys.groupBy("day", "k").aggregate(count()).plan();
+    Costs measuring = new Costs(1e-9, 0, 0, 1, 0, 0.4, 0);
+
+    tables.check(tables.tester, plan, TASK_PER_FILE, measuring);
+
+    // Each file has 126,000 groups, which in any other order would take 23 bits each.
+    assertThat(segmentBytes.get()).isLessThan(2 * 126_000 * 20 / 8);
+  }
+
+  @Test
   void aRightSideIsBroadcastOnlyIfItFitsInWhatTheOthersLeave() throws IOException {
     Dataflow flow = tables.random("facts/", 30_000, 4000, 4, random).select("id", "k");
     for (String name : List.of("a", "b", "c")) {
@@ -106,10 +122,14 @@ class ExchangeTest {
     Dataflow others = tables.random("others/", 20, 10, 1, random).select("k");
     Plan plan = facts.leftJoin(others, On.columns("k").partitioned()).plan();
 
-    JobOutput output =
-        tables.check(tables.tester.withSlots(8), plan, TASK_PER_FILE, Costs.AS_IF_LARGE);
+    // A row costs as much as five bytes, as in the cloud. The hot rows pack into almost none.
+    Costs slow = new Costs(1e-3, 5e-3, 1e-3, 0.02, 0.03, 0.4, 0);
 
-    assertThat(output.files()).allMatch(file -> file.rows() < output.rows() / 2);
+    JobOutput output = tables.check(tables.tester.withSlots(8), plan, TASK_PER_FILE, slow);
+
+    assertThat(output.files())
+        .as("%s", output.stages())
+        .allMatch(file -> file.rows() < output.rows() / 2);
   }
 
   private ObjectStore countingStore() {
@@ -118,6 +138,7 @@ class ExchangeTest {
         (_, method, arguments) -> {
           if (method.getName().equals("read") && arguments[0].toString().endsWith(".rows")) {
             segmentReads.incrementAndGet();
+            segmentBytes.addAndGet((long) arguments[2]);
           }
           return method.invoke(memory, arguments);
         };

@@ -27,6 +27,7 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Storage answers one read with valid bytes from another place, and the reader must notice. */
@@ -68,7 +69,11 @@ class StrayReadTest {
   @Test
   void theBlocksOfAnotherSpool() throws IOException {
     Tables tables = straying(".state", read -> read.offset() > 0 ? twin(read) : Optional.empty());
-    Dataflow flow = rowsOfOneWidth(tables, 1).orderBy(Order.ascending("k"));
+    // Even steps give blocks of one length, so that only the checksum can tell.
+    List<Row> rows =
+        LongStream.range(0, 200_000).mapToObj(k -> Row.of(Long.MIN_VALUE + (k << 46))).toList();
+    Dataflow flow =
+        tables.add("t/", Schema.parse("k BIGINT"), rows, 1).orderBy(Order.ascending("k"));
     checkLost(tables.tester.withHeap(2 << 20).withFaults(1), flow, 1, BAD_BLOCK);
   }
 

@@ -44,7 +44,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class RequestBudgetTest {
   private static final long FILE_BYTES = 2_700_000_000L;
   private static final double GROUPS = 7e6;
-  private static final double BYTES_PER_GROUP = 6.5;
+  private static final double BYTES_PER_GROUP = 4;
   private static final double SPLIT_PIECE_BYTES = 120e6;
   private static final int CHECKPOINT_WRITES = 16;
   private static final int PART_BYTES = 16 << 20;
@@ -152,10 +152,12 @@ final class RequestBudgetTest {
         own.from(),
         own.to(),
         (int) (rows * BYTES_PER_GROUP) / (own.to() - own.from()));
+    int[] bucketRows =
+        Arrays.stream(bucketBytes).map(each -> (int) (each / BYTES_PER_GROUP)).toArray();
     long bytes = Arrays.stream(bucketBytes).sum();
     Segment segment =
         new Segment(new StoredObject(notes.size() + ".rows", bytes, 0, (long) rows), 0);
-    notes.put(segment, Contents.encode((long) (40 * rows), ALL_GROUPS, bucketBytes));
+    notes.put(segment, Contents.encode((long) (40 * rows), ALL_GROUPS, bucketBytes, bucketRows));
     written.getLast().add(segment);
     requests += bytes <= PART_BYTES ? 1 : 2 + Math.ceilDiv(bytes, PART_BYTES);
   }

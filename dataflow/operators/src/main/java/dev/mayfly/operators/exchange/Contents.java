@@ -9,14 +9,22 @@ import java.util.List;
 
 /**
  * A segment and its note. The note holds the rows' size in memory, a sketch of their groups, the
- * exchange's number of buckets, the first bucket that has rows, and where that one and each later
- * one ends. It is read in place, since a plan may look at thousands.
+ * exchange's number of buckets, and the first bucket that has rows. For that one and each later
+ * one, it has where the bucket ends and roughly its rows. It is read in place, since a plan may
+ * look at thousands.
  */
 public record Contents(StoredObject object, ByteBuffer note) {
   private static final int SKETCH = Long.BYTES;
   private static final int BUCKET_COUNT = SKETCH + GroupSketch.BYTES;
   private static final int FIRST_BUCKET = BUCKET_COUNT + Integer.BYTES;
-  private static final int ENDS = FIRST_BUCKET + Integer.BYTES;
+  private static final int ENTRIES = FIRST_BUCKET + Integer.BYTES;
+  private static final int ENTRY_BYTES = Integer.BYTES + 1;
+
+  /** A bucket's rows are kept in a byte, as a float's exponent and this many bits after it. */
+  private static final int ROW_BITS = 3;
+
+  private static final int DROPPED_BITS = Float.PRECISION - 1 - ROW_BITS;
+  private static final int ONE_ROW = Float.floatToIntBits(1) >> DROPPED_BITS;
 
   /** The segments of one of a task's inputs. */
   public static List<Contents> of(TaskContext context, int input) {
@@ -27,8 +35,9 @@ public record Contents(StoredObject object, ByteBuffer note) {
     return all;
   }
 
-  /** Writes a note, given the bytes of each bucket. At least one has rows. */
-  public static byte[] encode(long heapBytes, GroupSketch groups, int[] bucketBytes) {
+  /** Writes a note, given the bytes and rows of each bucket. At least one has rows. */
+  public static byte[] encode(
+      long heapBytes, GroupSketch groups, int[] bucketBytes, int[] bucketRows) {
     int first = 0;
     int end = bucketBytes.length;
     while (bucketBytes[first] == 0) {
@@ -37,11 +46,12 @@ public record Contents(StoredObject object, ByteBuffer note) {
     while (bucketBytes[end - 1] == 0) {
       end--;
     }
-    ByteBuffer note = ByteBuffer.allocate(ENDS + Integer.BYTES * (end - first));
+    ByteBuffer note = ByteBuffer.allocate(ENTRIES + ENTRY_BYTES * (end - first));
     note.putLong(heapBytes).put(groups.registers()).putInt(bucketBytes.length).putInt(first);
     for (int bucket = first, offset = 0; bucket < end; bucket++) {
       offset += bucketBytes[bucket];
-      note.putInt(offset);
+      int rows = Float.floatToIntBits(1f + bucketRows[bucket]) >> DROPPED_BITS;
+      note.putInt(offset).put((byte) (rows - ONE_ROW));
     }
     return note.array();
   }
@@ -59,7 +69,7 @@ public record Contents(StoredObject object, ByteBuffer note) {
   /** From its first bucket with rows to its last. */
   public Buckets span() {
     int first = note.getInt(FIRST_BUCKET);
-    return new Buckets(first, first + (note.limit() - ENDS) / Integer.BYTES, bucketCount());
+    return new Buckets(first, first + (note.limit() - ENTRIES) / ENTRY_BYTES, bucketCount());
   }
 
   int bucketCount() {
@@ -71,6 +81,26 @@ public record Contents(StoredObject object, ByteBuffer note) {
     int before = bucket - note.getInt(FIRST_BUCKET);
     return before <= 0
         ? 0
-        : note.getInt(Math.min(ENDS + Integer.BYTES * before, note.limit()) - Integer.BYTES);
+        : note.getInt(Math.min(ENTRIES + ENTRY_BYTES * before, note.limit()) - ENTRY_BYTES);
+  }
+
+  /** The rows that {@link Read#of} would fetch for these buckets, or up to a ninth fewer. */
+  public long rowsOf(Buckets buckets) {
+    Buckets own = buckets.covering(bucketCount());
+    Buckets span = span();
+    long rows = 0;
+    for (int bucket = Math.max(own.from(), span.from());
+        bucket < Math.min(own.to(), span.to());
+        bucket++) {
+      rows += rowsOf(bucket);
+    }
+    return rows;
+  }
+
+  /** The same for one bucket of its {@link #span}. */
+  public long rowsOf(int bucket) {
+    int entry = ENTRIES + ENTRY_BYTES * (bucket - note.getInt(FIRST_BUCKET));
+    int rows = ONE_ROW + Byte.toUnsignedInt(note.get(entry + Integer.BYTES));
+    return (long) Float.intBitsToFloat(rows << DROPPED_BITS) - 1;
   }
 }

@@ -14,7 +14,6 @@ import dev.mayfly.operators.state.StateReader;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
@@ -34,6 +33,12 @@ public final class ExchangeWriter implements Sink {
   /** The same when the attempt stops, so that the state would have to be read back too. */
   private static final long LAST_SEGMENT_BYTES = 1 << 20;
 
+  /** Rows that pack into almost nothing must not outgrow the counts in a note. */
+  private static final long MOST_HEAP_BYTES = 4L << 30;
+
+  /** A smaller segment costs its readers more in requests than in bytes. */
+  private static final long LEAST_COMPACTED_BYTES = 256 << 10;
+
   private static final long MAX_STAGED_BYTES = 8 << 20;
   private static final int STAGED_ROWS_PER_BUCKET = 1024;
 
@@ -41,8 +46,9 @@ public final class ExchangeWriter implements Sink {
    * Rows go to the bucket that their {@code keys} hash to.
    *
    * @param groupKeys the columns whose distinct values the note counts, if any
+   * @param sortKeys numeric columns by which to {@link Compactor compact} each bucket, if any
    */
-  public record Spec(List<Type> types, int[] keys, int buckets, int[] groupKeys)
+  public record Spec(List<Type> types, int[] keys, int buckets, int[] groupKeys, int[] sortKeys)
       implements Sink.Spec {
     @Override
     public Sink open(Setup setup) throws IOException {
@@ -99,7 +105,7 @@ public final class ExchangeWriter implements Sink {
     if (staged.size() >= spec.buckets() * STAGED_ROWS_PER_BUCKET
         || staged.usedBytes() > Math.min(MAX_STAGED_BYTES, setup.memory() / 4)) {
       encodeStaged();
-      if (bytes > Math.min(SEGMENT_BYTES, setup.memory() / 2)) {
+      if (bytes > Math.min(SEGMENT_BYTES, setup.memory() / 2) || heapBytes > MOST_HEAP_BYTES) {
         writeSegment();
       }
     }
@@ -126,16 +132,34 @@ public final class ExchangeWriter implements Sink {
   }
 
   private void writeSegment() throws IOException {
-    blocks.sort(Comparator.comparingInt(Blocks::bucket));
-    int[] bucketBytes = new int[spec.buckets()];
+    List<List<byte[]>> byBucket = new ArrayList<>();
+    for (int bucket = 0; bucket < spec.buckets(); bucket++) {
+      byBucket.add(new ArrayList<>());
+    }
+    int[] bucketRows = new int[spec.buckets()];
     long rows = 0;
     for (byte[] block : blocks) {
-      bucketBytes[Blocks.bucket(block)] += block.length;
+      byBucket.get(Blocks.bucket(block)).add(block);
+      bucketRows[Blocks.bucket(block)] += Blocks.rows(block);
       rows += Blocks.rows(block);
     }
+    Compactor compactor =
+        spec.sortKeys().length > 0 && bytes >= LEAST_COMPACTED_BYTES
+            ? new Compactor(spec.types(), spec.sortKeys(), setup.memory() / 4)
+            : null;
     ObjectWriter out = setup.context().createSegment("rows");
-    Blocks.write(out, 0, blocks);
-    setup.context().annotate(out.finish(rows), Contents.encode(heapBytes, groups, bucketBytes));
+    int[] bucketBytes = new int[spec.buckets()];
+    long offset = 0;
+    for (int bucket = 0; bucket < bucketBytes.length; bucket++) {
+      List<byte[]> own = byBucket.get(bucket);
+      long end =
+          Blocks.write(out, offset, compactor == null ? own : compactor.compact(own, bucket));
+      bucketBytes[bucket] = (int) (end - offset);
+      offset = end;
+    }
+    setup
+        .context()
+        .annotate(out.finish(rows), Contents.encode(heapBytes, groups, bucketBytes, bucketRows));
     blocks.clear();
     groups = new GroupSketch();
     heapBytes = 0;

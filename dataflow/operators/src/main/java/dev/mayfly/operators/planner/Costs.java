@@ -26,10 +26,15 @@ public record Costs(
     implements Serializable {
   /** A function with 2 GB and S3, of whose 5,500 reads a second a job should not need all. */
   public static final Costs CLOUD =
-      new Costs(1 / 78e6, 60e-9, 250e-9, 1 / 3000.0, 0.03, 0.4, 1L << 30);
+      new Costs(1 / 78e6, 100e-9, 400e-9, 1 / 3000.0, 0.03, 0.4, 1L << 30);
 
   /** For tests. With links and cores this slow, a few rows are planned as terabytes would be. */
   public static final Costs AS_IF_LARGE = new Costs(1e-3, 1e-3, 1e-3, 0.02, 0.03, 0.4, 0);
+
+  /** The bytes that take a task as long as these bytes and their rows do. */
+  long weight(long bytes, long rows) {
+    return bytes + (long) ((double) rows * perRow / perByte);
+  }
 
   /** The bytes that take a task as long as one more of its many requests does. */
   long bytesPerRead() {

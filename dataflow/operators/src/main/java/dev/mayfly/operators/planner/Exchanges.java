@@ -13,6 +13,7 @@ import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.pipeline.Source;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -146,12 +147,19 @@ final class Exchanges {
   private Sent send(Flow flow, Shuffle shuffle, int buckets) {
     Grouping grouping = shuffle.grouping();
     List<Type> types = grouping == null ? flow.types() : grouping.stateTypes();
+    int[] groupKeys = grouping == null ? new int[0] : grouping.keyColumns();
+    // Only an exchange that is worth measuring has this many buckets.
+    int[] sortKeys =
+        Arrays.stream(groupKeys)
+            .filter(key -> buckets >= BUCKETS && !types.get(key).equals(Type.VARCHAR))
+            .toArray();
     Sink.Spec writer =
         new ExchangeWriter.Spec(
             types,
             Plans.toArray(buckets == 1 ? List.of() : shuffle.keys()),
             buckets,
-            grouping == null ? new int[0] : grouping.keyColumns());
+            groupKeys,
+            sortKeys);
     int stage =
         stages.close(
             flow, grouping == null ? writer : new PartialAggregation.Spec(grouping, writer));
@@ -189,7 +197,7 @@ final class Exchanges {
     List<Buckets> ranges =
         step.ranges() >= sent.buckets()
             ? even(sent.buckets(), sent.buckets())
-            : size.ranges(sent.buckets(), step.ranges());
+            : size.ranges(sent.buckets(), step.ranges(), costs);
     int readsEach = (int) Math.max(1, load.reads(ranges.size()) / ranges.size());
     return new Reading(ranges, step.groups(), step.buckets(), readsEach, size.describe());
   }
@@ -208,10 +216,7 @@ final class Exchanges {
             new ExchangeSource.Spec(sent.types(), 0),
             sent.types(),
             reading.ranges().size() * reading.groups(),
-            () ->
-                stages
-                    .measure(sent.stage())
-                    .tasks(reading.ranges(), reading.groups(), costs.bytesPerRead()),
+            () -> stages.measure(sent.stage()).tasks(reading.ranges(), reading.groups(), costs),
             ExchangeSource.SPAN / reading.readsEach())
         .consuming(sent.stage())
         .named(verb + " (" + reading.measure() + ")");

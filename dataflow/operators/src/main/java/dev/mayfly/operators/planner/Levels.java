@@ -25,6 +25,9 @@ final class Levels {
   /** A stage's reads beyond this many for each slot count threefold, since other jobs need some. */
   private static final double READS_PER_SLOT = 12;
 
+  /** A smaller fleet may read as often as this many slots, since it can't strain the store. */
+  private static final int LEAST_BUDGETED_SLOTS = 256;
+
   /** So that a merger's note and blocks are like those of a first level. */
   private static final int BUCKETS_PER_RANGE = 256;
 
@@ -124,7 +127,7 @@ final class Levels {
 
   private double stage(int tasks, double secondsEach, double reads) {
     double waiting = (1 + reads / tasks / Fetcher.CONCURRENT_FETCHES) * costs.latency();
-    double excess = Math.max(0, reads - READS_PER_SLOT * slots);
+    double excess = Math.max(0, reads - READS_PER_SLOT * Math.max(slots, LEAST_BUDGETED_SLOTS));
     return Math.ceilDiv(tasks, slots) * (secondsEach + waiting)
         + (reads + 2 * excess + REQUESTS_PER_TASK * tasks) * costs.perRequest();
   }

@@ -9,6 +9,7 @@ import dev.mayfly.operators.exchange.Read;
 import dev.mayfly.operators.exchange.Share;
 import dev.mayfly.operators.hash.KeyTable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** What a finished stage wrote to its exchange, and ways to share that out. */
@@ -66,13 +67,14 @@ final class Measured {
         + " MB";
   }
 
-  /** Divides all buckets into ranges of about equal bytes. A hot bucket makes them fewer. */
-  List<Buckets> ranges(int buckets, int wanted) {
+  /** Divides all buckets into ranges of about equal work. A hot bucket makes them fewer. */
+  List<Buckets> ranges(int buckets, int wanted, Costs costs) {
     long[] before = new long[buckets + 1];
     for (Contents segment : segments) {
       Buckets span = segment.span();
       for (int bucket = span.from(); bucket < span.to(); bucket++) {
-        before[bucket + 1] += segment.offsetOf(bucket + 1) - segment.offsetOf(bucket);
+        int length = segment.offsetOf(bucket + 1) - segment.offsetOf(bucket);
+        before[bucket + 1] += costs.weight(length, segment.rowsOf(bucket));
       }
     }
     for (int bucket = 0; bucket < buckets; bucket++) {
@@ -87,15 +89,19 @@ final class Measured {
   }
 
   /** Tasks that each read one range from one of up to {@code groupCount} groups of segments. */
-  List<TaskGraph.Task> tasks(List<Buckets> ranges, int groupCount, long bytesPerRead) {
+  List<TaskGraph.Task> tasks(List<Buckets> ranges, int groupCount, Costs costs) {
     List<TaskGraph.Task> tasks = new ArrayList<>();
     for (Buckets range : ranges) {
-      List<Read> reads = Read.of(segments, range);
-      long[] before = new long[reads.size() + 1];
-      for (int index = 0; index < reads.size(); index++) {
-        before[index + 1] = before[index] + reads.get(index).length() + bytesPerRead;
+      List<Read> reads = new ArrayList<>();
+      long[] before = new long[segments.size() + 1];
+      for (Contents segment : segments) {
+        for (Read read : Read.of(List.of(segment), range)) {
+          long weight = costs.weight(read.length(), segment.rowsOf(range)) + costs.bytesPerRead();
+          before[reads.size() + 1] = before[reads.size()] + weight;
+          reads.add(read);
+        }
       }
-      List<Integer> cuts = cuts(before, groupCount);
+      List<Integer> cuts = cuts(Arrays.copyOf(before, reads.size() + 1), groupCount);
       for (int index = 1; index < cuts.size(); index++) {
         int from = cuts.get(index - 1);
         int to = cuts.get(index);

@@ -7,10 +7,7 @@ import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.ObjectWriter;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -20,7 +17,7 @@ import java.util.zip.CRC32C;
  * checksum also covers the block's {@link Place}.
  */
 public final class Blocks {
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
   private static final int HEADER = 8;
   private static final int TRAILER = 8;
   private static final int BUCKET_BITS = 24;
@@ -30,27 +27,16 @@ public final class Blocks {
   /** The column is its few different texts, and each row's number among them. */
   private static final int IS_CODED = 4;
 
-  private static final int PACKING_HEADER = 9;
-
-  /** A wider value could lie across nine bytes, so it takes all 64 bits. */
-  private static final int MOST_PACKED_BITS = 56;
-
-  private static final VarHandle LONG =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
+  private final Packer packer = new Packer();
   private final FewTexts fewTexts = new FewTexts();
   private int[] codes = {};
-  private byte[] scratch = {};
+  private byte[] scratch = new byte[HEADER + TRAILER];
   private long[] lengths = {};
   private int at;
 
   /** Encodes a batch. An instance holds scratch space, so one thread uses it. */
   public byte[] encode(Batch batch, int bucket) {
     int rows = batch.size();
-    long most = batch.usedBytes() + batch.width() * (5L * rows + 3 * PACKING_HEADER);
-    if (scratch.length < most + HEADER + TRAILER) {
-      scratch = new byte[Math.toIntExact(most + most / 4 + HEADER + TRAILER)];
-    }
     at = HEADER;
     for (int column = 0; column < batch.width(); column++) {
       encodeColumn(batch.column(column), rows);
@@ -83,6 +69,7 @@ public final class Blocks {
     if (highs != null) {
       pack(highs, rows);
     }
+    reserve(rows);
     for (int row = 0; nulls != null && row < rows; row++) {
       scratch[at++] = (byte) (nulls[row] ? 1 : 0);
     }
@@ -95,39 +82,22 @@ public final class Blocks {
       sizes[row] = (long) offsets[row + 1] - offsets[row];
     }
     pack(sizes, rows);
+    reserve(offsets[rows]);
     System.arraycopy(vector.bytes(), 0, scratch, at, offsets[rows]);
     at += offsets[rows];
   }
 
-  /** Writes the least value, and each one's distance from it in as few bits as the widest needs. */
   private void pack(long[] values, int rows) {
-    long least = Long.MAX_VALUE;
-    long greatest = Long.MIN_VALUE;
-    for (int row = 0; row < rows; row++) {
-      least = Math.min(least, values[row]);
-      greatest = Math.max(greatest, values[row]);
+    reserve(Packer.mostBytes(rows));
+    at = packer.pack(values, rows, scratch, at);
+  }
+
+  /** Makes room for this many more bytes, and for the flags and counts that may follow them. */
+  private void reserve(long bytes) {
+    long most = at + bytes + TRAILER;
+    if (scratch.length < most) {
+      scratch = Arrays.copyOf(scratch, Math.toIntExact(most + most / 4));
     }
-    int needed = Long.SIZE - Long.numberOfLeadingZeros(greatest - least);
-    int width = needed > MOST_PACKED_BITS ? Long.SIZE : needed;
-    byte[] out = scratch;
-    LONG.set(out, at, least);
-    out[at + 8] = (byte) width;
-    int next = at + PACKING_HEADER;
-    long word = 0;
-    int filled = 0;
-    for (int row = 0; width > 0 && row < rows; row++) {
-      long value = values[row] - least;
-      word |= value << filled;
-      filled += width;
-      if (filled >= Long.SIZE) {
-        LONG.set(out, next, word);
-        next += Long.BYTES;
-        filled -= Long.SIZE;
-        word = filled == 0 ? 0 : value >>> (width - filled);
-      }
-    }
-    LONG.set(out, next, word);
-    at = next + Math.ceilDiv(filled, Byte.SIZE);
   }
 
   /** Replaces the batch's rows with the block's. */
@@ -190,18 +160,9 @@ public final class Blocks {
     vector.appendRows(fewTexts.entries, codes, 0, rows);
   }
 
-  /** Reads eight bytes for every value; the trailer keeps the last read inside the block. */
+  /** The trailer is the slack that the packer needs. */
   private void unpack(byte[] block, long[] values, int rows) {
-    long least = (long) LONG.get(block, at);
-    int width = block[at + 8];
-    long mask = width == Long.SIZE ? -1 : (1L << width) - 1;
-    int start = at + PACKING_HEADER;
-    long bit = 0;
-    for (int row = 0; row < rows; row++, bit += width) {
-      long word = (long) LONG.get(block, start + (int) (bit >>> 3));
-      values[row] = least + ((word >>> (bit & 7)) & mask);
-    }
-    at = start + (int) Math.ceilDiv(bit, Byte.SIZE);
+    at = packer.unpack(block, at, values, rows);
   }
 
   private long[] lengths(int rows) {
@@ -220,8 +181,8 @@ public final class Blocks {
     return tag(block) & ((1 << BUCKET_BITS) - 1);
   }
 
-  /** Writes blocks one after another, the first at this offset of the object. */
-  public static void write(ObjectWriter out, long offset, Iterable<byte[]> blocks)
+  /** Writes blocks one after another from this offset of the object, and returns their end. */
+  public static long write(ObjectWriter out, long offset, Iterable<byte[]> blocks)
       throws IOException {
     long at = offset;
     for (byte[] block : blocks) {
@@ -230,6 +191,7 @@ public final class Blocks {
       out.write(block, HEADER, block.length - HEADER);
       at += block.length;
     }
+    return at;
   }
 
   /**

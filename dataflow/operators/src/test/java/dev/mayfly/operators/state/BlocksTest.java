@@ -15,6 +15,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -118,6 +119,47 @@ class BlocksTest {
             stored(block(), new Place(HERE.key(), 0)),
             block())) {
       assertThatThrownBy(() -> read(stray, HERE)).isInstanceOf(LostObjectException.class);
+    }
+  }
+
+  private static int bytesOf(long[] values) {
+    Batch batch = new Batch(List.of(Type.BIGINT));
+    Arrays.stream(values).forEach(value -> batch.append(Row.of(value)));
+    byte[] block = new Blocks().encode(batch, 0);
+    new Blocks().decode(block, batch);
+    assertThat(Arrays.copyOf(batch.column(0).longs(), batch.size())).isEqualTo(values);
+    return block.length;
+  }
+
+  @Test
+  void sortedValuesTakeTheBitsOfTheirSteps() {
+    long[] ids = new Random(1).longs(Batch.ROWS, 1L << 40, (1L << 40) + 100_000).sorted().toArray();
+    assertThat(bytesOf(ids)).isLessThan(Batch.ROWS * 11 / 8);
+  }
+
+  @Test
+  void aFewLargeValuesDoNotWidenTheOthers() {
+    long[] counts = new Random(1).longs(Batch.ROWS, 0, 4).toArray();
+    counts[5] = Long.MAX_VALUE;
+    counts[1000] = 1 << 20;
+    assertThat(bytesOf(counts)).isLessThan(Batch.ROWS / 2);
+  }
+
+  @Test
+  void valuesOfMixedWidthsSurviveInAnyOrder() {
+    Random random = new Random(1);
+    for (int round = 0; round < 3000; round++) {
+      int[] shifts = random.ints(1 + random.nextInt(5), 0, Long.SIZE).toArray();
+      long[] values = new long[random.nextInt(random.nextBoolean() ? 70 : 3000)];
+      long base = random.nextLong();
+      boolean walks = random.nextBoolean();
+      for (int row = 0; row < values.length; row++) {
+        long distance =
+            random.nextLong() >>> shifts[random.nextInt(1 + random.nextInt(shifts.length))];
+        values[row] = base + (walks && random.nextInt(9) == 0 ? -distance : distance);
+        base = walks ? values[row] : base;
+      }
+      assertThat(bytesOf(values)).as("round %d", round).isLessThan(100 + 10 * values.length);
     }
   }
 

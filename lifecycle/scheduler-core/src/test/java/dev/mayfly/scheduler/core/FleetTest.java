@@ -141,4 +141,18 @@ class FleetTest {
     assertThat(rig.status(one).stages().getFirst().running()).isEqualTo(5);
     assertThat(askedToYield(workers)).isEmpty();
   }
+
+  @Test
+  void aNarrowStageIsSpreadOverTheHosts() {
+    Rig wide = new Rig(6);
+    wide.submit(ANA, stage(6), stage(3, 0));
+    List<ScriptedWorker> workers = Stream.of("a", "a", "b", "b", "c", "c").map(wide::dial).toList();
+    workers.forEach(ScriptedWorker::finish);
+    wide.pass(Duration.ofMillis(100));
+    for (int host = 0; host < 3; host++) {
+      assertThat(workers.subList(2 * host, 2 * host + 2))
+          .filteredOn(each -> each.working)
+          .hasSize(1);
+    }
+  }
 }

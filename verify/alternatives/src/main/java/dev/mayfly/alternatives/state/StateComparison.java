@@ -111,7 +111,11 @@ public final class StateComparison {
             false);
     Sink.Spec writer =
         new ExchangeWriter.Spec(
-            grouping.stateTypes(), new int[] {0}, BUCKETS, grouping.keyColumns());
+            grouping.stateTypes(),
+            new int[] {0},
+            BUCKETS,
+            grouping.keyColumns(),
+            grouping.keyColumns());
     return new PipelineTask(
         new SkewedClicks(), List.of(), new PartialAggregation.Spec(grouping, writer));
   }

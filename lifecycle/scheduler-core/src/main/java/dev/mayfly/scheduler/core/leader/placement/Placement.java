@@ -10,9 +10,12 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -20,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches free executors with runnable tasks, and lets go of those that nothing needs. */
 public final class Placement {
-  /** How many idle executors to look through for one on another host. */
-  private static final int HOST_SEARCH = 16;
+  /** How many idle executors to look through for one on a better host. */
+  private static final int HOST_SEARCH = 32;
 
   /** A worker waits this many idle timeouts for its job's next stage. */
   private static final int TIMEOUTS_BETWEEN_STAGES = 5;
@@ -38,6 +41,9 @@ public final class Placement {
    * Idle on a bad host. They are kept so that the platform does not offer their sandboxes again.
    */
   private final Set<Executor> parked = new LinkedHashSet<>();
+
+  /** By host, those that have a task. */
+  private final Map<String, Set<Executor>> busy = new HashMap<>();
 
   /** Tasks that a record in the log's queue is about. */
   private final Set<Task> pending = new HashSet<>();
@@ -63,6 +69,12 @@ public final class Placement {
   /** Brings the executor's place here, and its job's share, in line with what it is doing. */
   public void update(Executor executor) {
     queue.charge(executor, executor.worksFor());
+    if (executor.worksFor() != null) {
+      busy.computeIfAbsent(executor.host(), _ -> new HashSet<>()).add(executor);
+    } else {
+      busy.computeIfPresent(
+          executor.host(), (_, own) -> own.remove(executor) && own.isEmpty() ? null : own);
+    }
     if (!executor.available()) {
       idle.remove(executor);
       parked.remove(executor);
@@ -152,16 +164,14 @@ public final class Placement {
             (double) Math.max(0, context.wallMs() - next.sinceWallMs()) / 1000));
   }
 
+  /** Workers on one host share its network, so a narrow stage is spread over the hosts. */
   private Executor executorFor(Task task, SequencedSet<Executor> candidates) {
     Lease holder = task.lease();
     String suspect = holder == null ? hosts.lastFailedOn(task) : holder.host();
-    if (suspect == null) {
-      return candidates.getLast();
-    }
     return candidates.reversed().stream()
         .limit(HOST_SEARCH)
         .filter(executor -> !executor.host().equals(suspect))
-        .findFirst()
+        .min(Comparator.comparingInt(each -> busy.getOrDefault(each.host(), Set.of()).size()))
         .orElse(candidates.getLast());
   }
 
