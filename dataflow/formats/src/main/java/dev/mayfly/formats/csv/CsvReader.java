@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class CsvReader extends TextReader {
   private static final int MOST_CUTS = 1 << 16;
 
+  /** Once this many records of a batch, and most of them, were not plain, it stops trying. */
+  private static final int MOST_MISSES = 16;
+
   private final TableOptions options;
   private final ValueParser[] parsers;
   private final byte[] nullText;
@@ -35,6 +38,7 @@ public final class CsvReader extends TextReader {
   private CsvDialect dialect;
   private CsvTokenizer tokenizer;
   private FalseRows falseRows;
+  private PlainRecords plain;
   private @Nullable StrayQuotes strayQuotes;
   private @Nullable RecordFinder finder;
 
@@ -66,6 +70,7 @@ public final class CsvReader extends TextReader {
     width = found.names().size();
     tokenizer = new CsvTokenizer(dialect);
     falseRows = new FalseRows(found.names(), dialect);
+    plain = new PlainRecords(dialect, width, falseRows);
   }
 
   @Override
@@ -119,7 +124,17 @@ public final class CsvReader extends TextReader {
       cuts = new int[room];
     }
     int rows = 0;
-    while (rows < mostRows && window.offset() < end) {
+    int stop = (int) Math.min(window.limit(), end - window.offsetOf(0));
+    plain.reset();
+    for (int misses = 0; ; misses++) {
+      if (width > 1 && !dialect.spaced() && (misses < MOST_MISSES || misses < rows / 2)) {
+        for (int after = plain.cut(window, stop, cuts, rows, mostRows); rows < after; rows++) {
+          noteRow(rows, cuts[rows * stride] + 1);
+        }
+      }
+      if (rows == mostRows || window.offset() >= end) {
+        break;
+      }
       int start = window.position();
       int at = rows * stride;
       int count = tokenizer.read(window, cuts, at, width);
@@ -260,14 +275,18 @@ public final class CsvReader extends TextReader {
   private void fillUntilBadValue(Vector vector, ValueParser parser, int field, int rows) {
     byte[] bytes = window.bytes();
     int stride = width + 1;
-    int at = vector.size() * stride + field;
     int[] bounds = cuts;
     int quote = dialect.quote();
-    boolean simple = !dialect.spaced() && nullText.length == 0;
+    boolean simple = !dialect.spaced() && nullText.length == 0 && !Character.isDigit(quote);
+    int row = vector.size();
     try {
-      for (int stop = rows * stride; at < stop; at += stride) {
-        int from = bounds[at] + 1;
-        int to = bounds[at + 1];
+      for (; row < rows; row++) {
+        row = simple ? parser.appendRun(bytes, bounds, field, stride, rows, vector) : row;
+        if (row == rows) {
+          return;
+        }
+        int from = bounds[row * stride + field] + 1;
+        int to = bounds[row * stride + field + 1];
         if (simple && from < to && bytes[from] != quote) {
           parser.append(bytes, from, to, vector);
         } else {
@@ -275,7 +294,6 @@ public final class CsvReader extends TextReader {
         }
       }
     } catch (BadValueException e) {
-      int row = at / stride;
       if (!badRows.get(row)) {
         reject(cuts[row * stride] + 1, e.getMessage());
         badRows.set(row);

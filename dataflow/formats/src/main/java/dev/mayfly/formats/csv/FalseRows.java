@@ -53,6 +53,11 @@ final class FalseRows {
     }
   }
 
+  /** Whether {@link #judge} takes a record for anything but a row. */
+  boolean doubts(byte[] bytes, int[] cuts, int at, int count) {
+    return suspects(bytes, cuts[at] + 1) && judge(bytes, cuts, at, count) != Kind.ROW;
+  }
+
   /** Whether the record that starts at an index needs to be judged at all. */
   boolean suspects(byte[] bytes, int start) {
     return suspect[bytes[bytes[start] == quote ? start + 1 : start] & 0xff];

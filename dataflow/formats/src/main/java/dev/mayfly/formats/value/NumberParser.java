@@ -60,6 +60,24 @@ final class NumberParser extends ValueParser {
     return true;
   }
 
+  @Override
+  public int appendRun(byte[] bytes, int[] cuts, int field, int stride, int rows, Vector vector) {
+    int row = vector.size();
+    if (floating || scale > 0 || vector.highs() != null) {
+      return row;
+    }
+    long[] values = vector.longs();
+    for (int at = row * stride + field; row < rows; row++, at += stride) {
+      long value = wholeNumber(bytes, cuts[at] + 1, cuts[at + 1]);
+      if (value < 0 || value > largest) {
+        break;
+      }
+      values[row] = value;
+    }
+    vector.resize(row);
+    return row;
+  }
+
   /** Reads up to sixteen digits without a branch for each, or returns -1. */
   private static long wholeNumber(byte[] bytes, int from, int to) {
     int count = to - from;

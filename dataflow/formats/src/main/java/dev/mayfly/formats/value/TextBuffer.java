@@ -12,7 +12,7 @@ import java.time.LocalDate;
 public final class TextBuffer {
   private static final byte[] TRUE = "true".getBytes(UTF_8);
   private static final byte[] FALSE = "false".getBytes(UTF_8);
-  private static final int LONGEST_DIGITS = 19;
+  private static final long EIGHT_DIGITS = 100_000_000;
 
   private final OutputStream out;
   private final byte[] bytes = new byte[32 << 10];
@@ -111,19 +111,18 @@ public final class TextBuffer {
 
   /** Appends a number that is not negative, with zeros in front up to a width. */
   private void appendDigits(long value, int width) throws IOException {
-    if (bytes.length - size < LONGEST_DIGITS) {
+    if (value >= EIGHT_DIGITS || width > Long.BYTES) {
+      appendDigits(value / EIGHT_DIGITS, Math.max(1, width - Long.BYTES));
+      appendDigits(value % EIGHT_DIGITS, Long.BYTES);
+      return;
+    }
+    if (bytes.length - size < Long.BYTES) {
       drain();
     }
-    int count = width;
-    while (count < LONGEST_DIGITS && value >= Decimals.powerOfTen(count)) {
-      count++;
-    }
-    long rest = value;
-    for (int index = size + count - 1; index >= size; index--) {
-      bytes[index] = (byte) ('0' + rest % 10);
-      rest /= 10;
-    }
-    size += count;
+    long digits = Words.spread((int) value);
+    int zeros = Math.min(Long.numberOfTrailingZeros(digits) >>> 3, Long.BYTES - width);
+    Words.put(bytes, size, (digits + Words.ONES * '0') >>> (zeros * Byte.SIZE));
+    size += Long.BYTES - zeros;
   }
 
   /** Writes what is buffered to the stream. */

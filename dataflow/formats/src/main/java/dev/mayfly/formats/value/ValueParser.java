@@ -64,6 +64,17 @@ public abstract sealed class ValueParser
     }
   }
 
+  /**
+   * Appends values for as long as they are of a kind that needs no care, if the type has one. Row
+   * {@code r} lies strictly between {@code cuts[r * stride + field]} and the cut after that. The
+   * vector holds the rows so far, and has room for all.
+   *
+   * @return the vector's new size, which is at most {@code rows}
+   */
+  public int appendRun(byte[] bytes, int[] cuts, int field, int stride, int rows, Vector vector) {
+    return vector.size();
+  }
+
   /** Appends a value in the usual spelling, or does nothing and returns false. */
   abstract boolean appendUsual(byte[] bytes, int from, int to, Vector vector);
 

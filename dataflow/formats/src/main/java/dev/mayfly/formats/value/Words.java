@@ -111,6 +111,16 @@ public final class Words {
     put(target, to + 8, at(source, from + 8));
   }
 
+  /** Returns the eight decimal digits of a value, one in each byte and the first in the lowest. */
+  static long spread(int value) {
+    // Each step halves every group, and divides by multiplying: 10486 / 2^20 and 103 / 2^10.
+    long fours = value / 10_000 | (long) (value % 10_000) << 32;
+    long hundreds = ((fours * 10_486) >>> 20) & 0x0000007f0000007fL;
+    long pairs = hundreds | (fours - hundreds * 100) << 16;
+    long tens = ((pairs * 103) >>> 10) & 0x000f000f000f000fL;
+    return tens | (pairs - tens * 10) << 8;
+  }
+
   /** Returns the value of one to eight digits at the start of a word, or -1 if one is no digit. */
   static long digits(long word, int count) {
     long value = (word ^ (ONES * '0')) << (Long.SIZE - count * Byte.SIZE);

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Heap that is set aside for reporting that the rest is full. A full heap's live objects overflow
  * into a survivor space, and swallow any reserve smaller than that. One so large is taken only once
- * the heap has grown, so that small workers stay small.
+ * a third of the heap is in use, so that small workers stay small.
  */
 public final class HeapReserve {
   private static final long MAX_HEAP = Runtime.getRuntime().maxMemory();
@@ -20,7 +20,8 @@ public final class HeapReserve {
 
   /** Takes the reserve if it is time to. Cheap enough to call after every step. */
   public static void check() {
-    if (!settled && Runtime.getRuntime().totalMemory() > MAX_HEAP / 3) {
+    Runtime heap = Runtime.getRuntime();
+    if (!settled && heap.totalMemory() - heap.freeMemory() > MAX_HEAP / 3) {
       take();
     }
   }
