@@ -18,10 +18,11 @@ parser.add_argument("trino", type=Path)
 parser.add_argument("work", type=Path, help="a folder that does not exist yet")
 for option, usual in {"cores": 16, "rounds": 5, "warmups": 3, "rows": 40_000_000}.items():
     parser.add_argument("--" + option, type=int, default=usual)
+parser.add_argument("--queries", nargs="+", choices=QUERIES, default=list(QUERIES))
 options = parser.parse_args()
 work = options.work.resolve()
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:options.cores])
-cases = list(product(QUERIES, FORMATS))
+cases = list(product(options.queries, FORMATS))
 seconds = defaultdict(lambda: defaultdict(list))
 
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))

@@ -12,17 +12,28 @@ from workload import COLUMNS, FORMATS, QUERIES
 
 
 class Mayfly:
-    """A local cluster with the default settings, and a worker for each core."""
+    """A local cluster with the default settings and a worker for each core, and a running client."""
+
+    HOME = Path(__file__).resolve().parents[3]
 
     def __init__(self, folder, workload, cores):
         self.folder = folder
         self.command("prepare")
         self.command("up", "--workers", cores)
         self.command("put", workload.folder, "tables")
+        jdk = subprocess.check_output([self.HOME / "scripts/java-home"], text=True).strip()
+        [jar] = self.HOME.glob("clients/cli/target/mayfly-cli-*[0-9].jar")
+        self.client = subprocess.Popen(
+            [f"{jdk}/bin/java", "-XX:+UseSerialGC", "-cp", jar, Path(__file__).with_name("Client.java")],
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+
+    def ask_client(self, *words):
+        print(*words, "--cluster", self.folder / "cluster", sep="\t", file=self.client.stdin, flush=True)
+        if self.client.stdout.readline() != "0\n":
+            raise OSError(f"Mayfly failed to run {words}")
 
     def command(self, *words):
-        program = Path(__file__).resolve().parents[3] / "mayfly"
-        line = [program, "--cluster", self.folder / "cluster", *map(str, words)]
+        line = [self.HOME / "mayfly", "--cluster", self.folder / "cluster", *map(str, words)]
         return subprocess.run(line, stdout=subprocess.PIPE, text=True, check=True).stdout
 
     def run(self, name, format, keep):
@@ -31,10 +42,11 @@ class Mayfly:
         script.write_text("".join(
             f"CREATE EXTERNAL TABLE {table} ({columns}) LOCATION 'tables/{format}/{table}/'{options};"
             for table, columns in COLUMNS.items()) + QUERIES[name])
-        start = time.monotonic()
-        job = json.loads(self.command("sql", script, "--output", name, "--replace", "--no-header", "--json"))
-        times = {"Mayfly, from the command's launch": time.monotonic() - start,
-                 "Mayfly": (job["endedAt"] - job["reservedAt"]) / 1000}
+        times = {}
+        for label, run in {"Mayfly, from the command's launch": self.command, "Mayfly": self.ask_client}.items():
+            start = time.monotonic()
+            run("sql", script, "--output", name, "--replace", "--no-header")
+            times[label] = time.monotonic() - start
         result = self.folder / "result"
         if keep:
             shutil.rmtree(result, ignore_errors=True)
@@ -42,6 +54,7 @@ class Mayfly:
         return times, list(result.glob("*.csv"))
 
     def close(self):
+        self.client.communicate()
         self.command("down")
 
 

@@ -64,8 +64,6 @@ class Workload:
             FROM range(1, {ACCOUNTS + 1}) AS t(i)""")
         for table in COLUMNS:
             self.db.sql(f"CREATE VIEW {table} AS FROM '{self.place('parquet', table)}/*.parquet'")
-        for name, query in QUERIES.items():
-            self.db.sql(f"CREATE TABLE {name} AS {query}")
 
     def place(self, format, table):
         return self.folder / format / table
@@ -78,6 +76,7 @@ class Workload:
 
     def check(self, name, files):
         """Fails unless these CSV files, which have no headers, hold exactly the query's rows."""
+        self.db.sql(f"CREATE TABLE IF NOT EXISTS {name} AS {QUERIES[name]}")
         right = self.db.table(name)
         columns = {column: str(type) for column, type in zip(right.columns, right.types)}
         got = f"FROM read_csv({[str(file) for file in files]}, auto_detect = false, header = false, columns = {columns})"

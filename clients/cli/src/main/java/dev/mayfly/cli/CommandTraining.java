@@ -6,10 +6,8 @@ import dev.mayfly.cli.text.Terminal;
 import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.cluster.Secrets;
-import dev.mayfly.scheduler.api.ClusterStatus;
-import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.api.JobStatus;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -20,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -32,53 +32,31 @@ final class CommandTraining {
 
   private static final String QUERY_FILE = "query.sql";
 
-  private static final JobStatus.Cost COST = JobStatus.Cost.of(0, 0, 0, 0, 0);
-
-  private static final JobStatus JOB =
-      new JobStatus(
-          "job",
-          "name",
-          "analyst",
-          "output",
-          JobState.SUCCEEDED,
-          1,
-          2,
-          3,
-          new JobLimits(1L, 1.0, 1),
-          new JobStatus.Progress(1, 1.0),
-          List.of(new JobStatus.Stage("stage", 1, 1, 1, 1, 1.0, 1, 2, 1, 1, COST, "plan")),
-          null,
-          new JobStatus.Failure("message", "stage", 0, 0L, "trace"),
-          "manifest",
-          false,
-          false,
-          new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
-          COST);
-
-  private static final byte[] EMPTY_LISTING =
-      "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
-          .getBytes(StandardCharsets.UTF_8);
+  private static final String NO_SUCH_KEY = "<Error><Code>NoSuchKey</Code></Error>";
 
   private CommandTraining() {}
 
-  static void run(boolean sql) throws IOException {
+  /** Returns what the commands said besides their results. */
+  static String run(boolean sql) throws IOException, InterruptedException {
     PlanTraining.run(sql);
+    HeadStart.of(sql ? "sql" : "submit").await();
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/", CommandTraining::answer);
     server.start();
     List<URI> urls = List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort()));
     Path folder = Files.createTempDirectory("mayfly");
+    ByteArrayOutputStream notes = new ByteArrayOutputStream();
     try {
       Files.writeString(folder.resolve(QUERY_FILE), PlanTraining.QUERY);
       new Profile(urls, "token", Secrets.newStore(urls).toEnvironment()).write(folder);
-      Terminal silent =
-          new Terminal(OutputStream.nullOutputStream(), OutputStream.nullOutputStream(), 0);
+      Terminal silent = new Terminal(OutputStream.nullOutputStream(), notes, 0);
       for (List<String> line : sql ? queryLines(folder) : commandLines(folder)) {
         List<String> words = new ArrayList<>(line);
         words.add("--cluster=" + folder);
         Main.run(silent, words.toArray(String[]::new));
       }
+      return notes.toString(StandardCharsets.UTF_8);
     } finally {
       server.stop(0);
       Files.deleteIfExists(folder.resolve(Profile.FILE));
@@ -90,8 +68,12 @@ final class CommandTraining {
   private static List<List<String>> queryLines(Path folder) throws IOException {
     return List.of(
         List.of("sql", folder.resolve(QUERY_FILE).toString(), "--output=output"),
-        probe(),
-        List.of("wait", "job"));
+        List.of(
+            "sql",
+            folder.resolve(QUERY_FILE).toString(),
+            "--output=output",
+            "--replace",
+            "--json"));
   }
 
   private static List<String> probe() throws IOException {
@@ -114,18 +96,46 @@ final class CommandTraining {
         probe());
   }
 
+  /** Only the folders that the training query reads hold files. */
+  private static byte[] listing(String query) {
+    String files =
+        Stream.of("a/1.csv", "a/2.parquet", "b/1.csv")
+            .filter(key -> query.contains("prefix=" + key.substring(0, 2)))
+            .map(
+                key ->
+                    "<Contents><Key>"
+                        + key
+                        + "</Key><Size>300000000</Size><ETag>tag</ETag></Contents>")
+            .collect(Collectors.joining());
+    return ("<ListBucketResult><IsTruncated>false</IsTruncated>" + files + "</ListBucketResult>")
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
   private static void answer(HttpExchange exchange) throws IOException {
     exchange.getRequestBody().readAllBytes();
     String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
     JsonMapper json = JsonMapper.shared();
+    String query = String.valueOf(exchange.getRequestURI().getQuery());
+    if (!request.contains(" /v1/") && !request.startsWith("PUT ") && !query.contains("prefix=")) {
+      boolean bodiless = request.startsWith("HEAD ");
+      reply(exchange, 404, bodiless ? new byte[0] : NO_SUCH_KEY.getBytes(StandardCharsets.UTF_8));
+      return;
+    }
     byte[] body =
         switch (request) {
-          case "GET /v1/jobs" -> json.writeValueAsBytes(List.of(JOB));
-          case "GET /v1/cluster" ->
-              json.writeValueAsBytes(new ClusterStatus(1, 0, 0, 0, 0, 0, 0, 0, 0, null));
-          default -> request.contains(" /v1/") ? json.writeValueAsBytes(JOB) : EMPTY_LISTING;
+          case "GET /v1/jobs" -> json.writeValueAsBytes(List.of(Samples.job(JobState.SUCCEEDED)));
+          case "POST /v1/jobs" -> json.writeValueAsBytes(Samples.job(JobState.RESERVED));
+          case "GET /v1/cluster" -> json.writeValueAsBytes(Samples.cluster());
+          default ->
+              request.contains(" /v1/")
+                  ? json.writeValueAsBytes(Samples.job(JobState.SUCCEEDED))
+                  : listing(query);
         };
-    exchange.sendResponseHeaders(200, body.length);
+    reply(exchange, 200, body);
+  }
+
+  private static void reply(HttpExchange exchange, int status, byte[] body) throws IOException {
+    exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
     try (exchange) {
       exchange.getResponseBody().write(body);
     }

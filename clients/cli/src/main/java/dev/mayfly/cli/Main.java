@@ -59,6 +59,7 @@ public final class Main {
   private static final int BAD_USAGE = 2;
 
   final Terminal terminal;
+  final HeadStart headStart;
 
   @Option(
       names = "--cluster",
@@ -77,22 +78,28 @@ public final class Main {
   @Option(names = "--version", versionHelp = true, description = "Show the version.")
   boolean version;
 
-  private Main(Terminal terminal) {
+  private Main(Terminal terminal, HeadStart headStart) {
+    this.headStart = headStart;
     this.terminal = terminal;
   }
 
   public static void main(String[] arguments) throws Exception {
     Threads.forOneCommand();
     if (arguments.length == 1 && arguments[0].startsWith(CommandTraining.OPTION)) {
-      CommandTraining.run(arguments[0].equals(CommandTraining.OPTION + "sql"));
+      System.err.print(CommandTraining.run(arguments[0].equals(CommandTraining.OPTION + "sql")));
       System.exit(0);
     }
-    System.exit(run(Terminal.ofProcess(), arguments));
+    HeadStart start = HeadStart.of(arguments.length == 0 ? "" : arguments[0]);
+    System.exit(run(Terminal.ofProcess(), start, arguments));
   }
 
   /** Runs one command line, and returns its exit status. */
   public static int run(Terminal terminal, String... arguments) {
-    CommandLine line = new CommandLine(new Main(terminal));
+    return run(terminal, new HeadStart(), arguments);
+  }
+
+  private static int run(Terminal terminal, HeadStart start, String[] arguments) {
+    CommandLine line = new CommandLine(new Main(terminal, start));
     Map<String, Class<?>> commands = commands();
     // Reading a command's options is most of the start-up time, so read only those in use.
     List<String> named = Arrays.stream(arguments).filter(commands::containsKey).distinct().toList();

@@ -20,7 +20,8 @@ public abstract class Subcommand implements Callable<Integer> {
   protected abstract boolean run() throws IOException;
 
   @Override
-  public final Integer call() throws IOException {
+  public final Integer call() throws IOException, InterruptedException {
+    root().headStart.await();
     return run() ? 0 : 1;
   }
 

@@ -50,6 +50,11 @@ public final class SchedulerApi {
     this.leader = new LeaderCalls(profile.schedulers(), transport, limits, notices);
   }
 
+  /** Converts such messages once, sending nothing, so that real ones are converted quickly. */
+  public static void rehearse(List<Object> requests, List<Object> replies) {
+    Transport.rehearse(requests, replies);
+  }
+
   /** Claims an output path and a job id, or returns the job that already has the request's key. */
   public JobStatus reserve(ReserveRequest request) throws IOException {
     return leader.call(Request.write("POST", "/v1/jobs", request)).as(JobStatus.class);

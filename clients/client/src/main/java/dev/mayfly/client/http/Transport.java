@@ -7,6 +7,7 @@ import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.time.Duration;
+import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,11 @@ final class Transport {
   Transport(String token, @Nullable SSLSocketFactory tls) {
     this.token = token;
     this.tls = tls;
+  }
+
+  static void rehearse(List<Object> requests, List<Object> replies) {
+    requests.forEach(JSON::writeValueAsBytes);
+    replies.forEach(reply -> JSON.readValue(JSON.writeValueAsBytes(reply), reply.getClass()));
   }
 
   /** What to send, to whichever member. */

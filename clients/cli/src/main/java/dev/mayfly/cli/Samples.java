@@ -1,0 +1,60 @@
+package dev.mayfly.cli;
+
+import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.SubmitRequest;
+import java.util.List;
+
+/** Made-up messages of the scheduler's API, with every part filled in, to practise on. */
+final class Samples {
+  private static final JobLimits LIMITS = new JobLimits(1L, 1.0, 1);
+
+  private Samples() {}
+
+  static JobStatus job(JobState state) {
+    JobStatus.Cost cost = JobStatus.Cost.of(0, 0, 0, 0, 0);
+    return new JobStatus(
+        "job",
+        "name",
+        "analyst",
+        "output",
+        state,
+        1,
+        2,
+        3,
+        LIMITS,
+        new JobStatus.Progress(1, 1.0),
+        List.of(new JobStatus.Stage("stage", 1, 1, 1, 1, 1.0, 1, 2, 1, 1, cost, "plan")),
+        null,
+        new JobStatus.Failure("message", "stage", 0, 0L, "trace"),
+        "manifest",
+        false,
+        false,
+        new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
+        cost);
+  }
+
+  static ClusterStatus cluster() {
+    return new ClusterStatus(1, 0, 0, 0, 0, 0, 0, 0, 0, null);
+  }
+
+  static ReserveRequest reservation() {
+    return new ReserveRequest("key", "hash", 1, "output", false, 1L, "try");
+  }
+
+  static SubmitRequest plan() {
+    var part = new SubmitRequest.Part(new byte[1], new SubmitRequest.Stored("name", 0, 1, "", 1L));
+    var task = new SubmitRequest.Task(0, 1, 1, part, List.of(1L));
+    return new SubmitRequest(
+        "name",
+        part,
+        List.of(new SubmitRequest.Stage("stage", part, List.of(0), List.of(task), 1)),
+        "csv",
+        List.of(new SubmitRequest.Column("name", "BIGINT")),
+        "source",
+        LIMITS);
+  }
+}

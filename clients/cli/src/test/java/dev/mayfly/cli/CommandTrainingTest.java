@@ -1,0 +1,13 @@
+package dev.mayfly.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A training run that fails half way leaves the rest of a command out of its cache, unnoticed. */
+final class CommandTrainingTest {
+  @Test
+  void theQueryIsSubmitted() throws Exception {
+    assertThat(CommandTraining.run(true)).contains("job job is accepted").doesNotContain("mayfly:");
+  }
+}
