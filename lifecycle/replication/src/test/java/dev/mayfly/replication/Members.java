@@ -19,11 +19,14 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Real members in this process, on real sockets and disks. */
 final class Members implements AutoCloseable {
+  private static final AtomicInteger nextPort = new AtomicInteger(new Random().nextInt(2000, 6500));
+
   static final LogTuning TUNING = new LogTuning(Duration.ofMillis(400), 100_000, 256 << 10, 0);
 
   /** A running member. */
@@ -45,17 +48,21 @@ final class Members implements AutoCloseable {
     }
   }
 
-  /** Below the ephemeral range, so that no outgoing connection takes it while a member is down. */
+  /**
+   * Never the same port twice, since its member may be down just now. The range lies below those of
+   * the scheduler's tests, of local clusters and of outgoing connections.
+   */
   static int freePort() throws IOException {
-    IOException last = null;
-    for (int port : new Random().ints(100, 10_000, 30_000).toArray()) {
-      try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+    for (int tries = 1; ; tries++) {
+      try (var socket =
+          new ServerSocket(nextPort.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
         return socket.getLocalPort();
-      } catch (IOException e) {
-        last = e;
+      } catch (IOException busy) {
+        if (tries == 100) {
+          throw busy;
+        }
       }
     }
-    throw last;
   }
 
   LogSettings settings(String name) {

@@ -76,9 +76,9 @@ final class Rig implements AutoCloseable {
     return name + " " + HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
   }
 
-  private static int nextPort = ThreadLocalRandom.current().nextInt(10_000, 30_000);
+  private static int nextPort = ThreadLocalRandom.current().nextInt(7000, 9500);
 
-  /** Below the ephemeral range, so that no outgoing connection takes it before it is used. */
+  /** Below the ports of local clusters and outgoing connections, which could take it first. */
   static synchronized int freePort() throws IOException {
     for (int tries = 1; ; tries++) {
       try (ServerSocket socket = new ServerSocket(nextPort++, 1, InetAddress.ofLiteral(HOST))) {

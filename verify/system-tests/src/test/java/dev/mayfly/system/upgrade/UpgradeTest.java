@@ -23,6 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,9 @@ class UpgradeTest {
   private static final Object[] UP = {"up", "--workers=2", "--set=scheduler.history=876000h"};
 
   @TempDir Path folder;
+
+  /** The last port of the block, which keeps other tests' clusters off it. */
+  @AutoClose ServerSocket claim;
 
   @BeforeEach
   void unpack() throws Exception {
@@ -186,6 +190,7 @@ class UpgradeTest {
             .filter(base -> IntStream.range(base, base + PORTS).allMatch(UpgradeTest::isFree))
             .findFirst()
             .orElseThrow();
+    claim = new ServerSocket(to + PORTS - 1, 1, InetAddress.getLoopbackAddress());
     Pattern port = Pattern.compile("(127\\.0\\.0\\.1\\\\?:|\"base\" : )(\\d+)");
     for (Path file : Folders.tree(folder)) {
       if (file.toString().endsWith(".properties") || file.endsWith("cluster.json")) {
