@@ -1,5 +1,7 @@
 package dev.mayfly.worker.training;
 
+import dev.mayfly.proto.WriteNow;
+import dev.mayfly.proto.Writing;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Committed;
 import dev.mayfly.proto.Dismiss;
@@ -103,23 +105,26 @@ public final class LoopbackScheduler implements AutoCloseable {
       out.flush();
     }
 
-    /** Returns the next message, and acknowledges it if it is a heartbeat. */
+    /** Returns the next message, and answers it if it is a heartbeat or asks for a turn to write. */
     public FromWorker receive() throws IOException {
       FromWorker message = FromWorker.parseFrom(Frames.read(in));
       if (message.hasHeartbeat()) {
         long sequence = message.getHeartbeat().getSequence();
         send(
             ToWorker.newBuilder().setHeartbeatAck(HeartbeatAck.newBuilder().setSequence(sequence)));
+      } else if (message.hasWriting() && message.getWriting().getState() == Writing.State.WAITS) {
+        long token = message.getWriting().getToken();
+        send(ToWorker.newBuilder().setWriteNow(WriteNow.newBuilder().setToken(token)));
       }
       return message;
     }
 
-    /** Returns the next message that is not a heartbeat. */
+    /** Returns the next message that is neither a heartbeat nor about a turn to write. */
     public FromWorker next() throws IOException {
       long deadline = System.nanoTime() + WAIT_LIMIT.toNanos();
       while (deadline - System.nanoTime() > 0) {
         FromWorker message = receive();
-        if (!message.hasHeartbeat()) {
+        if (!message.hasHeartbeat() && !message.hasWriting()) {
           return message;
         }
       }
