@@ -1,7 +1,5 @@
 package dev.mayfly.worker.training;
 
-import dev.mayfly.proto.WriteNow;
-import dev.mayfly.proto.Writing;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Committed;
 import dev.mayfly.proto.Dismiss;
@@ -11,6 +9,8 @@ import dev.mayfly.proto.HeartbeatAck;
 import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Welcome;
+import dev.mayfly.proto.WriteNow;
+import dev.mayfly.proto.Writing;
 import dev.mayfly.protocol.Frames;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -105,7 +105,9 @@ public final class LoopbackScheduler implements AutoCloseable {
       out.flush();
     }
 
-    /** Returns the next message, and answers it if it is a heartbeat or asks for a turn to write. */
+    /**
+     * Returns the next message, and answers it if it is a heartbeat or asks for a turn to write.
+     */
     public FromWorker receive() throws IOException {
       FromWorker message = FromWorker.parseFrom(Frames.read(in));
       if (message.hasHeartbeat()) {

@@ -104,7 +104,6 @@ final class ObjectOperations {
     headers.putIfAbsent("content-type", "application/octet-stream");
     headers.put("ETag", description.etag());
     headers.put("Last-Modified", HTTP_DATE.format(description.modified()));
-    headers.put("Server", S3Store.BUNDLED_SERVER);
     headers.put("Accept-Ranges", "bytes");
     long size = description.size();
     // HTTP has a server ignore a range that it does not understand.
