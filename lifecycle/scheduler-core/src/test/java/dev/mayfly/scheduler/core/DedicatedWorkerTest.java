@@ -69,6 +69,14 @@ class DedicatedWorkerTest {
   }
 
   @Test
+  void aHeadStartStartsNoMoreOfThemThanItCouldKeep() {
+    rig.submit(ANA, stage(100));
+    String own = submitWithJar(BO, 3);
+
+    assertThat(dial(4)).filteredOn(worker -> jobOf(worker).equals(own)).hasSize(2);
+  }
+
+  @Test
   void aNewLeaderLearnsOfItFromTheWorker() {
     submitWithJar(ANA, 2);
     ScriptedWorker idle = dial(2).getFirst();

@@ -71,6 +71,35 @@ class HeadStartTest {
   }
 
   @Test
+  void fewTasksGoBeforeManyUnlessTheyComeMuchLater() {
+    Rig cluster = new Rig(30);
+    String wide = cluster.submit(ANA, stage(6));
+    String narrow = cluster.submit(BO, stage(2));
+    cluster.passSeconds(6);
+    String late = cluster.submit(BO, stage(1));
+
+    assertThat(cluster.dial(9, 0))
+        .extracting(worker -> worker.grant.getLease().getJob())
+        .containsExactly(narrow, narrow, wide, wide, wide, wide, wide, wide, late);
+  }
+
+  @Test
+  void smallJobGetsASlotThoughEachIsTheOnlyLongCallOfItsJob() {
+    Rig cluster = new Rig(4);
+    List<String> blocked = Stream.generate(() -> cluster.submit(ANA, stage(1))).limit(4).toList();
+    cluster.dial(4, 0).forEach(worker -> worker.stuck = true);
+    cluster.passSeconds(25);
+
+    String small = cluster.submit(BO, stage(1));
+    cluster.pass(Duration.ofMillis(300));
+
+    assertThat(cluster.status(small).stages().getFirst().running()).isOne();
+    assertThat(blocked)
+        .flatMap(cluster::endings)
+        .containsExactly("null", "null", "null", "EVICTED");
+  }
+
+  @Test
   void jobOfManyTasksGetsOnlyItsShare() {
     String wide = rig.submit(BO, stage(12));
     passTenths(1);

@@ -64,6 +64,11 @@ public final class NightBench implements Callable<Integer> {
   private @Nullable Duration crashAt;
 
   @Option(
+      names = "--long-calls",
+      description = "Each task of a medium or big job is one call, in which it can't save.")
+  private boolean longCalls;
+
+  @Option(
       names = "--scheduler",
       paramLabel = "NAME=VALUE",
       description = "An option for the schedulers, such as head-start=0s.")
@@ -76,7 +81,7 @@ public final class NightBench implements Callable<Integer> {
       throw new IllegalArgumentException("a night needs " + LEAST_SLOTS + " slots and 2 minutes");
     }
     Report report = options.newReport("night");
-    NightPlan plan = new NightPlan(options.seed(), slots, Duration.ofMinutes(minutes));
+    NightPlan plan = new NightPlan(options.seed(), slots, Duration.ofMinutes(minutes), longCalls);
     try (Testbed bed = Testbed.open(options, spec(plan));
         Analysts analysts = new Analysts(bed.local(), plan.analysts())) {
       List<Finished> idle = timeSmallJobs(plan, analysts);
@@ -187,20 +192,22 @@ public final class NightBench implements Callable<Integer> {
         });
   }
 
-  private static void addSharing(Report report, SlotWatch watch, List<Finished> night) {
+  private void addSharing(Report report, SlotWatch watch, List<Finished> night) {
     Map<String, Double> shares = watch.shares();
     report.atLeast("slots busy while work waits", 0.9, watch.busyShare());
     report.atMost("largest share against an even one", 1.25, Report.percentile(shares.values(), 1));
     report.atLeast(
         "smallest share against an even one", 0.75, Report.percentile(shares.values(), 0));
-    report.atLeast(
-        "slots that big jobs gave back at a checkpoint",
-        1,
-        (double)
-            night.stream()
-                .filter(job -> job.arrival().size() == Size.BIG)
-                .mapToLong(job -> job.status().counts().yields())
-                .sum());
+    if (!longCalls) {
+      report.atLeast(
+          "slots that big jobs gave back at a checkpoint",
+          1,
+          (double)
+              night.stream()
+                  .filter(job -> job.arrival().size() == Size.BIG)
+                  .mapToLong(job -> job.status().counts().yields())
+                  .sum());
+    }
     report.figure("seconds with work waiting", watch.waitingSeconds());
     report.figure("analysts whose share was judged", shares.size());
     report.figure(

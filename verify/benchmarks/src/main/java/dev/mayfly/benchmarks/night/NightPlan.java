@@ -51,9 +51,18 @@ public final class NightPlan {
   private final SplittableRandom random;
   private final int slots;
   private final Duration length;
+  private final boolean longCalls;
   private final List<Arrival> arrivals = new ArrayList<>();
 
   public NightPlan(long seed, int slots, Duration length) {
+    this(seed, slots, length, false);
+  }
+
+  /**
+   * With {@code longCalls}, each task of a medium or big job is one call, in which it can't save.
+   */
+  public NightPlan(long seed, int slots, Duration length, boolean longCalls) {
+    this.longCalls = longCalls;
     random = new SplittableRandom(seed);
     this.slots = slots;
     this.length = length;
@@ -103,7 +112,8 @@ public final class NightPlan {
   }
 
   private void add(int analyst, Size size, Duration at, int tasks, Duration taskTime) {
-    long events = EVENTS_PER_SECOND * taskTime.toMillis() / 1000;
+    long events =
+        longCalls && size != Size.SMALL ? 1 : EVENTS_PER_SECOND * taskTime.toMillis() / 1000;
     PacedTotals job = new PacedTotals(random.nextInt(1 << 22), tasks, taskTime, 1, events);
     arrivals.add(new Arrival(arrivals.size(), analyst, size, at, job));
   }

@@ -17,9 +17,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the next task. Jobs with a head start go first, oldest first. Otherwise it comes from the
- * waiting analyst who holds the fewest workers, and among that analyst's jobs of the highest
- * priority from the one that holds the fewest. Ties go to whoever has waited longest.
+ * Chooses the next task. Jobs with a head start go first. Otherwise it comes from the waiting
+ * analyst who holds the fewest workers, and among that analyst's jobs of the highest priority from
+ * the one that holds the fewest. Ties go to whoever has waited longest.
  */
 public final class FairQueue {
   /** One analyst's running jobs. */
@@ -54,7 +54,7 @@ public final class FairQueue {
 
   Shares.Claim claim(JobQueue queue) {
     int demand = queue.held + queue.waiting();
-    return new Shares.Claim(headStarts.has(queue) ? demand : 0, queue.held, demand);
+    return new Shares.Claim(Math.min(demand, headStarts.slots(queue)), queue.held, demand);
   }
 
   /** The number of runnable tasks that have no worker. */

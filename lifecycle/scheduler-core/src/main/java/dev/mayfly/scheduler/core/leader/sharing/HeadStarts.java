@@ -1,9 +1,11 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
+import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Tally;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -42,15 +44,30 @@ final class HeadStarts {
         Math.min(context.settings.headStart().toMillis(), 1000L * context.settings.slots());
   }
 
-  /** The oldest job that has a head start and a task waiting. */
+  /**
+   * Of the jobs whose head start covers a waiting task, the one that would end first on a slot of
+   * its own. So few tasks go before many, and no job is passed by those that come much later.
+   */
   Optional<JobQueue> firstWaiting() {
     return usedMs.keySet().stream()
-        .filter(queue -> queue.waiting() > 0 && !queue.outranked())
-        .findFirst();
+        .filter(queue -> queue.waiting() > 0 && queue.held < slots(queue))
+        .min(
+            Comparator.comparingLong(
+                queue -> queue.job.submittedAtMs() + unfinished(queue.job) * TASK_MS));
   }
 
-  boolean has(JobQueue queue) {
-    return usedMs.containsKey(queue) && !queue.outranked();
+  /**
+   * How many slots the job may take before all others. Each costs a job with its own code a start,
+   * and another when it is given back, so it takes no more than it could keep for a task's time.
+   */
+  int slots(JobQueue queue) {
+    Long used = usedMs.get(queue);
+    if (used == null || queue.outranked()) {
+      return 0;
+    }
+    return OwnCode.isIn(queue.job.spec().getJar())
+        ? (int) Math.max(queue.held, Math.ceilDiv(spareMs(queue.job, used), TASK_MS))
+        : Integer.MAX_VALUE;
   }
 
   void offer(JobQueue queue) {
@@ -97,8 +114,14 @@ final class HeadStarts {
   }
 
   private boolean fits(Job job, long used) {
-    long unfinished =
-        job.stages().stream().mapToLong(stage -> stage.taskCount() - stage.finishedCount()).sum();
-    return used + unfinished * TASK_MS < allowanceMs;
+    return spareMs(job, used) > 0;
+  }
+
+  private long spareMs(Job job, long used) {
+    return allowanceMs - used - unfinished(job) * TASK_MS;
+  }
+
+  private static long unfinished(Job job) {
+    return job.stages().stream().mapToLong(each -> each.taskCount() - each.finishedCount()).sum();
   }
 }

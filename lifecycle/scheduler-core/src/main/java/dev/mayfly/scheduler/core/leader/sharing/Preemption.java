@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -56,15 +57,34 @@ public final class Preemption {
     // A slot that is not in hand may be a cold start away, or held by a zombie.
     boolean urgent = queue.urgent();
     Map<JobQueue, Integer> inHand = urgent ? divide(queue.held()) : shares;
+    Set<Long> spared = spared(shares.keySet(), urgent ? Math.ceilDiv(capacity, 2) : shares.size());
     shares.forEach(
         (job, share) -> {
           job.share = share;
           // A dedicated worker that yields can only be replaced, which is a cold start too.
           int kept = OwnCode.isIn(job.job.spec().getJar()) ? share : inHand.getOrDefault(job, 0);
           if (job.held > kept) {
-            shrink(job, job.held - kept, urgent);
+            shrink(job, job.held - kept, urgent, spared);
           }
         });
+  }
+
+  /**
+   * The tokens of attempts that are not evicted, so that a job of long calls always gets on: each
+   * job's oldest, and of those the oldest {@code most}.
+   */
+  private static Set<Long> spared(Set<JobQueue> jobs, int most) {
+    return jobs.stream()
+        .flatMap(
+            each ->
+                each.job.stages().stream()
+                    .flatMap(Stage::attempts)
+                    .map(Lease::token)
+                    .min(Comparator.naturalOrder())
+                    .stream())
+        .sorted()
+        .limit(most)
+        .collect(Collectors.toSet());
   }
 
   /** Shares slots among analysts, and then among each one's jobs in order of priority. */
@@ -96,7 +116,7 @@ public final class Preemption {
         .values();
   }
 
-  private void shrink(JobQueue job, int excess, boolean urgent) {
+  private void shrink(JobQueue job, int excess, boolean urgent, Set<Long> spared) {
     List<LiveAttempt> attempts =
         job.job.stages().stream()
             .flatMap(Stage::attempts)
@@ -107,8 +127,6 @@ public final class Preemption {
             .toList();
     long leaving =
         attempts.stream().filter(each -> each.state() != LiveAttempt.State.WORKING).count();
-    // The oldest is never evicted, so that a job of long calls always gets on.
-    long oldest = attempts.stream().mapToLong(each -> each.lease.token()).min().orElse(0);
     attempts.stream()
         .filter(each -> each.state() == LiveAttempt.State.WORKING)
         .filter(
@@ -117,7 +135,7 @@ public final class Preemption {
         .limit(Math.max(0, excess - leaving))
         .forEach(each -> executors.holder(each.lease).requestYield());
     attempts.stream()
-        .filter(each -> each.lease.token() != oldest && outstays(each, urgent))
+        .filter(each -> !spared.contains(each.lease.token()) && outstays(each, urgent))
         .limit(Math.max(0, excess - attempts.stream().filter(each -> !each.running()).count()))
         .forEach(
             each ->
