@@ -39,3 +39,24 @@ join's own cache misses, which no link overlaps, and the last segment's upload a
 A join table also keeps a byte for each row of a text column with few values. Copying two short strings
 out of a million rows had been a quarter of the samples in a profile of the join and count above, and
 became 7%.
+
+## The join that took as long at a tenth of the size
+
+On 32 workers the large join's stage took 12 s at 100 GB and nearly as long at 10 GB. I suspected hot keys
+or too few tasks. The timeline of a 10 GB run showed neither.
+
+| Cause | Seconds of 26 | Remedy |
+|---|---|---|
+| The 33 tasks would have ended after 5 s, but were split into 89 pieces, and each piece built its table of 1.5 million rows again | 2.2 | The planner sets the least piece from the measured sizes of both sides |
+| Billing went through a level of mergers, to save 2,000 reads that a fleet of 32 could well afford | 2.0 | The budget of reads is never less than that of 256 slots |
+| Building the table: arrays that grew and were copied, a hash table that doubled 14 times, and text that was stored twice | Much of the other 5 | Below |
+
+A table now takes all its rows first, into arrays that are sized from the segments' notes, and is indexed
+afterwards. That is when it can see whether its keys lie close together. If so it has no hash table, but a
+bit for each value in their range, with a running count in each word. A plain array of the range would be
+quicker still for a broadcast table, but a partition has only a 32nd of the ids, and one structure serves both.
+
+The join of four dimensions had another fault. To keep its batches small, each probe measured the left
+rows, and measuring them copied out the text that earlier joins had only picked from a dictionary. The
+grouping then hashed and compared that text. Those were a tenth of the workers' samples, and a probe of
+unique keys now skips the measure.

@@ -28,3 +28,18 @@ has a join without keys, other than with a subquery's single row.
 
 Two large tables that share only a coarse attribute are joined on it, even if a path through a small
 table is more selective.
+
+## Sides from measured sizes
+
+File sizes mislead in two common ways: a filter may keep a thousandth of a large table, and a Parquet file
+of 18 MB may hold 20 million rows. Measuring the right side already stops the second from being broadcast.
+But both then built the hash table from the larger side.
+
+| Option | |
+|---|---|
+| Read row counts from Parquet footers on the client | Says nothing about filters or gzip, and adds requests to every submit |
+| Measure both sides before any join is chosen | The left would have to be written out, even where it could have streamed past a broadcast table |
+| Change sides only when both are being partitioned anyway | Chosen, and the only one built. Both exchanges exist by then, so it costs no bytes |
+
+The order of several joins is still fixed before anything runs. Changing it later would mean writing out
+every table before the first join.

@@ -19,6 +19,8 @@ import dev.mayfly.testkit.JobOutput;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -112,6 +114,59 @@ class ExchangeTest {
         .endsWith("4 scan facts/, broadcast join, broadcast join, broadcast join, write");
     assertThat(tight.stages()).contains("4 scan facts/, broadcast join, broadcast join");
     assertThat(tight.stages().getLast()).endsWith("partitioned join, write");
+  }
+
+  @Test
+  void theTableOfAnInnerJoinIsBuiltFromTheSideThatTurnsOutSmaller() throws IOException {
+    Dataflow few =
+        tables
+            .random("facts/", 30_000, 4000, 4, random)
+            .filter(column("id").lessThan(300L))
+            .select("k", "s");
+    List<Row> rows = LongStream.range(0, 60_000).mapToObj(id -> Row.of(id % 5000, id)).toList();
+    Dataflow many = tables.add("many/", Schema.parse("k BIGINT, v BIGINT"), rows, 2);
+    Plan plan =
+        few.join(many, On.columns("k").partitioned())
+            .groupBy("k", "s")
+            .aggregate(sum(column("v")))
+            .plan();
+
+    JobOutput output =
+        tables.check(
+            tables.tester.withSlots(4).withFaults(1), plan, TASK_PER_FILE, Costs.AS_IF_LARGE);
+
+    assertThat(output.stages().getLast()).contains("60000 rows").endsWith("join, aggregate, write");
+  }
+
+  @Test
+  void keysThatLieCloseTogetherMatchOnlyThemselves() throws IOException {
+    Schema schema = Schema.parse("k DECIMAL(30,0)");
+    for (long least : List.of(Long.MIN_VALUE, -40L, Long.MAX_VALUE - 299)) {
+      List<Row> right = new ArrayList<>();
+      random.longs(150, 0, 300).forEach(key -> right.add(Row.of(BigDecimal.valueOf(least + key))));
+      List<Row> left = new ArrayList<>(List.of(Row.of((Object) null)));
+      for (long key = -70; key < 370; key++) {
+        BigDecimal near = BigDecimal.valueOf(least).add(BigDecimal.valueOf(key));
+        left.add(Row.of(near));
+        left.add(Row.of(near.add(BigDecimal.TWO.pow(Long.SIZE))));
+      }
+      Dataflow others = tables.add("right" + least + "/", schema, right, 1);
+      Dataflow flow = tables.add("left" + least + "/", schema, left, 1);
+      tables.check(
+          tables.tester, flow.join(others, On.columns("k").broadcast()).plan(), TASK_PER_FILE);
+    }
+  }
+
+  @Test
+  void aRightSideMayHaveFewTextsAtFirstAndManyLater() throws IOException {
+    List<Row> rows =
+        LongStream.range(0, 9000)
+            .mapToObj(k -> Row.of(k, "text " + (k < 6000 ? k % 5 : k)))
+            .toList();
+    Dataflow names = tables.add("names/", Schema.parse("k BIGINT, name VARCHAR"), rows, 1);
+    Dataflow facts = tables.random("facts/", 5000, 9000, 1, random).select("k");
+
+    tables.check(tables.tester, facts.leftJoin(names, On.columns("k")).plan(), TASK_PER_FILE);
   }
 
   @Test

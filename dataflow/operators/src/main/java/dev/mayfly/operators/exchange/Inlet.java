@@ -15,7 +15,20 @@ public record Inlet(int input, boolean broadcast) implements Serializable {
   /** Fetches the task's rows. It may get others too, if this exchange has coarser buckets. */
   public Fetcher fetch(Setup setup, Fetcher.Cursor from) throws IOException {
     TaskContext context = setup.context();
-    Buckets buckets = broadcast ? Buckets.ALL : Share.decode(context.payload()).buckets();
-    return new Fetcher(setup, Read.of(Contents.of(context, input), buckets), from);
+    return new Fetcher(setup, Read.of(Contents.of(context, input), buckets(context)), from);
+  }
+
+  /** About the most rows that it may fetch. */
+  public long mostRows(Setup setup) throws IOException {
+    Buckets buckets = buckets(setup.context());
+    long rows = 0;
+    for (Contents segment : Contents.of(setup.context(), input)) {
+      rows += segment.rowsOf(buckets);
+    }
+    return rows + rows / 7;
+  }
+
+  private Buckets buckets(TaskContext context) throws IOException {
+    return broadcast ? Buckets.ALL : Share.decode(context.payload()).buckets();
   }
 }

@@ -22,7 +22,7 @@ final class CodedText {
   private byte[] codes = {};
   private int size;
 
-  /** Adds a column's next rows, or returns false, after which this is of no use. */
+  /** Adds a column's next rows, or returns false, after which it only has the earlier ones. */
   boolean add(Vector text, int rows) {
     int[] numbers = entries.add(new Batch(new Vector[] {text}, rows), lookup);
     if (entries.size() > MOST_ENTRIES || dictionary.entries().nulls() != null) {
@@ -35,6 +35,12 @@ final class CodedText {
       codes[size++] = (byte) numbers[row];
     }
     return true;
+  }
+
+  void appendAllTo(Vector out) {
+    for (int row = 0; row < size; row++) {
+      out.appendFrom(dictionary.entries(), Byte.toUnsignedInt(codes[row]));
+    }
   }
 
   /** Replaces a vector's rows with the chosen ones. It may be called by any thread. */

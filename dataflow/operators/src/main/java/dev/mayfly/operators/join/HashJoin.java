@@ -3,6 +3,7 @@ package dev.mayfly.operators.join;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.expression.Selection;
@@ -13,6 +14,7 @@ import dev.mayfly.operators.state.Spool;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,9 @@ final class HashJoin implements Operator {
   private final Batch leftOnly;
   private Batch output = NOTHING;
 
+  /** For each column of a pair, the left one that has its values, or -1. */
+  private final int[] leftColumns;
+
   /** The left rows for this chunk, unless it is the first, and those for the next one. */
   private Spool current;
 
@@ -50,6 +55,12 @@ final class HashJoin implements Operator {
     List<Type> both = new ArrayList<>(spec.left().types());
     both.addAll(spec.right().types());
     this.pairs = new Batch(both);
+    this.leftColumns = new int[both.size()];
+    int leftWidth = spec.left().types().size();
+    Arrays.setAll(leftColumns, column -> column < leftWidth ? column : -1);
+    for (int key = 0; key < spec.left().keys().length; key++) {
+      leftColumns[leftWidth + spec.right().keys()[key]] = spec.left().keys()[key];
+    }
     this.filtered = new Batch(both);
     this.leftOnly = new Batch(spec.left().types());
     this.reread = new Batch(Probe.flaggedTypes(spec));
@@ -129,11 +140,13 @@ final class HashJoin implements Operator {
     int count = probe.leftRows.size();
     int leftWidth = leftOnly.width();
     pairs.clear();
-    for (int column = 0; column < leftWidth; column++) {
-      pairs.column(column).pickRows(probe.rows().column(column), probe.leftRows.rows(), count);
-    }
-    for (int column = leftWidth; column < pairs.width(); column++) {
-      table.gather(column - leftWidth, probe.rightRows, chosen, pairs.column(column));
+    for (int column = 0; column < pairs.width(); column++) {
+      Vector out = pairs.column(column);
+      if (leftColumns[column] < 0) {
+        table.gather(column - leftWidth, probe.rightRows, chosen, out);
+      } else {
+        out.pickRows(probe.rows().column(leftColumns[column]), probe.leftRows.rows(), count);
+      }
     }
     pairs.setSize(count);
     if (condition == null) {

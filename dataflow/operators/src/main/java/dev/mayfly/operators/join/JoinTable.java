@@ -6,11 +6,13 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.operators.hash.KeyTable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The right side's rows, or as many of them as fit, chained by key. Once built it is only read. */
+/**
+ * The right side's rows, or as many of them as fit. They are first added, then chained by key, and
+ * from then on only read.
+ */
 final class JoinTable {
   /** Ends a chain. */
   static final int END = KeyTable.ABSENT;
@@ -20,69 +22,121 @@ final class JoinTable {
    */
   static final long BYTES_PER_ROW = KeyTable.SLOT_BYTES + 2L * Integer.BYTES;
 
+  /** One thread's scratch space for lookups. */
+  static final class Lookup {
+    private final KeyTable.Lookup hashed = new KeyTable.Lookup();
+    private int[] numbers = {};
+
+    private int[] find(DenseKeys dense, Batch keys) {
+      numbers = numbers.length < keys.size() ? new int[keys.size()] : numbers;
+      dense.find(keys.column(0), keys.size(), numbers);
+      return numbers;
+    }
+  }
+
   private final int[] keyColumns;
   private final Batch rows;
-  private final KeyTable keys;
-  private final KeyTable.Lookup building = new KeyTable.Lookup();
 
-  /** For each column that is text with few different values. */
+  /** For each column that is text with few different values. It is then empty in {@link #rows}. */
   private final @Nullable CodedText[] coded;
+
+  private long valueBytes;
+  private long keyBytes;
+
+  /** Numbers the keys, unless they are {@link #dense}. */
+  private final KeyTable hashed;
+
+  private @Nullable DenseKeys dense;
+  private final Lookup chaining = new Lookup();
+  private final Batch unchainedKeys;
+  private int chained;
 
   /** For each key, its last row plus one. */
   private int[] heads = {};
 
-  /** For each row, the previous one with the same key. */
-  private int[] links = {};
+  /** For each row, the previous one with the same key plus one. Null while every key is unique. */
+  private int @Nullable [] links;
 
-  /** Whether each row has the number of its key, so that no probe needs a head or a link. */
-  private boolean rowPerKey = true;
-
-  JoinTable(List<Type> types, int[] keyColumns) {
+  /** Makes room for about this many rows. */
+  JoinTable(List<Type> types, int[] keyColumns, int expectedRows) {
     this.keyColumns = keyColumns;
     this.rows = new Batch(types);
+    this.coded = new CodedText[types.size()];
+    for (int column = 0; column < coded.length; column++) {
+      if (rows.column(column).isText()) {
+        coded[column] = new CodedText();
+      } else {
+        rows.column(column).reserve(expectedRows);
+      }
+    }
     List<Type> keyTypes = new ArrayList<>();
     for (int column : keyColumns) {
       keyTypes.add(types.get(column));
+      coded[column] = null;
     }
-    this.keys = new KeyTable(keyTypes);
-    this.coded = new CodedText[types.size()];
-    for (int column = 0; column < coded.length; column++) {
-      coded[column] = rows.column(column).isText() ? new CodedText() : null;
-    }
+    this.hashed = new KeyTable(keyTypes);
+    this.unchainedKeys = new Batch(keyTypes);
   }
 
-  Batch rows() {
-    return rows;
-  }
-
-  /** Depends only on the rows added, so every attempt finds the table full at the same row. */
+  /**
+   * The most that it takes once it is chained. It depends only on the rows added, so every attempt
+   * finds the table full at the same row.
+   */
   long usedBytes() {
-    return rows.usedBytes() + keys.usedBytes() + 2L * Integer.BYTES * rows.size();
+    return valueBytes + keyBytes + BYTES_PER_ROW * rows.size();
+  }
+
+  /** How many of its rows make a batch of a moderate size. */
+  int rowsPerBatch() {
+    return Batch.rowsThatFit(valueBytes, Math.max(1, rows.size()));
   }
 
   void add(Batch batch) {
+    valueBytes += batch.usedBytes();
+    keyBytes += batch.select(keyColumns).usedBytes();
     for (int column = 0; column < coded.length; column++) {
       CodedText text = coded[column];
-      coded[column] = text != null && text.add(batch.column(column), batch.size()) ? text : null;
+      if (text != null && !text.add(batch.column(column), batch.size())) {
+        text.appendAllTo(rows.column(column));
+        coded[column] = null;
+      }
+      if (coded[column] == null) {
+        rows.column(column).appendRange(batch.column(column), 0, batch.size());
+      }
     }
-    int[] numbers = keys.add(batch.select(keyColumns), building);
-    int first = rows.size();
-    rows.appendRange(batch, 0, batch.size());
-    if (links.length < rows.size()) {
-      links = Arrays.copyOf(links, rows.size() + rows.size() / 2);
-      heads = Arrays.copyOf(heads, links.length);
+    rows.setSize(rows.size() + batch.size());
+  }
+
+  /** Chains a batch of rows, and returns whether all are chained. No more may be added. */
+  boolean chain() {
+    if (chained == 0) {
+      dense = keyColumns.length == 1 ? DenseKeys.of(rows.column(keyColumns[0])) : null;
+      heads = new int[rows.size()];
     }
-    for (int row = 0; row < batch.size(); row++) {
-      links[first + row] = heads[numbers[row]] - 1;
-      heads[numbers[row]] = first + row + 1;
-      rowPerKey &= numbers[row] == first + row;
+    int count = Math.min(rowsPerBatch(), rows.size() - chained);
+    unchainedKeys.clear();
+    unchainedKeys.appendRange(rows.select(keyColumns), chained, chained + count);
+    int[] numbers =
+        dense == null
+            ? hashed.add(unchainedKeys, chaining.hashed)
+            : chaining.find(dense, unchainedKeys);
+    for (int index = 0; index < count; index++) {
+      int previous = heads[numbers[index]];
+      heads[numbers[index]] = chained + index + 1;
+      if (previous != 0) {
+        links = links == null ? new int[rows.size()] : links;
+        links[chained + index] = previous;
+      }
     }
+    chained += count;
+    return chained == rows.size();
   }
 
   /** Returns the first row of each key's chain, or {@link #END}. */
-  int[] chains(Batch probeKeys, KeyTable.Lookup lookup) {
-    int[] found = keys.find(probeKeys, lookup);
-    for (int row = 0; !rowPerKey && row < probeKeys.size(); row++) {
+  int[] chains(Batch probeKeys, Lookup lookup) {
+    int[] found =
+        dense == null ? hashed.find(probeKeys, lookup.hashed) : lookup.find(dense, probeKeys);
+    for (int row = 0; row < probeKeys.size(); row++) {
       found[row] = found[row] == KeyTable.ABSENT ? END : heads[found[row]] - 1;
     }
     return found;
@@ -98,7 +152,11 @@ final class JoinTable {
     }
   }
 
+  boolean hasUniqueKeys() {
+    return links == null;
+  }
+
   int next(int row) {
-    return rowPerKey ? END : links[row];
+    return links == null ? END : links[row] - 1;
   }
 }

@@ -4,7 +4,6 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.operators.expression.Selection;
-import dev.mayfly.operators.hash.KeyTable;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.StateWriter;
@@ -20,7 +19,7 @@ final class Probe {
   private static final int UNSTARTED = -2;
 
   private final JoinSpec spec;
-  private final KeyTable.Lookup lookup = new KeyTable.Lookup();
+  private final JoinTable.Lookup lookup = new JoinTable.Lookup();
 
   /** The candidate pairs that {@link #pair} found. */
   final Selection leftRows = new Selection();
@@ -102,10 +101,11 @@ final class Probe {
     if (chains == null) {
       chains = findChains(table);
     }
+    // Measuring the left rows copies text that was only picked, so it is done only if they repeat.
     int limit =
-        Math.min(
-            Batch.rowsThatFit(rows.usedBytes(), rows.size()),
-            Batch.rowsThatFit(table.rows().usedBytes(), Math.max(1, table.rows().size())));
+        table.hasUniqueKeys()
+            ? table.rowsPerBatch()
+            : Math.min(table.rowsPerBatch(), Batch.rowsThatFit(rows.usedBytes(), rows.size()));
     leftRows.clear(limit);
     rightRows.clear(limit);
     boolean oneMatchDecides = !spec.kind().yieldsRight();

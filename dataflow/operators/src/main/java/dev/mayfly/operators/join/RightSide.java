@@ -1,6 +1,7 @@
 package dev.mayfly.operators.join;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.operators.exchange.Fetcher;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.PipelineTask;
@@ -10,6 +11,7 @@ import dev.mayfly.operators.state.StateReader;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -21,21 +23,21 @@ final class RightSide implements Closeable {
   /** A loaded chunk, and where the next one starts; null if it is the last. */
   record Chunk(JoinTable table, Fetcher.@Nullable Cursor rest) {}
 
+  private record Loading(Fetcher fetcher, JoinTable table) {}
+
   private final JoinSpec spec;
   private final Setup setup;
   private final long chunkBytes;
   private final Blocks codec = new Blocks();
   private final Batch decoded;
   private Fetcher.Cursor start = Fetcher.Cursor.START;
-  private JoinTable loading;
-  private @Nullable Fetcher fetcher;
+  private @Nullable Loading loading;
   private @Nullable Chunk chunk;
 
   RightSide(JoinSpec spec, Setup setup) throws IOException {
     this.spec = spec;
     this.setup = setup;
     this.decoded = new Batch(spec.right().types());
-    this.loading = emptyTable();
     StateReader saved = setup.saved();
     // The next worker may have another budget, and must still cut the chunks in the same places.
     this.chunkBytes = saved == null ? memory(spec, setup) : saved.readLong();
@@ -58,10 +60,6 @@ final class RightSide implements Closeable {
     start.save(out);
   }
 
-  private JoinTable emptyTable() {
-    return new JoinTable(spec.right().types(), spec.right().keys());
-  }
-
   boolean isFirstChunk() {
     return start.index() == 0 && start.offset() == 0;
   }
@@ -70,7 +68,6 @@ final class RightSide implements Closeable {
   void advance(Fetcher.Cursor rest) {
     start = rest;
     chunk = null;
-    loading = emptyTable();
   }
 
   /** Returns the current chunk, or loads a little more of it and returns null. */
@@ -102,30 +99,40 @@ final class RightSide implements Closeable {
   }
 
   private @Nullable Chunk loadForASlice() throws Exception {
-    if (fetcher == null) {
-      fetcher = spec.inlet().fetch(setup, start);
+    if (loading == null) {
+      loading = new Loading(spec.inlet().fetch(setup, start), emptyTable());
     }
-    for (long end = Operator.sliceEnd(); !fetcher.isDone(); ) {
-      if (loading.usedBytes() > chunkBytes) {
-        return new Chunk(loading, fetcher.cursor());
-      }
-      if (System.nanoTime() - end > 0) {
-        return null;
-      }
-      byte[] block = fetcher.poll();
-      if (block != null) {
-        codec.decode(block, decoded);
-        loading.add(decoded);
+    Fetcher fetcher = loading.fetcher();
+    JoinTable table = loading.table();
+    for (long end = Operator.sliceEnd(); System.nanoTime() - end < 0; ) {
+      if (fetcher.isDone() || table.usedBytes() > chunkBytes) {
+        if (table.chain()) {
+          return new Chunk(table, fetcher.isDone() ? null : fetcher.cursor());
+        }
+      } else {
+        byte[] block = fetcher.poll();
+        if (block != null) {
+          codec.decode(block, decoded);
+          table.add(decoded);
+        }
       }
     }
-    return new Chunk(loading, null);
+    return null;
+  }
+
+  /** Arrays that need not grow leave no garbage, which would soon fill the heap. */
+  private JoinTable emptyTable() throws IOException {
+    List<Type> types = spec.right().types();
+    long fitting = chunkBytes / (JoinTable.BYTES_PER_ROW + (long) Long.BYTES * types.size());
+    int rows = (int) Math.min(spec.inlet().mostRows(setup), fitting);
+    return new JoinTable(types, spec.right().keys(), rows);
   }
 
   @Override
   public void close() {
-    if (fetcher != null) {
-      fetcher.close();
-      fetcher = null;
+    if (loading != null) {
+      loading.fetcher().close();
+      loading = null;
     }
   }
 }

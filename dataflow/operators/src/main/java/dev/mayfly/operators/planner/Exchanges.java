@@ -48,12 +48,9 @@ final class Exchanges {
   /** A closed stage's exchange. Its shuffle is the one that a merger would repeat. */
   record Sent(int stage, int producers, List<Type> types, int buckets, Shuffle shuffle) {}
 
-  /** The stage that reads a measured exchange next: mergers, if they write any buckets. */
-  private record Reading(
-      List<Buckets> ranges, int groups, int buckets, int readsEach, String measure)
+  /** How the tasks of a stage share out a measured exchange. */
+  private record Reading(List<Buckets> ranges, int groups, int readsEach, String measure)
       implements Serializable {}
-
-  private record Narrowed(Sent sent, Reading reading) {}
 
   private final Stages stages;
   private final Sizes sizes;
@@ -75,16 +72,49 @@ final class Exchanges {
    * @param heldBytes the memory that those tasks will fill between them
    */
   Flow shuffle(Flow flow, Shuffle shuffle, ToDoubleFunction<Measured> heldBytes) {
-    int guess = shuffle.keys().isEmpty() ? 1 : sizes.partitions(shuffle.estimate());
-    boolean cheap = isCheap(flow.width(), guess, shuffle.estimate());
-    Sent sent = send(flow, shuffle, cheap || isSettled(shuffle) ? guess : BUCKETS);
-    if (!measures(!cheap)) {
-      return guessed(sent, Math.min(guess, sent.buckets())).partitionBy(shuffle.keys());
+    boolean cheap = isCheap(flow, shuffle);
+    Sent sent = sendByKeys(flow, shuffle, cheap);
+    return measures(!cheap) ? readMeasured(sent, heldBytes) : readGuessed(sent);
+  }
+
+  /** Whether an exchange is so small that measuring it would take longer than it could save. */
+  boolean isCheap(Flow flow, Shuffle shuffle) {
+    return isCheap(flow.width(), guessReaders(shuffle), shuffle.estimate());
+  }
+
+  /** The first half of {@link #shuffle}. A cheap exchange has a bucket for each guessed reader. */
+  Sent sendByKeys(Flow flow, Shuffle shuffle, boolean cheap) {
+    return send(flow, shuffle, cheap || isSettled(shuffle) ? guessReaders(shuffle) : BUCKETS);
+  }
+
+  /** The second half of {@link #shuffle}, once the first has run. */
+  Flow readMeasured(Sent sent, ToDoubleFunction<Measured> heldBytes) {
+    int tasks = isSettled(sent.shuffle()) ? guessReaders(sent.shuffle()) : 0;
+    Function<Measured, Levels.Readers> readers =
+        size -> new Levels.Readers(tasks, false, heldBytes.applyAsDouble(size));
+    Sent last = narrow(sent, readers);
+    Reading reading =
+        stages.decide(
+            () -> {
+              Measured size = stages.measure(last.stage());
+              return reading(last, levels.direct(load(last), readers.apply(size)));
+            });
+    return listed(last, reading, "read").partitionBy(sent.shuffle().keys());
+  }
+
+  /** The second half of {@link #shuffle}, sized from its estimate. */
+  Flow readGuessed(Sent sent) {
+    List<TaskGraph.Task> tasks = new ArrayList<>();
+    int count = Math.min(guessReaders(sent.shuffle()), sent.buckets());
+    for (Buckets range : even(sent.buckets(), count)) {
+      tasks.add(
+          new TaskGraph.Task(0, ExchangeSource.SPAN, 0, new Share(range, List.of()).encode()));
     }
-    int tasks = isSettled(shuffle) ? guess : 0;
-    Narrowed narrowed =
-        narrow(sent, size -> new Levels.Readers(tasks, false, heldBytes.applyAsDouble(size)));
-    return listed(narrowed.sent(), narrowed.reading(), "read").partitionBy(shuffle.keys());
+    return fromLists(List.of(sent), tasks, sent.producers()).partitionBy(sent.shuffle().keys());
+  }
+
+  private int guessReaders(Shuffle shuffle) {
+    return shuffle.keys().isEmpty() ? 1 : sizes.partitions(shuffle.estimate());
   }
 
   /** Ends the flow of a join's right side, before it is known who will read it. */
@@ -107,7 +137,7 @@ final class Exchanges {
   Inlet inlet(Sent side, Flow flow, boolean broadcast) {
     Sent sent = side;
     if (measures(!isCheap(side.producers(), flow.width(), side.shuffle().estimate()))) {
-      sent = narrow(side, _ -> new Levels.Readers(flow.width(), broadcast, 0)).sent();
+      sent = narrow(side, _ -> new Levels.Readers(flow.width(), broadcast, 0));
     }
     return new Inlet(flow.read(sent.stage()), broadcast);
   }
@@ -170,36 +200,39 @@ final class Exchanges {
   }
 
   /** Adds levels of mergers until the readers are best off taking what is left. */
-  private Narrowed narrow(Sent first, Function<Measured, Levels.Readers> readers) {
+  private Sent narrow(Sent first, Function<Measured, Levels.Readers> readers) {
     Sent sent = first;
-    for (int level = 0; ; level++) {
+    for (int level = 0; level < MOST_LEVELS; level++) {
       Sent current = sent;
-      boolean mayMerge = level < MOST_LEVELS;
-      Reading reading = stages.decide(() -> choose(current, readers, mayMerge));
-      if (reading.buckets() == 0) {
-        return new Narrowed(sent, reading);
+      Levels.Step step = stages.decide(() -> nextStep(current, readers));
+      if (step.buckets() == 0) {
+        break;
       }
+      Reading reading = stages.decide(() -> reading(current, step));
       // Every piece of a split merger would be one more segment for each reader to fetch from.
-      sent = send(listed(sent, reading, "merge").unsplittable(), sent.shuffle(), reading.buckets());
+      sent = send(listed(sent, reading, "merge").unsplittable(), sent.shuffle(), step.buckets());
     }
+    return sent;
   }
 
-  private Reading choose(
-      Sent sent, Function<Measured, Levels.Readers> readersOf, boolean mayMerge) {
-    Measured size = stages.measure(sent.stage());
-    Levels.Load load = size.load(sent.buckets(), sent.shuffle().grouping() != null);
-    Levels.Readers readers = readersOf.apply(size);
+  private Levels.Step nextStep(Sent sent, Function<Measured, Levels.Readers> readersOf) {
+    Levels.Readers readers = readersOf.apply(stages.measure(sent.stage()));
     boolean refines = !isSettled(sent.shuffle()) && !readers.broadcast();
-    Levels.Step step =
-        mayMerge
-            ? levels.next(load, readers, refines ? Buckets.MOST : sent.buckets())
-            : levels.direct(load, readers);
+    return levels.next(load(sent), readers, refines ? Buckets.MOST : sent.buckets());
+  }
+
+  private Levels.Load load(Sent sent) {
+    return stages.measure(sent.stage()).load(sent.buckets(), sent.shuffle().grouping() != null);
+  }
+
+  private Reading reading(Sent sent, Levels.Step step) {
+    Measured size = stages.measure(sent.stage());
     List<Buckets> ranges =
         step.ranges() >= sent.buckets()
             ? even(sent.buckets(), sent.buckets())
             : size.ranges(sent.buckets(), step.ranges(), costs);
-    int readsEach = (int) Math.max(1, load.reads(ranges.size()) / ranges.size());
-    return new Reading(ranges, step.groups(), step.buckets(), readsEach, size.describe());
+    int readsEach = (int) Math.max(1, load(sent).reads(ranges.size()) / ranges.size());
+    return new Reading(ranges, step.groups(), readsEach, size.describe());
   }
 
   private static List<Buckets> even(int buckets, int count) {
@@ -220,15 +253,6 @@ final class Exchanges {
             ExchangeSource.SPAN / reading.readsEach())
         .consuming(sent.stage())
         .named(verb + " (" + reading.measure() + ")");
-  }
-
-  private static Flow guessed(Sent sent, int count) {
-    List<TaskGraph.Task> tasks = new ArrayList<>();
-    for (Buckets range : even(sent.buckets(), count)) {
-      tasks.add(
-          new TaskGraph.Task(0, ExchangeSource.SPAN, 0, new Share(range, List.of()).encode()));
-    }
-    return fromLists(List.of(sent), tasks, sent.producers());
   }
 
   private static Flow fromLists(List<Sent> inputs, List<TaskGraph.Task> tasks, long producers) {

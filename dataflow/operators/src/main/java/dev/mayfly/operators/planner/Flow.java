@@ -29,6 +29,7 @@ final class Flow {
   private final List<String> steps = new ArrayList<>();
   private List<Type> types;
   private long minSplit;
+  private double leastPart;
 
   /** The columns whose hash, in this order, chose each row's task; empty if that is not known. */
   private List<Integer> partitionedBy = List.of();
@@ -111,6 +112,14 @@ final class Flow {
     return this;
   }
 
+  /**
+   * Forbids splits into pieces of less than this part of a task, since each has a cost to start.
+   */
+  Flow splitsIntoAtLeast(double part) {
+    leastPart = part;
+    return this;
+  }
+
   Flow then(Operator.Spec operator, List<Type> result) {
     operators.add(operator);
     types = result;
@@ -144,7 +153,7 @@ final class Flow {
         new PipelineTask(source, operators, sink),
         inputs,
         readsAnExchange() && minSplit > 0 ? cutHot(tasks.get()) : tasks.get(),
-        minSplit);
+        minSplit == 0 ? 0 : Math.max(minSplit, (long) (leastPart * ExchangeSource.SPAN)));
   }
 
   private boolean readsAnExchange() {

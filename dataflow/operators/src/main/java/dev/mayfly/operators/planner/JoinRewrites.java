@@ -1,8 +1,8 @@
 package dev.mayfly.operators.planner;
 
+import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Plan;
 import java.util.List;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -21,28 +21,28 @@ final class JoinRewrites {
         && join.kind() == Plan.JoinKind.INNER
         && join.strategy() != Plan.JoinStrategy.BROADCAST
         && sizes.bytes(join.right()) > 2 * sizes.bytes(join.left())) {
-      return swap(join);
+      return Plans.select(swap(join), swappedColumns(join));
     }
     return plan instanceof Plan.Aggregate aggregate ? groupFirst(aggregate) : plan;
   }
 
-  private static Plan swap(Plan.Join join) {
-    int left = join.left().schema().size();
-    int right = join.right().schema().size();
-    IntUnaryOperator moved = index -> index < left ? index + right : index - left;
+  /** An inner join with its sides changed. */
+  static Plan.Join swap(Plan.Join join) {
     List<Plan.JoinKey> keys =
         join.keys().stream()
             .map(key -> new Plan.JoinKey(key.right(), key.left(), key.nullSafe()))
             .toList();
-    return Plans.select(
-        new Plan.Join(
-            join.right(),
-            join.left(),
-            join.kind(),
-            keys,
-            Plans.renumber(join.condition(), moved),
-            join.strategy()),
-        IntStream.range(0, left + right).map(moved).boxed().toList());
+    Expr condition = Plans.renumber(join.condition(), swappedColumns(join)::get);
+    return new Plan.Join(join.right(), join.left(), join.kind(), keys, condition, join.strategy());
+  }
+
+  /** Where each column of a join is after a {@link #swap}. */
+  static List<Integer> swappedColumns(Plan.Join join) {
+    int left = join.left().schema().size();
+    int right = join.right().schema().size();
+    return IntStream.range(0, left + right)
+        .mapToObj(index -> index < left ? index + right : index - left)
+        .toList();
   }
 
   private Plan groupFirst(Plan.Aggregate aggregate) {

@@ -21,6 +21,12 @@ final class Joins {
   /** A compressed file's rows can take about this many times its estimate in a table. */
   private static final int WORST_UNDERESTIMATE = 1024;
 
+  /** Narrow rows take about this many times their text in a table. */
+  private static final int TABLE_EXPANSION = 4;
+
+  /** Sides change places only if the right is this many times as large as the left. */
+  private static final int WORTH_A_SWAP = 2;
+
   /** A partition of a measured right side is given up to this part of a task's memory. */
   private static final int RESERVED_PARTS = 3;
 
@@ -58,38 +64,75 @@ final class Joins {
     // The right goes first, so that the right sides of a chain of joins are measured together.
     Flow right = inputs.compile(join.right(), List.of());
     List<Integer> rightKeys = right.addColumns(rightExprs);
-    JoinSpec.Side rightSide = new JoinSpec.Side(right.types(), Plans.toArray(rightKeys));
     Exchanges.Sent sent = exchanges.sendSide(right, rightKeys, sizes.bytes(join.right()));
     Flow left =
         inputs.compile(
             join.left(), sizes.broadcasts(join) ? List.of() : Plans.plainColumns(leftExprs));
     List<Integer> leftKeys = left.addColumns(leftExprs);
-    Choice choice = choose(join, left, left.isGroupedBy(leftKeys), sent, rightSide);
+    Choice choice = choose(join, left, left.isGroupedBy(leftKeys), sent);
     if (!choice.broadcast() && !left.isGroupedBy(leftKeys)) {
-      // However small the left is, there must be tasks enough to hold the right.
-      long estimate = Math.max(sizes.bytes(join.left()), choice.tableBytes());
-      Exchanges.Shuffle shuffle = new Exchanges.Shuffle(leftKeys, estimate, null);
-      left = exchanges.shuffle(left, shuffle, _ -> (double) choice.tableBytes() / MEASURED_SHARES);
-    } else if (!choice.broadcast() && !left.partitionedBy().equals(leftKeys)) {
-      sent =
-          exchanges.resendSide(
-              sent,
-              left.partitionedBy().stream().map(leftKeys::indexOf).map(rightKeys::get).toList());
+      return partitionBoth(join, left, leftKeys, sent, choice);
     }
-    Inlet inlet = exchanges.inlet(sent, left, choice.broadcast());
-    return probe(
-        join,
-        left.named(choice.broadcast() ? "broadcast join" : "partitioned join"),
-        new JoinSpec.Side(left.types(), Plans.toArray(leftKeys)),
-        rightSide,
-        inlet,
-        choice.broadcast()
-            ? choice.tableBytes()
-            : Math.min(choice.tableBytes(), taskMemory / RESERVED_PARTS));
+    if (!choice.broadcast() && !left.partitionedBy().equals(leftKeys)) {
+      List<Integer> keys =
+          left.partitionedBy().stream().map(leftKeys::indexOf).map(rightKeys::get).toList();
+      return probe(join, left, leftKeys, exchanges.resendSide(sent, keys), rightKeys, choice);
+    }
+    return probe(join, left, leftKeys, sent, rightKeys, choice);
   }
 
-  private Choice choose(
-      Plan.Join join, Flow left, boolean grouped, Exchanges.Sent right, JoinSpec.Side side) {
+  /** Once both sides of an inner join are measured, the table is built from the smaller. */
+  private Flow partitionBoth(
+      Plan.Join join, Flow flow, List<Integer> keys, Exchanges.Sent right, Choice choice) {
+    List<Integer> rightKeys = right.shuffle().keys();
+    // However small the left is, there must be tasks enough to hold the right.
+    long estimate = Math.max(sizes.bytes(join.left()), choice.tableBytes());
+    Exchanges.Shuffle shuffle = new Exchanges.Shuffle(keys, estimate, null);
+    boolean maySwap = join.kind() == Plan.JoinKind.INNER && choice.tableBytes() > 0;
+    boolean likelySwaps =
+        maySwap && choice.tableBytes() > TABLE_EXPANSION * sizes.bytes(join.left());
+    boolean cheap = !likelySwaps && exchanges.isCheap(flow, shuffle);
+    Exchanges.Sent left = exchanges.sendByKeys(flow, shuffle, cheap);
+    if (!exchanges.measures(!cheap)) {
+      return probe(join, exchanges.readGuessed(left), keys, right, rightKeys, choice);
+    }
+    long leftBytes = stages.decide(() -> tableBytes(left));
+    if (!maySwap || leftBytes > choice.tableBytes() / WORTH_A_SWAP) {
+      return joinMeasured(join, left, leftBytes, right, choice.tableBytes());
+    }
+    Plan.Join swapped = JoinRewrites.swap(join);
+    List<Expr> columns = Plans.identity(swapped.schema().types());
+    boolean keepsKeys = keys.stream().allMatch(key -> key < join.left().schema().size());
+    return joinMeasured(swapped, right, choice.tableBytes(), left, leftBytes)
+        .project(JoinRewrites.swappedColumns(join).stream().map(columns::get).toList())
+        .partitionBy(keepsKeys ? keys : List.of());
+  }
+
+  private Flow joinMeasured(
+      Plan.Join join, Exchanges.Sent left, long leftBytes, Exchanges.Sent right, long rightBytes) {
+    Flow flow =
+        exchanges
+            .readMeasured(left, _ -> (double) rightBytes / MEASURED_SHARES)
+            // Each piece builds the task's whole table again, and should probe as many rows.
+            .splitsIntoAtLeast(Math.min(1, (double) rightBytes / (double) Math.max(1, leftBytes)));
+    return probe(
+        join,
+        flow,
+        left.shuffle().keys(),
+        right,
+        right.shuffle().keys(),
+        new Choice(false, rightBytes));
+  }
+
+  private long tableBytes(Exchanges.Sent side) {
+    Measured size = stages.measure(side.stage());
+    return JoinSpec.tableBytes(
+        new JoinSpec.Side(side.types(), Plans.toArray(side.shuffle().keys())),
+        size.rows(),
+        size.heapBytes());
+  }
+
+  private Choice choose(Plan.Join join, Flow left, boolean grouped, Exchanges.Sent right) {
     boolean forced = join.keys().isEmpty() || join.strategy() == Plan.JoinStrategy.BROADCAST;
     if (grouped && !forced) {
       return new Choice(sizes.isTrivial(join.right()) && sizes.broadcasts(join), 0);
@@ -103,7 +146,7 @@ final class Joins {
     return stages.decide(
         () -> {
           Measured size = stages.measure(right.stage());
-          long tableBytes = JoinSpec.tableBytes(side, size.rows(), size.heapBytes());
+          long tableBytes = tableBytes(right);
           boolean fits = left.reservedBytes() + tableBytes <= PipelineTask.mostReserved(taskMemory);
           boolean better = join.strategy() == Plan.JoinStrategy.AUTO && isQuicker(join, left, size);
           return new Choice(forced || (fits && better), tableBytes);
@@ -120,13 +163,16 @@ final class Joins {
   }
 
   /** Adds the join itself, and then drops the key columns that were computed for it. */
-  private static Flow probe(
+  private Flow probe(
       Plan.Join join,
       Flow flow,
-      JoinSpec.Side left,
-      JoinSpec.Side right,
-      Inlet inlet,
-      long reservedBytes) {
+      List<Integer> leftKeys,
+      Exchanges.Sent sent,
+      List<Integer> rightKeys,
+      Choice choice) {
+    Inlet inlet = exchanges.inlet(sent, flow, choice.broadcast());
+    JoinSpec.Side left = new JoinSpec.Side(flow.types(), Plans.toArray(leftKeys));
+    JoinSpec.Side right = new JoinSpec.Side(sent.types(), Plans.toArray(rightKeys));
     int width = join.left().schema().size();
     IntUnaryOperator moved = index -> index < width ? index : index - width + left.types().size();
     Expr condition = Plans.renumber(join.condition(), moved);
@@ -137,7 +183,8 @@ final class Joins {
     }
     List<Type> types = new ArrayList<>(left.types());
     types.addAll(join.kind().yieldsRight() ? right.types() : List.of());
-    return flow.then(
+    return flow.named(choice.broadcast() ? "broadcast join" : "partitioned join")
+        .then(
             new JoinSpec(
                 join.kind(),
                 left,
@@ -145,7 +192,9 @@ final class Joins {
                 nullSafe,
                 condition.equals(Exprs.TRUE) ? null : condition,
                 inlet,
-                reservedBytes),
+                choice.broadcast()
+                    ? choice.tableBytes()
+                    : Math.min(choice.tableBytes(), taskMemory / RESERVED_PARTS)),
             types)
         .project(
             Plans.identity(join.schema().types()).stream()

@@ -3,6 +3,7 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.exchange.ExchangeWriter;
 import dev.mayfly.operators.exchange.Fetcher;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -64,7 +65,7 @@ final class Levels {
    *
    * @param buckets those that mergers write, or zero if the stage is the readers themselves
    */
-  record Step(int ranges, int groups, int buckets, double seconds) {}
+  record Step(int ranges, int groups, int buckets, double seconds) implements Serializable {}
 
   private final Costs costs;
   private final int slots;
