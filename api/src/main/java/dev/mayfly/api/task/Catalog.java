@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 
-/** Storage as a job sees it while it is planned on the client. */
+/** Storage as a job sees it while it is planned on the client. Thread-safe. */
 public interface Catalog {
   /**
    * What to do with a file whose name or folder starts with {@code _} or a dot, but which is no

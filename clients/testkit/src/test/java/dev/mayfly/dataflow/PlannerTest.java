@@ -12,12 +12,20 @@ import dev.mayfly.api.dataflow.On;
 import dev.mayfly.api.dataflow.Order;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.testkit.JobOutput;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.BrokenBarrierException;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +41,37 @@ class PlannerTest {
         .stream()
         .map(stage -> stage.tasks().size() + " " + stage.name())
         .toList();
+  }
+
+  @Test
+  void theTablesOfAJoinAreListedAtTheSameTime() throws IOException {
+    CyclicBarrier both = new CyclicBarrier(2);
+    Catalog meeting =
+        new Catalog() {
+          @Override
+          public List<InputFile> resolve(String location) throws IOException {
+            try {
+              both.await(1, TimeUnit.MINUTES);
+            } catch (InterruptedException | BrokenBarrierException | TimeoutException e) {
+              throw new IOException(location + " was listed alone", e);
+            }
+            return List.of(new InputFile(location + ".csv", 100, ""));
+          }
+
+          @Override
+          public InputStream read(InputFile file, long offset, long length) {
+            return InputStream.nullInputStream();
+          }
+
+          @Override
+          public int slots() {
+            return 1;
+          }
+        };
+    Schema keys = Schema.parse("k BIGINT");
+    Dataflow join = Dataflow.read("a", keys).join(Dataflow.read("b", keys), On.columns("k"));
+
+    assertThat(Planner.plan(join.write("csv", Map.of()), meeting).stages()).hasSizeGreaterThan(1);
   }
 
   @Test

@@ -250,14 +250,19 @@ public final class KeyTable {
     }
     long[] larger = new long[4 * Integer.highestOneBit(count)];
     int mask = larger.length - 1;
-    for (long slot : slots) {
-      if (slot != 0) {
-        int at = (int) (slot >>> 32) & mask;
-        while (larger[at] != 0) {
-          at = (at + 1) & mask;
-        }
-        larger[at] = slot;
+    // Half of the slots are empty, at random, so they are squeezed out without a branch.
+    long[] used = slots;
+    int found = 0;
+    for (long slot : used) {
+      used[found] = slot;
+      found += (int) ((slot | -slot) >>> 63);
+    }
+    for (int index = 0; index < found; index++) {
+      int at = (int) (used[index] >>> 32) & mask;
+      while (larger[at] != 0) {
+        at = (at + 1) & mask;
       }
+      larger[at] = used[index];
     }
     slots = larger;
   }

@@ -29,16 +29,24 @@ public final class Planner {
 
   /** Plans for workers and a store with other costs. */
   public static TaskGraph plan(Output output, Catalog catalog, Costs costs) throws IOException {
+    try (Listings listings = new Listings(catalog)) {
+      return plan(output, listings, catalog.slots(), costs);
+    }
+  }
+
+  private static TaskGraph plan(Output output, Listings listings, int slots, Costs costs)
+      throws IOException {
     Schema schema = output.plan().schema();
     OutputFormat format = OutputFormat.parse(output.format());
     format.check(schema, output.options());
-    Scans scans = new Scans(catalog, output.tuning());
+    Scans scans = new Scans(listings, slots, output.tuning());
     Sizes sizes = new Sizes(scans, output.tuning());
     Sink.Spec sink = new TableSink.Spec(schema, format, output.options());
     List<TaskGraph.Stage> stages;
     try {
       Plan plan =
-          new JoinOrder(sizes).apply(FolderFilters.apply(FilterPushdown.apply(output.plan())));
+          new JoinOrder(sizes)
+              .apply(FolderFilters.apply(FilterPushdown.apply(listings.start(output.plan()))));
       plan = new JoinRewrites(sizes).apply(ColumnPruning.apply(plan));
       plan = JsonPaths.apply(ColumnPruning.apply(plan));
       stages = Round.first(new Round.Job(plan, sink, output.tuning(), costs, scans));

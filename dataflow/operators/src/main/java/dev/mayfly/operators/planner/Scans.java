@@ -2,7 +2,6 @@ package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
-import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.TaskGraph;
@@ -12,9 +11,7 @@ import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.operators.table.BoundsFilter;
 import dev.mayfly.operators.table.TableSource;
-import java.io.IOException;
 import java.io.Serializable;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,9 +44,9 @@ final class Scans implements Serializable {
     }
   }
 
-  private final transient Catalog catalog;
+  private final transient Listings listings;
   private final transient Map<List<?>, TableFiles> tables = new HashMap<>();
-  private final transient Map<List<?>, List<InputFile>> listings = new HashMap<>();
+
   private final long bytesPerTask;
   private final int slots;
   private final HashMap<Plan.Scan, Long> estimates = new HashMap<>();
@@ -59,10 +56,10 @@ final class Scans implements Serializable {
 
   private boolean pinned;
 
-  Scans(Catalog catalog, Tuning tuning) {
-    this.catalog = catalog;
+  Scans(Listings listings, int slots, Tuning tuning) {
+    this.listings = listings;
     this.bytesPerTask = tuning.bytesPerTask();
-    this.slots = Math.max(1, catalog.slots());
+    this.slots = Math.max(1, slots);
   }
 
   int slots() {
@@ -148,23 +145,10 @@ final class Scans implements Serializable {
         List.of(scan.location(), scan.options(), scan.table(), scan.conditions()),
         _ -> {
           TableOptions options = TableOptions.parse(scan.options());
-          List<InputFile> all = listing(scan.location(), options.hiddenFiles());
+          List<InputFile> all = listings.files(scan);
           return TableFiles.of(
                   all.stream().filter(FolderFilters.of(scan, options)).toList(), options)
               .readBy(slots);
-        });
-  }
-
-  /** A location is listed once, so that every scan of it sees the same files. */
-  private List<InputFile> listing(String location, Catalog.HiddenFiles hidden) {
-    return listings.computeIfAbsent(
-        List.of(location, hidden),
-        _ -> {
-          try {
-            return catalog.resolve(location, hidden);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
         });
   }
 }
