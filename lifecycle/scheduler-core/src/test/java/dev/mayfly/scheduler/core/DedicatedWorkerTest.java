@@ -59,16 +59,6 @@ class DedicatedWorkerTest {
   }
 
   @Test
-  void oneThatComesBackAfterItsLeaseEndedGetsNoTaskSinceItWillExit() {
-    String job = submitWithJar(ANA, 1);
-    ScriptedWorker late = rig.dial();
-    late.reset();
-    rig.passSeconds(2);
-    late.dial(false);
-    assertThat(rig.endings(job)).containsExactly("DISCONNECTED");
-  }
-
-  @Test
   void aHeadStartStartsNoMoreOfThemThanItCouldKeep() {
     rig.submit(ANA, stage(100));
     String own = submitWithJar(BO, 3);

@@ -107,10 +107,6 @@ final class Reception {
       } else {
         fenced(claimed, "hello");
         proxy.tellLeaseLost(claimed, "the lease has ended");
-        if (proxy.dedicatedTo() != null) {
-          // It will interrupt the job's own code, and so end its process.
-          proxy.enter(ExecutorProxy.State.RETIRING);
-        }
       }
     }
     if (attempt == null || !attempt.running()) {
