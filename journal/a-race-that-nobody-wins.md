@@ -23,6 +23,9 @@ stood still. Nothing ended it when both attempts moved and both were slow.
 | Delay the holder's fetch of its JAR by 3.5 s | Passed 9 of 9. The JAR's bytes made one healthy heartbeat, which is also a recovery |
 | Block one step of the holder until it has a backup, and then let it go on | **Failed 4 of 4, with the same message** |
 
+The unchanged test then failed by itself in a run of the whole suite on five busy cores. Its audit trail
+ends with the grant of a backup, just as the reproduction's does.
+
 The first two were wrong guesses, and show why it was rare: the stall must come after the fetch, and the
 heartbeats must go on through it. Each step of a held task writes a file, and MinIO had just formatted
 four drives on the same disk, so a stalled write is the likely trigger. That part is inferred.

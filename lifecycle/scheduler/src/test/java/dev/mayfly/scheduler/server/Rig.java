@@ -108,7 +108,8 @@ final class Rig implements AutoCloseable {
     arguments.add("--users=" + users);
     arguments.add("--platform=" + platform.uri());
     // Scripted workers speak only when a test tells them to.
-    arguments.addAll(List.of("--lease=5m", "--idle-timeout=5m", "--stuck-after=5m"));
+    arguments.addAll(
+        List.of("--lease=5m", "--idle-timeout=5m", "--stuck-after=5m", "--no-remedies"));
     arguments.add("--disk-reserve-bytes=1");
     arguments.addAll(options);
     return arguments;

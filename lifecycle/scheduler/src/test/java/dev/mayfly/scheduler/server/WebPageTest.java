@@ -99,7 +99,6 @@ class WebPageTest {
     zombie.commit(Commit.Kind.PERIODIC, 60);
     zombie.await(MessageCase.COMMITTED);
     zombie.close();
-    // A worker that came sooner would get a backup, beside a lease that is still live.
     browser.awaitText("1 lost\n");
     ScriptedWorker last = rig.welcomedWorker(leader);
     Failure.Builder failure = Failure.newBuilder().setLease(last.awaitGrant().getLease());
