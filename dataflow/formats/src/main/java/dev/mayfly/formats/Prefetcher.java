@@ -7,6 +7,7 @@ import dev.mayfly.formats.file.FileKind.Syntax;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
+import dev.mayfly.formats.parquet.PageBuffers;
 import dev.mayfly.formats.parquet.ParquetReader;
 import dev.mayfly.formats.text.TextFile;
 import java.io.IOException;
@@ -34,6 +35,7 @@ final class Prefetcher implements AutoCloseable {
   private final FileSource source;
   private final ReadAhead queue;
   private final List<FileRange> ranges;
+  private final PageBuffers buffers = new PageBuffers();
 
   /** Files whose data is queued. */
   private final Deque<Opener> ready = new ArrayDeque<>();
@@ -113,7 +115,7 @@ final class Prefetcher implements AutoCloseable {
       }
       if (i == footers.size()) {
         footers.addLast(
-            new ParquetReader(range, FolderColumns.of(range.file(), format).rest(), queue));
+            new ParquetReader(range, FolderColumns.of(range.file(), format).rest(), queue, buffers));
       }
       before += range.file().size();
     }

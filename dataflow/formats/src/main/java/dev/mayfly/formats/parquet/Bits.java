@@ -6,8 +6,10 @@ import java.nio.ByteOrder;
 
 /** The integer packings that Parquet's encodings are built from. */
 final class Bits {
-  /** Bytes that must follow a page in its array, so that any value can be loaded as a word. */
-  static final int PADDING = 16;
+  /** Bytes that must follow a page in its array, so that any value can be loaded in words. */
+  static final int PADDING = 48;
+
+  static final int IN_ONE_LOAD = 57;
 
   private Bits() {}
 
@@ -19,7 +21,7 @@ final class Bits {
     return buffer.array();
   }
 
-  /** Returns at least 57 bits, starting at a bit offset. */
+  /** Returns at least {@link #IN_ONE_LOAD} bits, starting at a bit offset. */
   static long at(byte[] bytes, long bit) {
     return Words.at(bytes, (int) (bit >>> 3)) >>> (bit & 7);
   }
@@ -28,6 +30,23 @@ final class Bits {
   static long unpack(byte[] bytes, long bit, int width) {
     long value = (at(bytes, bit) & 0xffffffffL) | (width > 32 ? at(bytes, bit + 32) << 32 : 0);
     return width == Long.SIZE ? value : value & ((1L << width) - 1);
+  }
+
+  /** Unpacks values of up to 32 bits into {@code out[from, to)}. */
+  static void unpack(byte[] bytes, long firstBit, int width, int[] out, int from, int to) {
+    long mask = (1L << width) - 1;
+    long bit = firstBit;
+    int index = from;
+    for (; 4 * width <= IN_ONE_LOAD && index + 4 <= to; index += 4, bit += 4L * width) {
+      long four = at(bytes, bit);
+      out[index] = (int) (four & mask);
+      out[index + 1] = (int) ((four >>> width) & mask);
+      out[index + 2] = (int) ((four >>> 2 * width) & mask);
+      out[index + 3] = (int) ((four >>> 3 * width) & mask);
+    }
+    for (; index < to; index++, bit += width) {
+      out[index] = (int) (at(bytes, bit) & mask);
+    }
   }
 
   static long varint(ByteBuffer in) {

@@ -10,11 +10,16 @@ import java.nio.ByteBuffer;
 final class ChunkStream extends InputStream {
   private static final int LEAST_READ = 16 << 10;
 
+  private final PageBuffers buffers;
   private InputStream stored = InputStream.nullInputStream();
   private byte[] bytes = {};
   private int position;
   private int limit;
   private long unread;
+
+  ChunkStream(PageBuffers buffers) {
+    this.buffers = buffers;
+  }
 
   void start(InputStream chunk, long length) throws IOException {
     stored.close();
@@ -54,9 +59,12 @@ final class ChunkStream extends InputStream {
       throw new EOFException("a column chunk ends before its last value");
     }
     int count = (int) Math.min(unread, Math.max(LEAST_READ, length - held));
-    byte[] target = held + count > bytes.length ? new byte[held + count] : bytes;
+    byte[] target = held + count > bytes.length ? buffers.take(held + count) : bytes;
     System.arraycopy(bytes, position, target, 0, held);
-    bytes = target;
+    if (target != bytes) {
+      buffers.give(bytes);
+      bytes = target;
+    }
     try {
       limit = held + stored.readNBytes(bytes, held, count);
     } catch (IOException e) {
@@ -68,6 +76,8 @@ final class ChunkStream extends InputStream {
 
   @Override
   public void close() throws IOException {
+    buffers.give(bytes);
+    bytes = new byte[0];
     stored.close();
   }
 }

@@ -41,14 +41,14 @@ final class ColumnReader implements FieldReader {
 
   private final Field field;
   private final Conversion conversion;
-  private final ChunkStream chunk = new ChunkStream();
+  private final PageBuffers buffers;
+  private final ChunkStream chunk;
   private final ValueDecoders decoders;
-  private final Vector dense;
+  private final Nulls nulls;
   private Dictionary dictionary;
   private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
   private byte[] page = {};
   private int[] flags = {};
-  private int[] sources = {};
   private int longestEntry;
   private long row;
   private long chunkRows;
@@ -57,11 +57,13 @@ final class ColumnReader implements FieldReader {
   private @Nullable RunLengthDecoder repetitions;
   private Decoder values = (_, _) -> {};
 
-  ColumnReader(Field field, Column column, Conversion conversion) {
+  ColumnReader(Field field, Column column, Conversion conversion, PageBuffers buffers) {
+    this.buffers = buffers;
+    this.chunk = new ChunkStream(buffers);
     this.field = field;
     this.conversion = conversion;
     this.decoders = new ValueDecoders(field.element(), conversion);
-    this.dense = new Vector(column.type());
+    this.nulls = new Nulls(field.definition());
     this.dictionary = new Dictionary(new Vector(column.type()));
   }
 
@@ -102,6 +104,8 @@ final class ColumnReader implements FieldReader {
   }
 
   void close() throws IOException {
+    buffers.give(page);
+    page = new byte[0];
     chunk.close();
   }
 
@@ -146,7 +150,7 @@ final class ColumnReader implements FieldReader {
     leftInPage -= count;
     row += count;
     if (definitions == null || definitions.skipIfAll(1, count)) {
-      values.append(count, out);
+      values.fill(count, out);
       return;
     }
     if (flags.length < count) {
@@ -175,47 +179,22 @@ final class ColumnReader implements FieldReader {
 
   /** Decodes the values in one go, and then spreads them among the nulls. */
   private void appendDefined(int count, int[] levels, Vector out) {
-    int defined = field.definition();
-    int present = 0;
-    for (int entry = 0; entry < count; entry++) {
-      present += 1 + ((levels[entry] - defined) >> 31);
-    }
-    if (present == count) {
-      values.append(count, out);
-      return;
-    }
-    dense.clear();
+    int present = nulls.countValues(levels, count);
     try {
       if (present > 0) {
-        values.append(present, dense);
+        values.fill(present, out);
       }
     } catch (BadValueException e) {
       // The size of the output tells which row is at fault.
-      for (int entry = 0, good = dense.size(); levels[entry] < defined || good-- > 0; entry++) {
+      int good = nulls.entryOf(out.size(), levels);
+      while (out.size() < good) {
         out.appendNull();
       }
       throw e;
     }
-    if (sources.length < count) {
-      sources = new int[count];
+    if (present < count) {
+      nulls.spread(out, levels, count);
     }
-    for (int entry = 0, next = 0; entry < count; entry++) {
-      int ifNull = (levels[entry] - defined) >> 31;
-      sources[entry] = next + ((present - next) & ifNull);
-      next += 1 + ifNull;
-    }
-    if (dense.source() == null) {
-      dense.appendNull();
-      out.appendRows(dense, sources, 0, count);
-      return;
-    }
-    int[] picks = dense.picks();
-    int ofNull = dictionary.entries().size() - 1;
-    for (int entry = 0; entry < count; entry++) {
-      int pick = picks[Math.min(sources[entry], present - 1)];
-      sources[entry] = Math.max(pick, ofNull & ((levels[entry] - defined) >> 31));
-    }
-    out.pick(dictionary, sources, count);
   }
 
   /** Reads a page and returns its size. One of at most {@code unwanted} rows is not decoded. */
@@ -269,10 +248,9 @@ final class ColumnReader implements FieldReader {
   /** Decompresses a page whose first {@code plain} bytes are stored as they are. */
   private ByteBuffer expand(CompressionCodec used, ByteBuffer stored, int plain, int size)
       throws IOException {
-    int room = size + PageCodecs.workspace(used, stored.remaining());
-    if (page.length < room) {
-      // The next page is often a little larger.
-      page = new byte[room + Math.min(room / 8, 1 << 20)];
+    if (page.length < size + PageCodecs.SPARE_BYTES) {
+      buffers.give(page);
+      page = buffers.take(size + PageCodecs.SPARE_BYTES);
     }
     stored.get(page, 0, plain);
     PageCodecs.decompress(used, stored, page, plain, size - plain);
@@ -297,7 +275,7 @@ final class ColumnReader implements FieldReader {
       throw new IOException("a dictionary has too few values");
     }
     Vector decoded = new Vector(type());
-    decoders.plain(in).append(entries, decoded);
+    decoders.plain(in).fill(entries, decoded);
     if (decoded.isText()) {
       decoded.appendNull();
     }

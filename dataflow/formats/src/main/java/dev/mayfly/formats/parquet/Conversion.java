@@ -22,8 +22,6 @@ import org.apache.parquet.format.Type;
 
 /** Turns a field's stored values into those of the declared column, exactly or not at all. */
 final class Conversion {
-  private static final long JULIAN_DAY_OF_1970 = 2_440_588;
-
   /** The first whole number that a double can't tell from its neighbour. */
   private static final double INEXACT_DOUBLES = 0x1p53;
 
@@ -37,6 +35,8 @@ final class Conversion {
   /** Stored numbers of at most this magnitude are already what a vector holds. None if negative. */
   private final long largestUnchanged;
 
+  private final long leastUnchanged;
+
   Conversion(SchemaElement element, StoredType stored, Column column, TableOptions options) {
     this.column = column;
     this.kind = column.type().kind();
@@ -47,12 +47,13 @@ final class Conversion {
     this.largestUnchanged =
         switch (stored.meaning()) {
           case BOOLEAN -> Long.MAX_VALUE;
-          case EXACT -> stored.scale() == column.type().scale() ? largestExact() : -1;
+          case EXACT, UNSIGNED -> stored.scale() == column.type().scale() ? largestExact() : -1;
           case FLOATING -> kind == Kind.DOUBLE && !narrow ? Long.MAX_VALUE : -1;
           case DATE -> kind == Kind.DATE ? Long.MAX_VALUE : -1;
           case TIMESTAMP -> kind == Kind.TIMESTAMP && stored.scale() == 6 ? Long.MAX_VALUE : -1;
           default -> -1;
         };
+    this.leastUnchanged = stored.meaning() == Meaning.UNSIGNED ? 0 : -largestUnchanged;
   }
 
   private long largestExact() {
@@ -74,51 +75,83 @@ final class Conversion {
     return stored.meaning() == Meaning.TEXT && kind == Kind.VARCHAR;
   }
 
-  /** Appends integers, flags or the bits of floating-point numbers. */
-  void appendNumbers(long[] values, int count, Vector out) {
-    if (largestUnchanged == Long.MAX_VALUE
-        || (out.highs() == null && areUnchanged(values, count))) {
-      int at = out.size();
-      out.resize(at + count);
-      System.arraycopy(values, 0, out.longs(), at, count);
+  /**
+   * Converts a vector of stored integers, flags or bits of floating-point numbers. If one is bad,
+   * the vector is left with those before it.
+   */
+  void convertNumbers(Vector vector) {
+    long[] values = vector.longs();
+    int count = vector.size();
+    if (leastUnchanged == -Long.MAX_VALUE || areUnchanged(values, count)) {
       return;
     }
-    boolean times = stored.meaning() == Meaning.TIMESTAMP && kind == Kind.TIMESTAMP;
-    for (int index = times ? appendMicros(values, count, out) : 0; index < count; index++) {
-      appendNumber(values[index], out);
+    int done = 0;
+    if (stored.meaning() == Meaning.TIMESTAMP && kind == Kind.TIMESTAMP) {
+      done = stored.scale() == 9 ? fromNanos(values, count) : fromMillis(values, count);
+    } else if (stored.meaning() == Meaning.FLOATING && kind == Kind.DOUBLE) {
+      for (; done < count; done++) {
+        values[done] = Double.doubleToLongBits(Float.intBitsToFloat((int) values[done]));
+      }
+    }
+    // Each value is read before its place is written.
+    vector.resize(done);
+    for (; done < count; done++) {
+      appendNumber(values[done], vector);
     }
   }
 
-  /** Appends milliseconds or nanoseconds for as long as they are exact, and returns how many. */
-  private int appendMicros(long[] values, int count, Vector out) {
-    int at = out.size();
-    out.resize(at + count);
-    long[] micros = out.longs();
-    boolean nanos = stored.scale() == 9;
-    int done = 0;
-    for (; done < count; done++) {
-      long value = values[done];
-      micros[at + done] = nanos ? value / 1000 : value * 1000;
-      if (nanos
-          ? (value % 1000 != 0 && !(round && value > 0))
-          : micros[at + done] / 1000 != value) {
-        break;
+  /** Converts values for as long as they are exact, and returns how many. */
+  private int fromNanos(long[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      long micros = values[index] / 1000;
+      if (micros * 1000 != values[index] && !(round && values[index] > 0)) {
+        return index;
       }
+      values[index] = micros;
     }
-    out.resize(at + done);
-    return done;
+    return count;
+  }
+
+  private static int fromMillis(long[] values, int count) {
+    for (int index = 0; index < count; index++) {
+      if (values[index] > Long.MAX_VALUE / 1000 || values[index] < Long.MIN_VALUE / 1000) {
+        return index;
+      }
+      values[index] *= 1000;
+    }
+    return count;
   }
 
   private boolean areUnchanged(long[] values, int count) {
     long outside = largestUnchanged;
     for (int index = 0; index < count; index++) {
-      outside |= (largestUnchanged - values[index]) | (largestUnchanged + values[index]);
+      outside |= (largestUnchanged - values[index]) | (values[index] - leastUnchanged);
     }
     return outside >= 0;
   }
 
+  /** Fills an empty vector from values of one width, which a word may be read past. */
+  void fillFromFixed(byte[] bytes, int from, int width, int count, Vector out) {
+    int done = 0;
+    if (stored.meaning() == Meaning.EXACT && width > 0 && width <= 2 * Long.BYTES) {
+      out.resize(count);
+      done = FixedValues.decimals(bytes, from, width, out.longs(), count);
+      out.resize(done);
+      convertNumbers(out);
+    } else if (width == FixedValues.INT96_BYTES
+        && stored.meaning() == Meaning.TIMESTAMP
+        && kind == Kind.TIMESTAMP) {
+      out.resize(count);
+      done = FixedValues.times(bytes, from, round, out.longs(), count);
+      out.resize(done);
+    }
+    for (; done < count; done++) {
+      appendBytes(bytes, from + done * width, from + (done + 1) * width, out);
+    }
+  }
+
   private void appendNumber(long value, Vector out) {
-    if (value <= largestUnchanged && value >= -largestUnchanged) {
+    if (value <= largestUnchanged && value >= leastUnchanged) {
       out.appendLong(value);
       return;
     }
@@ -162,7 +195,7 @@ final class Conversion {
       case UUID -> out.appendString(new UUID(in.getLong(), in.getLong()).toString());
       case TIMESTAMP -> {
         long nanos = in.order(ByteOrder.LITTLE_ENDIAN).getLong();
-        long day = in.getInt() - JULIAN_DAY_OF_1970 + Math.floorDiv(nanos, Times.NANOS_PER_DAY);
+        long day = in.getInt() - FixedValues.JULIAN_DAY_OF_1970 + Math.floorDiv(nanos, Times.NANOS_PER_DAY);
         appendTime(day, Math.floorMod(nanos, Times.NANOS_PER_DAY), out);
       }
       default -> throw mismatch();
@@ -181,12 +214,14 @@ final class Conversion {
   private void appendFloating(double value, Vector out) {
     if (kind == Kind.DOUBLE) {
       out.appendDouble(value);
-    } else if (Math.abs(value) < (narrow ? 0x1p24 : INEXACT_DOUBLES)) {
-      String digits = narrow ? Float.toString((float) value) : Double.toString(value);
-      appendExact(new BigDecimal(digits), out);
-    } else {
+    } else if (!(Math.abs(value) < (narrow ? 0x1p24 : INEXACT_DOUBLES))) {
       throw new BadValueException(
           column, Double.toString(value), "is not an exact number. Declare the column DOUBLE.");
+    } else if (value == (int) value && column.type().isIntegral()) {
+      out.appendLong((int) value);
+    } else {
+      String digits = narrow ? Float.toString((float) value) : Double.toString(value);
+      appendExact(new BigDecimal(digits), out);
     }
   }
 

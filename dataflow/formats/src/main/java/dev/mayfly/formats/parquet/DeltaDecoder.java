@@ -34,27 +34,45 @@ final class DeltaDecoder {
   static DeltaDecoder section(ByteBuffer in) {
     DeltaDecoder values = new DeltaDecoder(in.duplicate());
     DeltaDecoder skipped = new DeltaDecoder(in);
-    while (skipped.left > 0) {
-      skipped.next();
+    for (long left = skipped.left - 1; left > 0; left -= skipped.miniblockSize) {
+      skipped.startMiniblock();
     }
     return values;
   }
 
-  long next() {
-    if (--left < 0) {
+  void read(long[] out, int count) {
+    left -= count;
+    if (left < 0) {
       throw new IllegalArgumentException("a page has too few values");
     }
-    if (first) {
+    int done = 0;
+    if (first && count > 0) {
       first = false;
-      return value;
+      out[done++] = value;
     }
-    if (leftInMiniblock == 0) {
-      startMiniblock();
+    while (done < count) {
+      if (leftInMiniblock == 0) {
+        startMiniblock();
+      }
+      int taken = Math.min(leftInMiniblock, count - done);
+      addUp(out, done, done + taken);
+      leftInMiniblock -= taken;
+      done += taken;
     }
-    value += leastDelta + Bits.unpack(Bits.array(in), bit, width);
-    bit += width;
-    leftInMiniblock--;
-    return value;
+  }
+
+  private void addUp(long[] out, int from, int to) {
+    byte[] bytes = Bits.array(in);
+    boolean inOneLoad = width <= Bits.IN_ONE_LOAD;
+    long mask = (1L << width) - 1;
+    long sum = value;
+    long at = bit;
+    for (int index = from; index < to; index++, at += width) {
+      sum += leastDelta + (inOneLoad ? Bits.at(bytes, at) & mask : Bits.unpack(bytes, at, width));
+      out[index] = sum;
+    }
+    value = sum;
+    bit = at;
   }
 
   private void startMiniblock() {

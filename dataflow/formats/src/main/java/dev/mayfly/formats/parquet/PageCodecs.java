@@ -13,12 +13,10 @@ import org.apache.parquet.format.CompressionCodec;
 
 /** Decompresses pages. */
 final class PageCodecs {
-  private PageCodecs() {}
-
   /** The room that decompressing, and then decoding, need after a page's bytes. */
-  static int workspace(CompressionCodec codec, int stored) {
-    return Bits.PADDING + (codec == CompressionCodec.SNAPPY ? Unsnappy.workspace(stored) : 0);
-  }
+  static final int SPARE_BYTES = Math.max(Bits.PADDING, Unsnappy.OVERRUN);
+
+  private PageCodecs() {}
 
   /** Fills {@code out[at, at + length)} from all that remains in a heap buffer. */
   static void decompress(CompressionCodec codec, ByteBuffer in, byte[] out, int at, int length)

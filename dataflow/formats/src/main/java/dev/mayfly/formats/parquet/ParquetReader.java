@@ -46,6 +46,7 @@ public final class ParquetReader implements RowReader {
   private final List<ColumnReader> leaves = new ArrayList<>();
 
   private final Chunks chunks;
+  private final PageBuffers buffers;
 
   /** For each group, the bytes of the columns that the file has. */
   private List<List<InputStream>> streams = List.of();
@@ -59,7 +60,8 @@ public final class ParquetReader implements RowReader {
   private long batchStart;
 
   /** Queues the file's tail. */
-  public ParquetReader(FileRange range, TableFormat format, ReadAhead queue) {
+  public ParquetReader(FileRange range, TableFormat format, ReadAhead queue, PageBuffers buffers) {
+    this.buffers = buffers;
     this.range = range;
     this.format = format;
     this.cursor = range.cursor();
@@ -201,7 +203,7 @@ public final class ParquetReader implements RowReader {
               .formatted(column.name(), column.type(), stored.meaning().natural));
     }
     Conversion conversion = new Conversion(field.element(), stored, column, format.options());
-    return new ColumnReader(field, column, conversion);
+    return new ColumnReader(field, column, conversion, buffers);
   }
 
   private Group start(int index) throws IOException {

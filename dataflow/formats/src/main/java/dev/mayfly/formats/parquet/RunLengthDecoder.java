@@ -33,23 +33,14 @@ final class RunLengthDecoder {
       startRunIfNeeded();
       int taken = (int) Math.min(left, count - done);
       if (packed) {
-        unpack(out, done, done + taken);
+        Bits.unpack(Bits.array(in), bit, width, out, done, done + taken);
+        bit += (long) taken * width;
       } else {
         Arrays.fill(out, done, done + taken, repeated);
       }
       left -= taken;
       done += taken;
     }
-  }
-
-  private void unpack(int[] out, int from, int to) {
-    byte[] bytes = Bits.array(in);
-    long mask = (1L << width) - 1;
-    long at = bit;
-    for (int index = from; index < to; index++, at += width) {
-      out[index] = (int) (Bits.at(bytes, at) & mask);
-    }
-    bit = at;
   }
 
   private void startRunIfNeeded() {

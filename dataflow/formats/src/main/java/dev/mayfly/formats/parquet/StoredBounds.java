@@ -61,7 +61,9 @@ final class StoredBounds {
         conversion.appendBytes(least, 0, least.length, range);
         conversion.appendBytes(most, 0, most.length, range);
       } else if (least.length == width && most.length == width) {
-        conversion.appendNumbers(new long[] {number(least), number(most)}, 2, range);
+        range.appendLong(number(least));
+        range.appendLong(number(most));
+        conversion.convertNumbers(range);
       } else {
         return null;
       }

@@ -3,151 +3,165 @@ package dev.mayfly.formats.parquet;
 import dev.mayfly.formats.value.Words;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.stream.IntStream;
 
 /**
- * Decodes Snappy's raw format, which is a series of short literals and of copies of earlier output.
+ * Decodes Snappy's raw format, which is a series of literals and of copies of earlier output.
  *
- * <p>Which of the two comes next can't be predicted. So the input is put after the output in one
- * array, where both are the same copy from a source that is chosen without a branch.
+ * <p>An element's tag says where the next one starts, so the time goes in waiting for one tag after
+ * another. Most of a column is a literal of up to four bytes, or none, and then a copy. Such a pair
+ * fits in one word of input, and the inner loop takes it in one step with no branch on its form.
  */
-final class Unsnappy {
-  private static final int LONGEST_COPY = 64;
-
-  /** Short elements are copied in whole words, which may run this far past their end. */
-  private static final int GAP = LONGEST_COPY + 2 * Long.BYTES;
+public final class Unsnappy {
+  /** Elements are copied in whole words, which may run this far past the end of the output. */
+  public static final int OVERRUN = 96;
 
   /** Short runs of the inner loop get it compiled sooner. */
   private static final int RUN = 8 << 10;
 
   private static final int LITERAL = 0;
   private static final int NEAR_COPY = 1;
+  private static final int MIDDLE_COPY = 2;
   private static final int FAR_COPY = 3;
 
   /** Longer literals give their length in the bytes after the tag. */
   private static final int LONGEST_IN_TAG = 60;
 
-  // The sections of one table by tag, which saves the inner loop both registers and arithmetic.
-  private static final int LENGTH = 0;
-  private static final int DISTANCE_MASK = 256;
-  private static final int DISTANCE_HIGH = 2 * 256;
-  private static final int ONES_IF_LITERAL = 3 * 256;
+  /** A tag and four bytes leave room in a word for the three bytes of a copy. */
+  private static final int MOST_BITS_BEFORE_COPY = 40;
 
-  /** Below this, a copy overlaps its own words. No distance reaches it if the tag is a rare one. */
-  private static final int LEAST_DISTANCE = 4 * 256;
+  /** Copying this much every time is faster than guessing wrongly how much is needed. */
+  private static final int ALWAYS_COPIED = 32;
 
-  private static final int[] TAGS = describeTags();
+  /**
+   * By tag: a copy's length (8 bits), its distance's upper bits (8), and a mask of the rest (16).
+   * Zero for a literal or a far copy.
+   */
+  private static final int[] COPIES = IntStream.range(0, 256).map(Unsnappy::describe).toArray();
 
-  private final byte[] bytes;
+  private final byte[] input;
+  private final int inEnd;
+  private final byte[] output;
   private final int outStart;
   private final int outEnd;
-  private final int inEnd;
   private int in;
   private int out;
 
-  private Unsnappy(byte[] bytes, int at, int length, int stored) {
-    this.bytes = bytes;
+  private Unsnappy(ByteBuffer stored, byte[] output, int at, int length) {
+    this.input = Bits.array(stored);
+    this.in = stored.position();
+    this.inEnd = stored.limit();
+    this.output = output;
     this.outStart = at;
     this.out = at;
     this.outEnd = at + length;
-    this.in = outEnd + GAP;
-    this.inEnd = in + stored;
   }
 
-  private static int[] describeTags() {
-    int[] tags = new int[5 * 256];
-    for (int tag = 0; tag < 256; tag++) {
-      int kind = tag & 3;
-      int length = kind == NEAR_COPY ? ((tag >>> 2) & 7) + 4 : (tag >>> 2) + 1;
-      boolean rare = kind == FAR_COPY || (kind == LITERAL && length > LONGEST_IN_TAG);
-      tags[LENGTH + tag] = length;
-      tags[DISTANCE_MASK + tag] = kind == LITERAL ? 0 : kind == NEAR_COPY ? 0xff : 0xffff;
-      tags[DISTANCE_HIGH + tag] = kind == NEAR_COPY ? tag >>> 5 << 8 : 0;
-      tags[ONES_IF_LITERAL + tag] = kind == LITERAL ? -1 : 0;
-      tags[LEAST_DISTANCE + tag] =
-          rare ? Integer.MAX_VALUE : kind == LITERAL ? 0 : Math.min(length, Long.BYTES);
-    }
-    return tags;
+  private static int describe(int tag) {
+    return switch (tag & 3) {
+      case NEAR_COPY -> (((tag >>> 2) & 7) + 4) | (tag >>> 5) << 8 | 0xff << 16;
+      case MIDDLE_COPY -> ((tag >>> 2) + 1) | 0xffff << 16;
+      default -> 0;
+    };
   }
 
-  /** The room that it needs after the output, for input of this size. */
-  static int workspace(int stored) {
-    return stored + 2 * GAP;
-  }
-
-  /** Fills {@code out[at, at + length)}, and overwrites the {@link #workspace} after that. */
-  static void decompress(ByteBuffer in, byte[] out, int at, int length) throws IOException {
+  /** Fills {@code out[at, at + length)}, and may overwrite {@link #OVERRUN} bytes after that. */
+  public static void decompress(ByteBuffer in, byte[] out, int at, int length) throws IOException {
     require(Bits.varint(in) == length);
-    Unsnappy decoder = new Unsnappy(out, at, length, in.remaining());
-    in.get(out, decoder.in, in.remaining());
-    decoder.decode();
+    new Unsnappy(in, out, at, length).decode();
   }
 
   private void decode() throws IOException {
     while (in < inEnd && out < outEnd) {
-      if (!decodeUsual(Math.min(outEnd, out + RUN))) {
+      int stop = Math.min(outEnd, out + RUN);
+      decodePairs(stop);
+      if (out < stop) {
         decodeAny();
       }
     }
     require(in == inEnd && out == outEnd);
   }
 
-  /** Returns false if it stopped at an element that it can't take. */
-  private boolean decodeUsual(int stop) {
-    byte[] data = bytes;
+  /** Goes on until it has reached a place in the output, or meets something that it can't take. */
+  private void decodePairs(int stop) {
+    byte[] source = input;
+    byte[] target = output;
     int next = in;
     int at = out;
-    while (next < inEnd && at < stop) {
-      int word = (int) Words.at(data, next);
-      int tag = word & 0xff;
-      int distance = ((word >>> 8) & TAGS[DISTANCE_MASK + tag]) | TAGS[DISTANCE_HIGH + tag];
-      int from = at - distance + ((next + 1 - at) & TAGS[ONES_IF_LITERAL + tag]);
-      if (((distance - TAGS[LEAST_DISTANCE + tag]) | (from - outStart)) < 0) {
+    for (int last = inEnd - OVERRUN; next < last && at < stop; ) {
+      long word = Words.at(source, next);
+      int tag = (int) word & 0xff;
+      int ifLiteral = ((tag & 3) - 1) >> 31;
+      int bitsBeforeCopy = (2 * tag + 16) & ifLiteral;
+      if (bitsBeforeCopy > MOST_BITS_BEFORE_COPY) {
+        int length = (tag >>> 2) + 1;
+        if (length > LONGEST_IN_TAG || length >= stop - at) {
+          break;
+        }
+        Words.copy(source, next + 1, target, at, length);
+        at += length;
+        next += length + 1;
+        word = Words.at(source, next);
+        bitsBeforeCopy = 0;
+        ifLiteral = 0;
+      }
+      int copy = (int) (word >>> bitsBeforeCopy);
+      int form = COPIES[copy & 0xff];
+      int distance = ((copy >>> 8) & (form >>> 16)) | (form & 0xff00);
+      int from = at - distance;
+      if (distance < Long.BYTES || from < outStart) {
         break;
       }
-      int length = TAGS[LENGTH + tag];
-      copy(data, from, at, length);
+      // The literal replaces the start of a copy that begins as much earlier. In a column of numbers
+      // each word is then loaded just as it was stored, which a processor does much faster.
+      int literalBits = bitsBeforeCopy - (Byte.SIZE & ifLiteral);
+      long copied = -1L << literalBits;
+      Words.put(target, at, ((word >>> 8) & ~copied) | (Words.at(target, from) & copied));
+      int length = (literalBits >>> 3) + (form & 0xff);
+      copyAfterFirstWord(target, from, at, length);
       at += length;
-      // A shift counts modulo 32, so only a literal's length is left of the last term.
-      next += 2 + ((tag >>> 1) & 1) + (tag >>> 2 >>> (tag << 3));
+      next += (bitsBeforeCopy >>> 3) + 1 + (copy & 3);
     }
     in = next;
     out = at;
-    return next >= inEnd || at >= stop;
   }
 
-  private static void copy(byte[] data, int from, int to, int length) {
-    Words.put(data, to, Words.at(data, from));
-    if (length > 8) {
-      Words.put(data, to + 8, Words.at(data, from + 8));
-      if (length > 16) {
-        Words.copy(data, from + 16, data, to + 16, length - 16);
-      }
+  private static void copyAfterFirstWord(byte[] bytes, int from, int to, int length) {
+    Words.put(bytes, to + 8, Words.at(bytes, from + 8));
+    Words.put(bytes, to + 16, Words.at(bytes, from + 16));
+    Words.put(bytes, to + 24, Words.at(bytes, from + 24));
+    if (length > ALWAYS_COPIED) {
+      Words.copy(bytes, from + ALWAYS_COPIED, bytes, to + ALWAYS_COPIED, length - ALWAYS_COPIED);
     }
   }
 
   private void decodeAny() throws IOException {
-    int tag = bytes[in++] & 0xff;
-    long length = TAGS[LENGTH + tag];
+    int tag = (int) take(1);
+    long length = (tag >>> 2) + 1;
     if ((tag & 3) == LITERAL) {
       length = length > LONGEST_IN_TAG ? take((int) length - LONGEST_IN_TAG) + 1 : length;
       require(length <= Math.min(inEnd - in, outEnd - out));
-      System.arraycopy(bytes, in, bytes, out, (int) length);
+      System.arraycopy(input, in, output, out, (int) length);
       in += (int) length;
       out += (int) length;
       return;
     }
-    long distance =
-        take((tag & 3) == FAR_COPY ? Integer.BYTES : tag & 3) | TAGS[DISTANCE_HIGH + tag];
+    long distance = take((tag & 3) == FAR_COPY ? Integer.BYTES : tag & 3) | (COPIES[tag] & 0xff00);
     require(distance > 0 && distance <= out - outStart);
-    for (int at = out; at < out + (int) length; at++) {
-      bytes[at] = bytes[at - (int) distance];
+    int end = out + ((tag & 3) == NEAR_COPY ? COPIES[tag] & 0xff : (int) length);
+    for (int at = out; at < end; at++) {
+      output[at] = output[at - (int) distance];
     }
-    out += (int) length;
+    out = end;
   }
 
-  private long take(int count) {
-    in += count;
-    return Words.first(bytes, in - count, count);
+  private long take(int count) throws IOException {
+    require(count <= inEnd - in);
+    long value = 0;
+    for (int shift = 0; shift < count * Byte.SIZE; shift += Byte.SIZE) {
+      value |= (input[in++] & 0xffL) << shift;
+    }
+    return value;
   }
 
   private static void require(boolean wellFormed) throws IOException {

@@ -46,14 +46,33 @@ public final class Utf8 {
     }
   }
 
+  /** Whether {@code [from, to)} is all ASCII. */
+  public static boolean isAscii(byte[] bytes, int from, int to) {
+    int at = from;
+    for (; at + BLOCK <= to; at += BLOCK) {
+      if (hasHighBit(bytes, at)) {
+        return false;
+      }
+    }
+    int bits = 0;
+    for (; at < to; at++) {
+      bits |= bytes[at];
+    }
+    return bits >= 0;
+  }
+
+  private static boolean hasHighBit(byte[] bytes, int block) {
+    long bits = Words.at(bytes, block) | Words.at(bytes, block + 8);
+    bits |= Words.at(bytes, block + 16) | Words.at(bytes, block + 24);
+    return (bits & Words.HIGH_BITS) != 0;
+  }
+
   /** Whether {@code [from, to)} is well-formed UTF-8. */
   public static boolean isValid(byte[] bytes, int from, int to) {
     long state = WHOLE;
     int at = from;
     for (; at + BLOCK <= to; at += BLOCK) {
-      long bits = Words.at(bytes, at) | Words.at(bytes, at + 8);
-      bits |= Words.at(bytes, at + 16) | Words.at(bytes, at + 24);
-      if ((bits & Words.HIGH_BITS) != 0 || (state & STATE_BITS) != WHOLE) {
+      if (hasHighBit(bytes, at) || (state & STATE_BITS) != WHOLE) {
         state = run(state, bytes, at, at + BLOCK);
       }
     }

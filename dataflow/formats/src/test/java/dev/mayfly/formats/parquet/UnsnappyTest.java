@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 /** Snappy is decoded as aircompressor decodes it. */
 class UnsnappyTest {
   private static byte[] decode(byte[] stored, int length) {
-    byte[] out = new byte[3 + length + Unsnappy.workspace(stored.length)];
+    byte[] out = new byte[3 + length + Unsnappy.OVERRUN];
     try {
       Unsnappy.decompress(ByteBuffer.wrap(stored), out, 3, length);
       return Arrays.copyOfRange(out, 3, 3 + length);

@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.operators.expression.Selection;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -52,5 +53,13 @@ interface Accumulator {
 
   private static Sum sum(Type input) {
     return input.isExact() ? new ExactSum(input.scale()) : new DoubleSum();
+  }
+
+  /** Whether several rows are all of one group, as they are without keys. */
+  static boolean isOneGroup(int[] groups, int rows) {
+    // The groups are all equal if each equals the next.
+    return rows > 1
+        && groups[0] == groups[rows - 1]
+        && Arrays.equals(groups, 0, rows - 1, groups, 1, rows);
   }
 }

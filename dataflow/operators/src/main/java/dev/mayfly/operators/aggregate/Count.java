@@ -33,6 +33,14 @@ final class Count implements Reversible {
   @Override
   public void add(int[] groups, int rows, Vector values) {
     boolean[] nulls = values.nulls();
+    if (Accumulator.isOneGroup(groups, rows)) {
+      int absent = 0;
+      for (int row = 0; nulls != null && row < rows; row++) {
+        absent += nulls[row] ? 1 : 0;
+      }
+      counts[groups[0]] += rows - absent;
+      return;
+    }
     for (int row = 0; row < rows; row++) {
       counts[groups[row]] += nulls != null && nulls[row] ? 0 : 1;
     }

@@ -37,7 +37,7 @@ final class ExactSum extends Sum {
 
   @Override
   public void add(int[] groups, int rows, Vector values) {
-    if (rows > 1 && groups[0] == groups[rows - 1] && addToOneGroup(groups, rows, values)) {
+    if (Accumulator.isOneGroup(groups, rows) && addToOneGroup(groups[0], rows, values)) {
       return;
     }
     boolean[] nulls = values.nulls();
@@ -63,14 +63,9 @@ final class ExactSum extends Sum {
     }
   }
 
-  /** Sums in registers, or returns false unless all rows are of one group and plain and small. */
-  private boolean addToOneGroup(int[] groups, int rows, Vector values) {
-    int group = groups[0];
-    int others = 0;
-    for (int row = 0; row < rows; row++) {
-      others |= groups[row] ^ group;
-    }
-    if (others != 0 || values.nulls() != null || values.highs() != null) {
+  /** Sums in registers, or returns false unless the values are small. A null holds zero. */
+  private boolean addToOneGroup(int group, int rows, Vector values) {
+    if (values.highs() != null) {
       return false;
     }
     long[] longs = values.longs();
@@ -86,7 +81,9 @@ final class ExactSum extends Sum {
       return false;
     }
     sums[group] = sum;
-    seen[group] = true;
+    for (int row = 0; row < rows && !seen[group]; row++) {
+      seen[group] = !values.isNull(row);
+    }
     return true;
   }
 

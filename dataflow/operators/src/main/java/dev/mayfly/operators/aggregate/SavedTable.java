@@ -60,7 +60,8 @@ final class SavedTable implements Closeable {
 
   void add(Batch input) {
     int[] groups = table.add(input);
-    for (int row = 0; row < input.size(); row++) {
+    int rows = Accumulator.isOneGroup(groups, input.size()) ? 1 : input.size();
+    for (int row = 0; row < rows; row++) {
       changed.set(groups[row]);
     }
   }

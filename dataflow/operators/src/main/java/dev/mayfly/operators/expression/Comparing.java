@@ -4,7 +4,6 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.formats.value.Words;
-import java.util.Arrays;
 
 /** Compares values. */
 public final class Comparing implements ScalarFunction {
@@ -76,16 +75,16 @@ public final class Comparing implements ScalarFunction {
 
   /** Equality has no branch on the outcome, which is often a coin's toss. */
   private void compareText(Vector left, Vector right, int rows, long[] out) {
-    if (answer(-1) != answer(1)) {
-      for (int row = 0; row < rows; row++) {
-        out[row] = answer(compare(left, row, right, row));
-      }
-      return;
-    }
     byte[] leftBytes = left.bytes();
     byte[] rightBytes = right.bytes();
     int[] first = left.offsets();
     int[] second = right.offsets();
+    if (answer(-1) != answer(1)) {
+      for (int row = 0; row < rows; row++) {
+        out[row] = answer(order(leftBytes, first, row, rightBytes, second, row));
+      }
+      return;
+    }
     long equal = answer(0);
     for (int row = 0; row < rows; row++) {
       int length = first[row + 1] - first[row];
@@ -95,6 +94,26 @@ public final class Comparing implements ScalarFunction {
               | (length ^ other);
       out[row] = equal ^ ((bits | -bits) >>> 63);
     }
+  }
+
+  /** UTF-8's byte order is code point order. Words that run past a string's end do no harm. */
+  private static int order(
+      byte[] left, int[] leftOffsets, int leftRow, byte[] right, int[] rightOffsets, int rightRow) {
+    int leftAt = leftOffsets[leftRow];
+    int rightAt = rightOffsets[rightRow];
+    int leftLength = leftOffsets[leftRow + 1] - leftAt;
+    int rightLength = rightOffsets[rightRow + 1] - rightAt;
+    int shorter = Math.min(leftLength, rightLength);
+    int same = 0;
+    long differing = Words.at(left, leftAt) ^ Words.at(right, rightAt);
+    while (differing == 0 && same + Long.BYTES < shorter) {
+      same += Long.BYTES;
+      differing = Words.at(left, leftAt + same) ^ Words.at(right, rightAt + same);
+    }
+    same += Long.numberOfTrailingZeros(differing) >>> 3;
+    return same < shorter
+        ? (left[leftAt + same] & 0xff) - (right[rightAt + same] & 0xff)
+        : leftLength - rightLength;
   }
 
   /** Like {@link #compare}, but a negative zero comes first, so that only identical values tie. */
@@ -107,16 +126,7 @@ public final class Comparing implements ScalarFunction {
   /** Compares two values as {@link Expr.Compare} says, taking no notice of nulls. */
   public static int compare(Vector left, int leftRow, Vector right, int rightRow) {
     if (left.isText()) {
-      // UTF-8's byte order is code point order.
-      int[] first = left.offsets();
-      int[] second = right.offsets();
-      return Arrays.compareUnsigned(
-          left.bytes(),
-          first[leftRow],
-          first[leftRow + 1],
-          right.bytes(),
-          second[rightRow],
-          second[rightRow + 1]);
+      return order(left.bytes(), left.offsets(), leftRow, right.bytes(), right.offsets(), rightRow);
     }
     if (left.type().kind() == Type.Kind.DOUBLE) {
       // Adding zero turns a negative zero into a positive one.

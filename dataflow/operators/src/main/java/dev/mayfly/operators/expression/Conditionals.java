@@ -16,15 +16,21 @@ final class Conditionals {
   private Conditionals() {}
 
   static void not(Vector[] arguments, int rows, Vector result) {
+    result.resize(rows);
+    long[] in = arguments[0].longs();
+    long[] out = result.longs();
     for (int row = 0; row < rows; row++) {
-      result.appendLong(arguments[0].getLong(row) ^ 1);
+      out[row] = in[row] ^ 1;
     }
     ScalarFunction.propagateNulls(arguments, rows, result);
   }
 
   static void isNull(Vector[] arguments, int rows, Vector result) {
+    result.resize(rows);
+    boolean[] nulls = arguments[0].nulls();
+    long[] out = result.longs();
     for (int row = 0; row < rows; row++) {
-      result.appendLong(arguments[0].isNull(row) ? 1 : 0);
+      out[row] = nulls != null && nulls[row] ? 1 : 0;
     }
   }
 
@@ -61,8 +67,8 @@ final class Conditionals {
     private final List<Branch> operands = new ArrayList<>();
     private final long decisive;
     private final Selection open = new Selection();
-    private final BitSet unknown = new BitSet();
     private final Vector result = new Vector(Type.BOOLEAN);
+    private boolean[] unknown = {};
 
     Logic(Expr.Logic logic) {
       for (Expr operand : logic.operands()) {
@@ -74,32 +80,43 @@ final class Conditionals {
     @Override
     public Vector evaluate(Batch input) {
       open.selectRange(0, input.size());
-      unknown.clear();
+      boolean mayBeNull = false;
       for (Branch operand : operands) {
         Vector values = operand.evaluate(input, open);
-        int count = open.size();
-        int[] rows = open.rows();
-        open.clear(count);
-        for (int index = 0; index < count; index++) {
-          if (values.isNull(index)) {
-            unknown.set(rows[index]);
-          }
-          if (values.isNull(index) || values.getLong(index) != decisive) {
-            open.add(rows[index]);
-          }
+        boolean[] nulls = values.nulls();
+        if (nulls != null) {
+          noteUnknown(nulls, mayBeNull ? 0 : input.size());
+          mayBeNull = true;
         }
+        open.dropWhere(values, decisive);
       }
       result.clear();
       result.resize(input.size());
-      Arrays.fill(result.longs(), 0, input.size(), decisive);
+      long[] out = result.longs();
+      int[] rows = open.rows();
+      Arrays.fill(out, 0, input.size(), decisive);
       for (int index = 0; index < open.size(); index++) {
-        int row = open.rows()[index];
-        result.setLong(row, decisive ^ 1);
-        if (unknown.get(row)) {
-          result.setNull(row);
+        out[rows[index]] = decisive ^ 1;
+      }
+      if (mayBeNull) {
+        boolean[] nulls = result.nullFlags();
+        for (int index = 0; index < open.size(); index++) {
+          int row = rows[index];
+          nulls[row] = unknown[row];
+          out[row] &= unknown[row] ? 0 : 1;
         }
       }
       return result;
+    }
+
+    /** Notes the open rows for which an operand is null, after forgetting this many rows. */
+    private void noteUnknown(boolean[] nulls, int forgotten) {
+      unknown = unknown.length < forgotten ? new boolean[forgotten] : unknown;
+      Arrays.fill(unknown, 0, forgotten, false);
+      int[] rows = open.rows();
+      for (int index = 0; index < open.size(); index++) {
+        unknown[rows[index]] |= nulls[index];
+      }
     }
   }
 

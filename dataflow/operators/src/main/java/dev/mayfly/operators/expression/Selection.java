@@ -1,6 +1,7 @@
 package dev.mayfly.operators.expression;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Vector;
 
 /** A reusable list of row numbers. */
 public final class Selection {
@@ -29,8 +30,9 @@ public final class Selection {
 
   public void selectRange(int from, int to) {
     clear(to - from);
-    for (int row = from; row < to; row++) {
-      add(row);
+    size = Math.max(0, to - from);
+    for (int index = 0; index < size; index++) {
+      rows[index] = from + index;
     }
   }
 
@@ -40,9 +42,27 @@ public final class Selection {
     int found = 0;
     for (int row = 0; row < count; row++) {
       rows[found] = row;
-      found += values[row] == wanted ? 1 : 0;
+      found += 1 - differs(values[row], wanted);
     }
     size = found;
+  }
+
+  /** Drops the rows for which a condition, which has a value for each, holds this and is not null. */
+  void dropWhere(Vector condition, long unwanted) {
+    long[] values = condition.longs();
+    boolean[] nulls = condition.nulls();
+    int kept = 0;
+    for (int index = 0; index < size; index++) {
+      rows[kept] = rows[index];
+      kept += differs(values[index], unwanted) | (nulls != null && nulls[index] ? 1 : 0);
+    }
+    size = kept;
+  }
+
+  /** Gives 0 or 1 with no branch, since the outcome is often a coin's toss. */
+  private static int differs(long left, long right) {
+    long bits = left ^ right;
+    return (int) ((bits | -bits) >>> 63);
   }
 
   /**

@@ -8,6 +8,7 @@ import static dev.mayfly.api.data.Type.VARCHAR;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.operators.expression.ScalarFunction;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
@@ -42,9 +43,9 @@ public final class TimeFunctions {
       case "dow" -> ofDate(date -> date.getDayOfWeek().getValue() % 7);
       case "isodow" -> ofDate(date -> date.getDayOfWeek().getValue());
       case "doy" -> ofDate(LocalDate::getDayOfYear);
-      case "hour" -> ofTime(BIGINT, time -> Math.floorMod(TimeUnits.HOUR.period(time), 24));
-      case "minute" -> ofTime(BIGINT, time -> Math.floorMod(TimeUnits.MINUTE.period(time), 60));
-      case "second" -> ofTime(BIGINT, time -> Math.floorMod(TimeUnits.SECOND.period(time), 60));
+      case "hour" -> ofTime(BIGINT, time -> Math.floorMod(time, 86_400_000_000L) / 3_600_000_000L);
+      case "minute" -> ofTime(BIGINT, time -> Math.floorMod(time, 3_600_000_000L) / 60_000_000);
+      case "second" -> ofTime(BIGINT, time -> Math.floorMod(time, 60_000_000L) / 1_000_000);
       case "epoch" -> ofTime(DOUBLE, time -> Double.doubleToLongBits((double) time / 1e6));
       case "epoch_ms" -> ofTime(BIGINT, time -> Math.floorDiv(time, 1000));
       case "epoch_us" -> ofTime(BIGINT, time -> time);
@@ -86,8 +87,18 @@ public final class TimeFunctions {
   }
 
   private static Definition ofTime(Type result, LongUnaryOperator function) {
-    return Definition.of(
-        result, TIME, (in, row, out) -> out.appendLong(function.applyAsLong(time(in[0], row))));
+    // A null holds zero, which every such function takes.
+    return Definition.ofVectors(
+        result,
+        TIME,
+        (in, rows, out) -> {
+          out.resize(rows);
+          long[] values = out.longs();
+          for (int row = 0; row < rows; row++) {
+            values[row] = function.applyAsLong(time(in[0], row));
+          }
+          ScalarFunction.propagateNulls(in, rows, out);
+        });
   }
 
   private static Definition ofDate(ToIntFunction<LocalDate> function) {
