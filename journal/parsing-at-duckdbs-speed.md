@@ -54,8 +54,8 @@ rows, the best of four or six rounds in a throwaway harness.
 
 Aircompressor 3 comes close, but took 170-300 ms to load, which a cold worker can't spare. The own
 decoder puts its input behind its output in one array, so that a literal and a copy are the same
-instruction with no branch between them. It is still the largest part of the queries that miss the
-aim. The guess is that Java's bounds checks are what DuckDB saves; that was not measured.
+instruction with no branch between them. A [later decoder](parquet-at-duckdbs-speed.md) replaced it, and
+showed that Java's bounds checks, which were blamed at this point, cost nothing.
 
 ## Text that is not copied
 

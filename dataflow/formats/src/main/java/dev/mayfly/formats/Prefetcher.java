@@ -115,7 +115,8 @@ final class Prefetcher implements AutoCloseable {
       }
       if (i == footers.size()) {
         footers.addLast(
-            new ParquetReader(range, FolderColumns.of(range.file(), format).rest(), queue, buffers));
+            new ParquetReader(
+                range, FolderColumns.of(range.file(), format).rest(), queue, buffers));
       }
       before += range.file().size();
     }

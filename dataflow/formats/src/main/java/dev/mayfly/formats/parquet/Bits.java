@@ -41,8 +41,8 @@ final class Bits {
       long four = at(bytes, bit);
       out[index] = (int) (four & mask);
       out[index + 1] = (int) ((four >>> width) & mask);
-      out[index + 2] = (int) ((four >>> 2 * width) & mask);
-      out[index + 3] = (int) ((four >>> 3 * width) & mask);
+      out[index + 2] = (int) ((four >>> (2 * width)) & mask);
+      out[index + 3] = (int) ((four >>> (3 * width)) & mask);
     }
     for (; index < to; index++, bit += width) {
       out[index] = (int) (at(bytes, bit) & mask);

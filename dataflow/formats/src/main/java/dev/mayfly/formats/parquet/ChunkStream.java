@@ -61,7 +61,7 @@ final class ChunkStream extends InputStream {
     int count = (int) Math.min(unread, Math.max(LEAST_READ, length - held));
     byte[] target = held + count > bytes.length ? buffers.take(held + count) : bytes;
     System.arraycopy(bytes, position, target, 0, held);
-    if (target != bytes) {
+    if (target.length > bytes.length) {
       buffers.give(bytes);
       bytes = target;
     }

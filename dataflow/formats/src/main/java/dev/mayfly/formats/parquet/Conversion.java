@@ -195,7 +195,10 @@ final class Conversion {
       case UUID -> out.appendString(new UUID(in.getLong(), in.getLong()).toString());
       case TIMESTAMP -> {
         long nanos = in.order(ByteOrder.LITTLE_ENDIAN).getLong();
-        long day = in.getInt() - FixedValues.JULIAN_DAY_OF_1970 + Math.floorDiv(nanos, Times.NANOS_PER_DAY);
+        long day =
+            in.getInt()
+                - FixedValues.JULIAN_DAY_OF_1970
+                + Math.floorDiv(nanos, Times.NANOS_PER_DAY);
         appendTime(day, Math.floorMod(nanos, Times.NANOS_PER_DAY), out);
       }
       default -> throw mismatch();

@@ -4,10 +4,12 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.value.Dictionary;
 
 /**
- * Spreads a page's values among its nulls, which it does not store. An entry is null if its level is
- * under the column's. No loop has a branch on that, since it is often unpredictable.
+ * Spreads a page's values among its nulls, which it does not store. An entry is null if its level
+ * is under the column's. No loop has a branch on that, since it is often unpredictable.
  */
 final class Nulls {
+  private static final boolean[] FLAGS = {false, true};
+
   private final int defined;
   private int[] picks = {};
 
@@ -55,7 +57,7 @@ final class Nulls {
     }
     boolean[] flags = vector.nullFlags();
     for (int entry = 0; entry < count; entry++) {
-      flags[entry] = onesIfNull(levels[entry]) != 0;
+      flags[entry] = FLAGS[onesIfNull(levels[entry]) & 1];
     }
   }
 

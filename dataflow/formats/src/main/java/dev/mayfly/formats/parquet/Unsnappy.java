@@ -112,7 +112,8 @@ public final class Unsnappy {
       if (distance < Long.BYTES || from < outStart) {
         break;
       }
-      // The literal replaces the start of a copy that begins as much earlier. In a column of numbers
+      // The literal replaces the start of a copy that begins as much earlier. In a column of
+      // numbers
       // each word is then loaded just as it was stored, which a processor does much faster.
       int literalBits = bitsBeforeCopy - (Byte.SIZE & ifLiteral);
       long copied = -1L << literalBits;
@@ -137,7 +138,7 @@ public final class Unsnappy {
 
   private void decodeAny() throws IOException {
     int tag = (int) take(1);
-    long length = (tag >>> 2) + 1;
+    long length = (tag >>> 2) + 1L;
     if ((tag & 3) == LITERAL) {
       length = length > LONGEST_IN_TAG ? take((int) length - LONGEST_IN_TAG) + 1 : length;
       require(length <= Math.min(inEnd - in, outEnd - out));

@@ -47,7 +47,13 @@ final class Extreme implements Accumulator {
 
   @Override
   public void add(int[] groups, int rows, Vector given) {
-    for (int row = 0; row < rows; row++) {
+    int from = 0;
+    int to = rows;
+    if (Accumulator.isOneGroup(groups, rows) && isOrderedAsLongs(given)) {
+      from = bestRow(given, rows);
+      to = from + 1;
+    }
+    for (int row = from; row < to; row++) {
       int group = groups[row];
       if (!given.isNull(row) && (places[group] == 0 || improves(given, row, places[group] - 1))) {
         values.appendFrom(given, row);
@@ -57,6 +63,30 @@ final class Extreme implements Accumulator {
     if (values.usedBytes() > compactAt) {
       compact();
     }
+  }
+
+  private boolean isOrderedAsLongs(Vector given) {
+    return !given.isText() && type.kind() != Type.Kind.DOUBLE && given.highs() == null;
+  }
+
+  /** The row with the extreme value, which is null only if they all are. */
+  private int bestRow(Vector given, int rows) {
+    long[] longs = given.longs();
+    // Inverting the bits reverses the order.
+    long flip = direction >> 31;
+    int best = 0;
+    while (best + 1 < rows && given.isNull(best)) {
+      best++;
+    }
+    long most = longs[best] ^ flip;
+    boolean[] nulls = given.nulls();
+    for (int row = best + 1; row < rows; row++) {
+      if ((longs[row] ^ flip) > most && (nulls == null || !nulls[row])) {
+        best = row;
+        most = longs[row] ^ flip;
+      }
+    }
+    return best;
   }
 
   private boolean improves(Vector given, int row, int place) {

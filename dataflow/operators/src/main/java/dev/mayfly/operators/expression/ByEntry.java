@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * strings come from, instead of to each row.
  */
 final class ByEntry {
+  private static final int MOST_ENTRIES = 1 << 16;
+
   private final ScalarFunction function;
   private final Evaluator[] operands;
   private final int varying;
@@ -17,6 +19,9 @@ final class ByEntry {
 
   /** The result for each entry, unless the function fails on one that perhaps no row uses. */
   private @Nullable Dictionary results;
+
+  /** The work goes by rows until they have cost as much as all of the entries would. */
+  private long rowsToGo;
 
   private ByEntry(ScalarFunction function, Evaluator[] operands, int varying) {
     this.function = function;
@@ -40,12 +45,17 @@ final class ByEntry {
   /** Fills the empty result, or returns false if the function must be applied to each row. */
   boolean apply(Vector[] arguments, int rows, Vector result) {
     Vector strings = arguments[varying];
-    if (!(strings.source() instanceof Dictionary given) || given.entries().size() > Batch.ROWS) {
+    if (!(strings.source() instanceof Dictionary given) || given.entries().size() > MOST_ENTRIES) {
       return false;
     }
     if (!given.equals(dictionary)) {
       dictionary = given;
-      results = applyToEntries(given.entries(), new Vector(result.type()));
+      results = null;
+      rowsToGo = Math.max(1, given.entries().size() - Batch.ROWS);
+    }
+    if (rowsToGo > 0) {
+      rowsToGo -= rows;
+      results = rowsToGo > 0 ? null : applyToEntries(given.entries(), new Vector(result.type()));
     }
     if (results != null && result.isText()) {
       result.pick(results, strings.picks(), rows);

@@ -7,6 +7,8 @@ import dev.mayfly.formats.value.Words;
 
 /** Compares values. */
 public final class Comparing implements ScalarFunction {
+  private static final long INFINITY = Double.doubleToLongBits(Double.POSITIVE_INFINITY);
+
   private final boolean nullSafe;
 
   /** Bits 0, 1 and 2 hold the answers for less, equal and greater. */
@@ -41,7 +43,9 @@ public final class Comparing implements ScalarFunction {
     long[] out = result.longs();
     if (left.isText()) {
       compareText(left, right, rows, out);
-    } else if (left.type().kind() != Type.Kind.DOUBLE && areNarrowAndAlike(left, right)) {
+    } else if (left.type().kind() == Type.Kind.DOUBLE) {
+      compareDoubles(left.longs(), right.longs(), rows, out);
+    } else if (areNarrowAndAlike(left, right)) {
       compareLongs(left.longs(), right.longs(), rows, out);
     } else {
       for (int row = 0; row < rows; row++) {
@@ -61,10 +65,36 @@ public final class Comparing implements ScalarFunction {
     return (answers >> (1 + Integer.signum(order))) & 1;
   }
 
+  /** Has no branch, which {@link Long#compare} has, so that it runs on several rows at once. */
+  private long answer(long left, long right) {
+    long less = isLess(left, right);
+    long greater = isLess(right, left);
+    return (less & answers) | (greater & (answers >> 2)) | ((less ^ greater ^ 1) & (answers >> 1));
+  }
+
+  private static long isLess(long left, long right) {
+    long difference = left - right;
+    return (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
+  }
+
   private void compareLongs(long[] left, long[] right, int rows, long[] out) {
     for (int row = 0; row < rows; row++) {
-      out[row] = answer(Long.compare(left[row], right[row]));
+      out[row] = answer(left[row], right[row]);
     }
+  }
+
+  private void compareDoubles(long[] left, long[] right, int rows, long[] out) {
+    for (int row = 0; row < rows; row++) {
+      out[row] = answer(rank(left[row]), rank(right[row]));
+    }
+  }
+
+  /** Orders doubles by their bits. The two zeros tie, and so do all NaNs, above everything else. */
+  private static long rank(long bits) {
+    long magnitude = bits & Long.MAX_VALUE;
+    long sign = bits >> 63;
+    long ifNaN = (INFINITY - magnitude) >> 63;
+    return (((magnitude ^ sign) - sign) & ~ifNaN) | (ifNaN >>> 1);
   }
 
   private static boolean areNarrowAndAlike(Vector left, Vector right) {
@@ -129,8 +159,7 @@ public final class Comparing implements ScalarFunction {
       return order(left.bytes(), left.offsets(), leftRow, right.bytes(), right.offsets(), rightRow);
     }
     if (left.type().kind() == Type.Kind.DOUBLE) {
-      // Adding zero turns a negative zero into a positive one.
-      return Double.compare(left.getDouble(leftRow) + 0.0, right.getDouble(rightRow) + 0.0);
+      return Long.compare(rank(left.getLong(leftRow)), rank(right.getLong(rightRow)));
     }
     if (areNarrowAndAlike(left, right)) {
       return Long.compare(left.getLong(leftRow), right.getLong(rightRow));

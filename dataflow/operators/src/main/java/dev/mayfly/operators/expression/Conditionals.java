@@ -1,17 +1,14 @@
 package dev.mayfly.operators.expression;
 
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Logic and CASE, which evaluate an operand only on the rows that reach it. */
+/** NOT, IS NULL, and CASE, which evaluates an operand only on the rows that reach it. */
 final class Conditionals {
   private Conditionals() {}
 
@@ -35,7 +32,7 @@ final class Conditionals {
   }
 
   /** Evaluates an expression on chosen rows, by copying those of the columns that it reads. */
-  private static final class Branch {
+  static final class Branch {
     private final Evaluator evaluator;
     private final BitSet columns;
     private @Nullable Batch subset;
@@ -43,6 +40,10 @@ final class Conditionals {
     Branch(Expr expr) {
       evaluator = Evaluator.of(expr);
       columns = Exprs.columns(List.of(expr));
+    }
+
+    Vector evaluate(Batch input) {
+      return evaluator.evaluate(input);
     }
 
     Vector evaluate(Batch input, Selection rows) {
@@ -60,63 +61,6 @@ final class Conditionals {
       }
       subset.setSize(rows.size());
       return evaluator.evaluate(subset);
-    }
-  }
-
-  static final class Logic implements Evaluator {
-    private final List<Branch> operands = new ArrayList<>();
-    private final long decisive;
-    private final Selection open = new Selection();
-    private final Vector result = new Vector(Type.BOOLEAN);
-    private boolean[] unknown = {};
-
-    Logic(Expr.Logic logic) {
-      for (Expr operand : logic.operands()) {
-        operands.add(new Branch(operand));
-      }
-      decisive = logic.connective() == Expr.Connective.OR ? 1 : 0;
-    }
-
-    @Override
-    public Vector evaluate(Batch input) {
-      open.selectRange(0, input.size());
-      boolean mayBeNull = false;
-      for (Branch operand : operands) {
-        Vector values = operand.evaluate(input, open);
-        boolean[] nulls = values.nulls();
-        if (nulls != null) {
-          noteUnknown(nulls, mayBeNull ? 0 : input.size());
-          mayBeNull = true;
-        }
-        open.dropWhere(values, decisive);
-      }
-      result.clear();
-      result.resize(input.size());
-      long[] out = result.longs();
-      int[] rows = open.rows();
-      Arrays.fill(out, 0, input.size(), decisive);
-      for (int index = 0; index < open.size(); index++) {
-        out[rows[index]] = decisive ^ 1;
-      }
-      if (mayBeNull) {
-        boolean[] nulls = result.nullFlags();
-        for (int index = 0; index < open.size(); index++) {
-          int row = rows[index];
-          nulls[row] = unknown[row];
-          out[row] &= unknown[row] ? 0 : 1;
-        }
-      }
-      return result;
-    }
-
-    /** Notes the open rows for which an operand is null, after forgetting this many rows. */
-    private void noteUnknown(boolean[] nulls, int forgotten) {
-      unknown = unknown.length < forgotten ? new boolean[forgotten] : unknown;
-      Arrays.fill(unknown, 0, forgotten, false);
-      int[] rows = open.rows();
-      for (int index = 0; index < open.size(); index++) {
-        unknown[rows[index]] |= nulls[index];
-      }
     }
   }
 

@@ -46,11 +46,27 @@ public interface ScalarFunction {
   static void propagateNulls(Vector[] arguments, int rows, Vector result) {
     for (Vector argument : arguments) {
       boolean[] nulls = argument.nulls();
-      for (int row = 0; nulls != null && row < rows; row++) {
-        if (nulls[row]) {
-          result.setNull(row);
-        }
+      if (nulls == null) {
+        continue;
       }
+      if (result.isText() || result.highs() != null) {
+        for (int row = 0; row < rows; row++) {
+          if (nulls[row]) {
+            result.setNull(row);
+          }
+        }
+      } else {
+        markNulls(nulls, rows, result.nullFlags(), result.longs());
+      }
+    }
+  }
+
+  private static void markNulls(boolean[] nulls, int rows, boolean[] marks, long[] values) {
+    for (int row = 0; row < rows; row++) {
+      marks[row] |= nulls[row];
+    }
+    for (int row = 0; row < rows; row++) {
+      values[row] &= (nulls[row] ? 1 : 0) - 1;
     }
   }
 }

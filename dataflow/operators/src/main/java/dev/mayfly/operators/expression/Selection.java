@@ -1,7 +1,6 @@
 package dev.mayfly.operators.expression;
 
 import dev.mayfly.api.data.Batch;
-import dev.mayfly.api.data.Vector;
 
 /** A reusable list of row numbers. */
 public final class Selection {
@@ -38,25 +37,22 @@ public final class Selection {
 
   /** Selects the rows that hold a value. A null condition holds 0, as a false one does. */
   public void selectWhere(long[] values, long wanted, int count) {
+    select(values, wanted, 1, count);
+  }
+
+  /** Selects the rows that hold any other value than this. */
+  void selectUnless(long[] values, long unwanted, int count) {
+    select(values, unwanted, 0, count);
+  }
+
+  private void select(long[] values, long value, int oneIfEqual, int count) {
     clear(count);
     int found = 0;
     for (int row = 0; row < count; row++) {
       rows[found] = row;
-      found += 1 - differs(values[row], wanted);
+      found += oneIfEqual ^ differs(values[row], value);
     }
     size = found;
-  }
-
-  /** Drops the rows for which a condition, which has a value for each, holds this and is not null. */
-  void dropWhere(Vector condition, long unwanted) {
-    long[] values = condition.longs();
-    boolean[] nulls = condition.nulls();
-    int kept = 0;
-    for (int index = 0; index < size; index++) {
-      rows[kept] = rows[index];
-      kept += differs(values[index], unwanted) | (nulls != null && nulls[index] ? 1 : 0);
-    }
-    size = kept;
   }
 
   /** Gives 0 or 1 with no branch, since the outcome is often a coin's toss. */
