@@ -6,9 +6,11 @@ import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.proto.Writing;
 import dev.mayfly.scheduler.api.JobState;
 import java.time.Duration;
 import java.util.List;
@@ -218,6 +220,73 @@ class StragglerTest {
     rig.submit(BO, stage(9));
     rig.passSeconds(5);
     assertThat(rig.endings(blocked)).startsWith("null").contains("EVICTED");
+  }
+
+  @Test
+  void aStalledWorkerGivesUpItsSlotIfThereIsNoneForABackup() {
+    String job = rig.submit(ANA, stage(10));
+    List<ScriptedWorker> workers = rig.dial(10, 1);
+    rig.passSeconds(8);
+    workers.getFirst().awaitsStorage = true;
+    rig.passSeconds(4);
+    assertThat(rig.endings(job).getFirst()).isEqualTo("STUCK");
+    assertThat(rig.dial(1, 1).getFirst().grant.getBackup()).isFalse();
+  }
+
+  @Test
+  void aStagesOnlyTaskIsBackedUpWithinSeconds() {
+    rig.submit(ANA, stage(1));
+    rig.dial(1, 1).getFirst().awaitsStorage = true;
+    rig.passSeconds(7);
+    assertThat(rig.dial(1, 1).getFirst().grant.getBackup()).isTrue();
+  }
+
+  @Test
+  void aCrawlInTheLastWriteIsBackedUpAndNotMoved() {
+    rig.submit(ANA, stage(4));
+    List<ScriptedWorker> workers = rig.dial(4, 10);
+    workers.forEach(worker -> worker.bytesPerBeat = 1000);
+    rig.passSeconds(10);
+    workers.getFirst().bytesPerBeat = 20;
+    workers.stream().skip(1).forEach(ScriptedWorker::finish);
+    rig.passSeconds(3);
+    assertThat(askedToYield()).isEmpty();
+    assertThat(rig.dial(1, 1).getFirst().grant.getBackup()).isTrue();
+  }
+
+  @Test
+  void wrongGuessesDoNotUseUpTheRemedies() {
+    Rig roomy = new Rig(60);
+    roomy.submit(ANA, stage(50));
+    List<ScriptedWorker> workers = roomy.dial(50, 0);
+    workers.forEach(worker -> worker.bytesPerBeat = 1000);
+    for (ScriptedWorker worker : workers.subList(1, 9)) {
+      worker.stuck = true;
+      roomy.passSeconds(3);
+      worker.stuck = false;
+      roomy.passSeconds(2);
+    }
+    workers.getFirst().bytesPerBeat = 100;
+    roomy.passSeconds(4);
+    assertThat(workers.getFirst().got(ToWorker.MessageCase.YIELD)).isTrue();
+  }
+
+  @Test
+  void nothingIsCutMovedOrBackedUpWhileAllWaitForTheStore() {
+    Rig large = new Rig(120);
+    String job = large.submit(ANA, stage(100).setMinSplit(1));
+    List<ScriptedWorker> workers = large.dial(100, 5);
+    large.passSeconds(20);
+    for (ScriptedWorker worker : workers) {
+      worker.awaitsStorage = true;
+      worker.writing(Writing.State.WAITS, 0);
+    }
+    large.passSeconds(90);
+    workers.getFirst().fail(Failure.Cause.STORAGE, "");
+    workers.subList(1, 11).forEach(ScriptedWorker::finish);
+    large.passSeconds(5);
+    assertThat(large.status(job).counts().splits()).isZero();
+    assertThat(large.status(job).counts().grants()).isEqualTo(101);
   }
 
   @Test

@@ -24,6 +24,9 @@ final class CheckpointPacer {
    */
   private static final int AFFORDABLE_PARTS = 100;
 
+  /** Where no others can share the redo, they may take ten times that to bound it to this. */
+  private static final Duration LONGEST_REDO = Duration.ofSeconds(10);
+
   /** With less state than this takes to move, a restore's time is mostly spent on other things. */
   private static final Duration WORTH_TIMING = Duration.ofMillis(500);
 
@@ -32,17 +35,20 @@ final class CheckpointPacer {
 
   private final Duration timeToLoss;
   private final boolean hasSlack;
+  private final boolean whole;
   private final Duration floor;
   private final Duration ceiling;
   private final RandomGenerator random;
   private long bytes;
   private Duration cost;
   private Duration saveTime;
+  private Duration lastSaveTook = Duration.ZERO;
   private Duration measuredAt = Duration.ZERO;
 
   CheckpointPacer(Grant grant, Duration lifetime, RandomGenerator random) {
     this.random = random;
     hasSlack = grant.getHasSlack();
+    whole = grant.getWhole();
     long told = grant.getMeanTimeToLossMs();
     timeToLoss = told > 0 ? Duration.ofMillis(told) : ASSUMED_TIME_TO_LOSS;
     // A few checkpoints in each life keep the estimate for its hand-off current.
@@ -96,12 +102,13 @@ final class CheckpointPacer {
             .pause()
             .plus(transferTime(saved.bytes()))
             .plus(DurationMath.scale(REQUEST_COST, saved.objects() + 1));
+    lastSaveTook = now.minus(askedAt);
     Duration due = DurationMath.max(askedAt.plus(saved.pause()).plus(interval()), now);
     double grown = Math.max(0, saved.bytes() - bytes) / (saved.bytes() + 1.0);
     double horizon =
         DurationMath.seconds(due.minus(askedAt))
             / Math.max(0.001, DurationMath.seconds(askedAt.minus(measuredAt)));
-    saveTime = DurationMath.scale(now.minus(askedAt), Math.min(3, 1 + grown * horizon));
+    saveTime = DurationMath.scale(lastSaveTook, Math.min(3, 1 + grown * horizon));
     bytes = saved.bytes();
     measuredAt = askedAt;
     return due;
@@ -111,8 +118,11 @@ final class CheckpointPacer {
     Duration young =
         DurationMath.ofSeconds(
             Math.sqrt(2 * DurationMath.seconds(cost) * DurationMath.seconds(timeToLoss)));
-    Duration best =
-        hasSlack ? young : DurationMath.min(young, DurationMath.scale(cost, AFFORDABLE_PARTS));
+    Duration cheap = DurationMath.scale(cost, AFFORDABLE_PARTS);
+    // A save that took far longer than it should have has met a full store.
+    Duration bearable = DurationMath.max(cheap.dividedBy(10), lastSaveTook.multipliedBy(5));
+    Duration affordable = whole ? DurationMath.clamp(LONGEST_REDO, bearable, cheap) : cheap;
+    Duration best = hasSlack ? young : DurationMath.min(young, affordable);
     return DurationMath.scale(
         DurationMath.clamp(best, floor, ceiling), 1 + 0.25 * random.nextDouble());
   }

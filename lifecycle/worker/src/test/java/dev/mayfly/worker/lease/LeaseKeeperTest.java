@@ -150,6 +150,15 @@ class LeaseKeeperTest {
     assertThat(rig.commits()).hasSizeBetween(600 / 40, 600 / 15);
   }
 
+  @Test
+  void aTaskThatCannotBeSplitRisksUnderFifteenSecondsOfWork() {
+    Rig rig = new Rig(LIFE, 1).welcome();
+    rig.grant(Grant.newBuilder().setWhole(true), 1);
+    rig.keeper.restored(1, rig.now);
+    workUntilHandOff(rig, ofMillis(800));
+    assertThat(rig.commits()).hasSizeBetween(600 / 15, 600 / 10);
+  }
+
   private static void workUntilHandOff(Rig rig, Duration saveTime) {
     while (!rig.await(Save.class).last()) {
       rig.pass(saveTime);

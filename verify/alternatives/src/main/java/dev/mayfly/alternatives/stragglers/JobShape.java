@@ -16,9 +16,11 @@ enum JobShape {
       new Work(100, 170, Input.SPLITTABLE, 37),
       new Work(25, 3, Input.WHOLE, 0),
       new Work(8, 2, Input.WHOLE, 0)),
+  /** A scan that leaves a few slots vacant from its start. */
+  ROOMY_SCAN(64, new Work(60, 100, Input.SPLITTABLE, 37)),
   SHORT_SCAN(60, new Work(60, 20, Input.SPLITTABLE, 37)),
   WAVES(30, new Work(300, 2, Input.WHOLE, 0)),
-  GZIP_FILES(24, new Work(20, 80, Input.GZIP, 0));
+  GZIP_FILES(20, new Work(20, 80, Input.GZIP, 37));
 
   /** The position of a gzip file's reader says nothing of how far it is. */
   enum Input {

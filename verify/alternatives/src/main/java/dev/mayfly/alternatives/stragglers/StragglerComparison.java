@@ -14,17 +14,14 @@ import java.util.stream.LongStream;
 public final class StragglerComparison {
   private StragglerComparison() {}
 
-  /** The arguments are the number of seeds, and the policies to run if not all. */
+  /** The arguments are the number of seeds, and the policies, jobs and troubles if not all. */
   public static void main(String[] arguments) {
     int seeds = arguments.length == 0 ? 40 : Integer.parseInt(arguments[0]);
-    List<Rival> rivals =
-        arguments.length > 1
-            ? Arrays.stream(arguments).skip(1).map(Rival::valueOf).toList()
-            : List.of(Rival.values());
+    List<Rival> rivals = named(Rival.values(), arguments);
     System.out.println(
         "Seconds added at the median (and p95), the change of the bill, attempts and bytes"
             + " written");
-    for (JobShape shape : JobShape.values()) {
+    for (JobShape shape : named(JobShape.values(), arguments)) {
       List<ModelledJob.Result> calm = run(shape, Trouble.NONE, Rival.PRODUCT, seeds);
       System.out.printf(
           Locale.ROOT,
@@ -33,13 +30,19 @@ public final class StragglerComparison {
           shape.idealSeconds(),
           percentile(calm, ModelledJob.Result::seconds, 0.5),
           rivals);
-      for (Trouble trouble : Trouble.values()) {
+      for (Trouble trouble : named(Trouble.values(), arguments)) {
         System.out.println(
             rivals.stream()
                 .map(rival -> cell(run(shape, trouble, rival, seeds), calm))
                 .collect(Collectors.joining(" | ", "| " + trouble + " | ", " |")));
       }
     }
+  }
+
+  private static <T extends Enum<T>> List<T> named(T[] all, String[] arguments) {
+    List<T> named =
+        Arrays.stream(all).filter(each -> List.of(arguments).contains(each.name())).toList();
+    return named.isEmpty() ? List.of(all) : named;
   }
 
   private static List<ModelledJob.Result> run(

@@ -27,7 +27,8 @@ public final class LiveAttempt {
   private long enteredAtMs;
   private Heartbeat.Phase phase = Heartbeat.Phase.FETCHING;
   private boolean awaitsStorage;
-  private boolean awaitsStore;
+  private long workedAtMs;
+  private long worstWriteMs;
   private long savedAtMs;
 
   private long worstSilenceMs;
@@ -40,6 +41,7 @@ public final class LiveAttempt {
     this.hadFreshWorker = hadFreshWorker;
     this.headway = headway;
     startedAtMs = nowMs;
+    workedAtMs = nowMs;
     savedAtMs = nowMs;
   }
 
@@ -69,7 +71,9 @@ public final class LiveAttempt {
 
   /** With {@code heldUp}, the attempt waits or writes at a store that is full. */
   public void observe(Heartbeat heartbeat, long nowMs, Headway.Pace usual, boolean heldUp) {
-    awaitsStore = heldUp;
+    boolean writing = heldUp || heartbeat.getPhase() == Heartbeat.Phase.SAVING;
+    worstWriteMs = Math.max(worstWriteMs, writing ? nowMs - workedAtMs : 0);
+    workedAtMs = writing ? workedAtMs : nowMs;
     phase = heartbeat.getPhase();
     awaitsStorage = heartbeat.getAwaitsStorage();
     headway.observe(heartbeat, nowMs, usual);
@@ -80,6 +84,10 @@ public final class LiveAttempt {
 
   public Heartbeat.Phase phase() {
     return phase;
+  }
+
+  public boolean awaitsStorage() {
+    return awaitsStorage;
   }
 
   /** For how long its own code, and not storage, has kept it from doing anything. */
@@ -99,9 +107,9 @@ public final class LiveAttempt {
     return commitsInLog > 0;
   }
 
-  /** Whether a full store held it up at its last heartbeat, as it would any other worker. */
-  public boolean awaitsStore() {
-    return awaitsStore;
+  /** The longest that it has been seen to save, or to be held up by a full store. */
+  public long worstWriteMs() {
+    return worstWriteMs;
   }
 
   void commitProposed() {

@@ -5,33 +5,27 @@ package dev.mayfly.scheduler.core.leader.stragglers;
  * Times are in seconds, and are infinite where nothing is known.
  *
  * @param doubt the time that it has lost, beyond what is usual in its stage
- * @param finish until it finishes, if it goes on as it does now
- * @param catchUp for another worker to get from the last checkpoint to where it is
- * @param redo for another worker to do the task from its last checkpoint
+ * @param unsaved its work since its last checkpoint
+ * @param redo for another worker to do the task from that checkpoint
  * @param sharedRedo until the stage ends if that work is split between all of the stage's slots
  * @param move what it costs to save the task and restore it on another worker
- * @param yielding whether it has already been asked to save and give its task back
- * @param critical whether the stage's end waits for it
+ * @param crowded whether a backup would have to wait for a whole task to end
  */
 public record Estimate(
     Sign sign,
     double doubt,
-    double finish,
-    double catchUp,
+    double unsaved,
     double redo,
     double sharedRedo,
     double move,
-    boolean yielding,
-    boolean critical) {
+    boolean crowded) {
   /** How it shows that it has fallen behind. */
   public enum Sign {
-    /** Its worker is not heard from. */
-    SILENT,
-    /** Its heartbeats show no progress, and the job's own code may be in a long call. */
+    /** It moves at a fraction of its stage's pace, and can be asked to save. */
+    SLOW,
+    /** The job's own code may be in a long call, which would take as long anywhere. */
     BLOCKED,
-    /** Its heartbeats show no progress, and no call of the job's own code can explain that. */
-    STALLED,
-    /** It moves, at a fraction of its stage's pace. */
-    SLOW
+    /** It is silent, stands still or is slow to save, and the job's own code is not the cause. */
+    LOST
   }
 }

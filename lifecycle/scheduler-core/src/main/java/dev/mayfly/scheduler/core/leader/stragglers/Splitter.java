@@ -7,12 +7,12 @@ import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
+import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 
 /**
@@ -20,16 +20,11 @@ import java.util.stream.LongStream;
  * late task what lies beyond the even finish, into pieces that wait for the slots that end early.
  */
 final class Splitter {
-  /** No piece is shorter than this many moves. */
-  private static final double SHORTEST_PIECE = 1.5;
-
-  /** The cuts are made this many moves before a slot comes free, so that the pieces are ready. */
-  private static final int LEAD = 2;
-
   /**
-   * Until this many moves before the even finish, a task yields only for a slot that would idle.
+   * No piece is shorter than this many moves. The cuts are made as long before a slot comes free,
+   * so that the pieces are ready.
    */
-  private static final int NEAR_END = 8;
+  private static final double SHORTEST_PIECE = 1.5;
 
   /** A task that would end less than this share later than the even finish is left alone. */
   private static final double MARGIN = 0.15;
@@ -54,27 +49,34 @@ final class Splitter {
     return promised;
   }
 
-  void review(StageForecast stage) {
+  void review(Stage of, StageForecast stage) {
     double move = stage.pace().moveSeconds();
+    double shortest = SHORTEST_PIECE * move;
     double even = stage.evenSeconds();
-    double[] left = stage.running().stream().mapToDouble(stage::secondsLeft).sorted().toArray();
-    boolean slotsComeFree =
-        stage.slots() > left.length || (left.length > 0 && left[0] <= LEAD * move);
-    if (!slotsComeFree || Double.isInfinite(even)) {
+    double[] left = stage.running().stream().mapToDouble(stage::secondsLeft).toArray();
+    int vacant = stage.slots() - left.length;
+    long soonFree = vacant + Arrays.stream(left).filter(seconds -> seconds <= shortest).count();
+    // While other jobs queue, the slots that come free are theirs.
+    boolean keepsSlots = stage.spare() + stage.waiting().size() >= -left.length / 2;
+    if (of.spec().getMinSplit() == 0
+        || !stage.lastWave()
+        || !keepsSlots
+        || soonFree == 0
+        || Double.isInfinite(even)) {
       return;
     }
-    double late = even + Math.max(SHORTEST_PIECE * move, MARGIN * even);
-    double piece = Math.max(SHORTEST_PIECE * move, pieceSeconds(stage, even, left));
+    double late = even + Math.max(shortest, MARGIN * even);
+    // Pieces fill the time that early slots would idle, and are at most one for each other slot.
+    double idle = vacant * even + Arrays.stream(left).map(each -> Math.max(0, even - each)).sum();
+    double piece = Math.max(shortest, idle / Math.max(1, stage.slots() - 1));
     double kept = Math.max(piece, even - move);
     for (Task task : stage.waiting()) {
       if (stage.secondsLeft(task) > late) {
         split(task, cuts(task, task.position(), stage.secondsLeft(task), kept, piece));
       }
     }
-    // A yield is dear, and a speed seen over seconds says little about the minutes to come.
-    long soonFree = Arrays.stream(left).filter(seconds -> seconds <= LEAD * move).count();
-    if (even > NEAR_END * move
-        && stage.slots() - left.length + soonFree <= stage.waiting().size()) {
+    // A yield is dear, so it is only for a slot that nothing else would fill.
+    if (soonFree <= stage.waiting().size()) {
       return;
     }
     for (LiveAttempt attempt : stage.running()) {
@@ -94,20 +96,6 @@ final class Splitter {
         }
       }
     }
-  }
-
-  /** Fits most of the gaps that early slots leave, without making more pieces than slots. */
-  private static double pieceSeconds(StageForecast stage, double even, double[] left) {
-    double[] gaps =
-        DoubleStream.concat(
-                Arrays.stream(left), Arrays.stream(new double[stage.slots() - left.length]))
-            .map(seconds -> even - seconds)
-            .filter(gap -> gap > 0)
-            .sorted()
-            .toArray();
-    return gaps.length == 0
-        ? 0
-        : Math.max(gaps[gaps.length / 4], Arrays.stream(gaps).sum() / stage.slots());
   }
 
   /** Cuts a range that would take {@code seconds}: first after {@code kept}, and then evenly. */

@@ -9,10 +9,16 @@ import java.util.List;
  *
  * @param running the attempts that hold their tasks and have not said their last word
  * @param waiting the tasks that have no worker, if the stage is in its last wave
+ * @param lastWave whether too few tasks wait to keep the slots busy for another round
  * @param spare the slots that no task is waiting for, or less than zero if tasks queue
  */
 record StageForecast(
-    StagePace pace, List<LiveAttempt> running, List<Task> waiting, int spare, long nowMs) {
+    StagePace pace,
+    List<LiveAttempt> running,
+    List<Task> waiting,
+    boolean lastWave,
+    int spare,
+    long nowMs) {
   /** Infinite if no speed is known. */
   double secondsLeft(LiveAttempt attempt) {
     double speed = pace.speedOf(attempt.headway);

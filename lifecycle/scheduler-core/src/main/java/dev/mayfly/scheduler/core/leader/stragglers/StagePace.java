@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.leader.stragglers;
 
-import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Headway;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import java.util.ArrayDeque;
@@ -10,40 +9,45 @@ import java.util.List;
 import java.util.stream.DoubleStream;
 
 /** What is usual for the attempts of one stage, to judge each of them by. */
-public final class StagePace {
+final class StagePace {
   /** Finished attempts are remembered, or the last stragglers would be compared with each other. */
   private static final int REMEMBERED = 32;
 
   /** A lag or a silence is usual if a quarter of the attempts have had it. */
   private static final double USUAL = 0.75;
 
-  /** Or an attempt with no peers, which sets the standard itself, could stand still for ever. */
-  private static final long LONGEST_USUAL_LAG_MS = 30_000;
+  /** Bounds the usual lag, or an attempt with no peers could stand still for ever. */
+  private static final long LAG_FOR_EACH_SLOT_MS = 2000;
 
-  private record Sample(Headway.Pace pace, long worstLagMs, long worstSilenceMs, long restoreMs) {
+  private record Sample(Headway.Pace pace, long worstLagMs, long worstSilenceMs, long overheadMs) {
     Sample(LiveAttempt attempt, Headway.Pace pace) {
       this(
           pace,
           attempt.headway.worstLagMs(),
           attempt.worstSilenceMs(),
-          attempt.headway.restoreMs());
+          attempt.headway.restoreMs() + attempt.worstWriteMs());
     }
   }
 
   private final Deque<Sample> finished = new ArrayDeque<>();
+  private final int slots;
   private Headway.Pace pace = new Headway.Pace(0, 0);
   private long lagMs;
   private long silenceMs;
-  private long restoreMs;
+  private long overheadMs;
 
-  public void finished(LiveAttempt attempt, long nowMs) {
+  StagePace(int slots) {
+    this.slots = slots;
+  }
+
+  void finished(LiveAttempt attempt, long nowMs) {
     finished.addLast(new Sample(attempt, attempt.headway.finalPace(nowMs)));
     if (finished.size() > REMEMBERED) {
       finished.removeFirst();
     }
   }
 
-  public void update(List<LiveAttempt> running) {
+  void update(List<LiveAttempt> running) {
     List<Sample> all = new ArrayList<>(finished);
     running.forEach(each -> all.add(new Sample(each, each.headway.pace())));
     pace =
@@ -63,7 +67,8 @@ public final class StagePace {
                     DoubleStream.of(0, 0, 0, 0),
                     all.stream().mapToDouble(each -> (double) each.worstSilenceMs())),
                 USUAL);
-    restoreMs = (long) quantile(all.stream().mapToDouble(each -> (double) each.restoreMs()), 0.5);
+    overheadMs =
+        (long) quantile(all.stream().mapToDouble(each -> (double) each.overheadMs()), USUAL);
   }
 
   private static double quantile(DoubleStream values, double share) {
@@ -77,16 +82,16 @@ public final class StagePace {
 
   /** By how much an attempt's lag is more than twice the usual. */
   long unusualLagMs(Headway attempt) {
-    return attempt.lagMs() - 2 * Math.min(lagMs, LONGEST_USUAL_LAG_MS);
+    return attempt.lagMs() - 2 * Math.min(lagMs, LAG_FOR_EACH_SLOT_MS * slots);
   }
 
   /** By how much a worker's silence is more than twice the usual. */
-  long unusualSilenceMs(ExecutorProxy worker) {
-    return worker.silenceMs() - 2 * silenceMs;
+  long unusualSilenceMs(long silentMs) {
+    return silentMs - 2 * silenceMs;
   }
 
   /** The usual weight a second, or zero if that is unknown. */
-  public double speed() {
+  double speed() {
     return 1000 * pace.weight();
   }
 
@@ -95,8 +100,11 @@ public final class StagePace {
     return attempt.speed() > 0 ? attempt.speed() : speed();
   }
 
-  /** What it costs to stop a task on one worker and go on with it on another. */
+  /**
+   * What it costs to stop a task on one worker and go on with it on another, or to start a piece of
+   * it. At a full store that is so much that nothing is worth cutting or moving.
+   */
   double moveSeconds() {
-    return 1 + (double) restoreMs / 1000;
+    return 1 + (double) overheadMs / 1000;
   }
 }

@@ -24,10 +24,11 @@ import java.util.Objects;
  * chooses.
  */
 public final class Stragglers {
-  /** Work on the critical path is saved at least this often if it cannot be shared out. */
-  private static final long CRITICAL_SAVE_MS = 10_000;
-
-  private record Watch(StagePace pace, Bets bets) {}
+  private record Watch(StagePace pace, Bets bets) {
+    Watch(int slots) {
+      this(new StagePace(slots), new Bets(slots));
+    }
+  }
 
   private final LeaderContext context;
   private final Executors executors;
@@ -55,7 +56,8 @@ public final class Stragglers {
   }
 
   private Watch watch(Stage stage) {
-    return watches.computeIfAbsent(stage, _ -> new Watch(new StagePace(), new Bets(context)));
+    return watches.computeIfAbsent(
+        stage, _ -> new Watch(Math.min(stage.taskCount(), context.settings.slots())));
   }
 
   /**
@@ -79,161 +81,133 @@ public final class Stragglers {
             .filter(LiveAttempt::running)
             .toList();
     int unheld = stage.taskCount() - stage.finishedCount() - stage.leases().size();
+    boolean lastWave = spare >= 0 || 2 * unheld <= stage.leases().size();
     List<Task> waiting =
-        unheld > 0 && isLastWave(stage, spare)
-            ? stage.tasks().stream().filter(Task::runnable).toList()
-            : List.of();
-    return new StageForecast(watch(stage).pace(), running, waiting, spare, context.nowMs());
-  }
-
-  /** Whether too few of the stage's tasks wait to keep its slots busy for another round. */
-  private static boolean isLastWave(Stage stage, int spare) {
-    int held = stage.leases().size();
-    return spare >= 0 || 2 * (stage.taskCount() - stage.finishedCount() - held) <= held;
+        unheld > 0 && lastWave ? stage.tasks().stream().filter(Task::runnable).toList() : List.of();
+    return new StageForecast(
+        watch(stage).pace(), running, waiting, lastWave, spare, context.nowMs());
   }
 
   private void review(Stage stage, StageForecast forecast) {
-    forecast.running().forEach(each -> each.noteSilence(executors.holder(each.lease).silenceMs()));
+    forecast.running().forEach(each -> each.noteSilence(silenceMs(each)));
     forecast.pace().update(forecast.running());
     double even = forecast.evenSeconds();
-    forecast.running().forEach(attempt -> tend(attempt, forecast, even));
-    stage.attempts().filter(Lease::isBackup).toList().forEach(this::referee);
-    if (stage.spec().getMinSplit() > 0) {
-      split(stage, forecast);
-    } else if (forecast.spare() > 0 && stage.finishedCount() * 2 >= stage.taskCount()) {
-      forecast.running().stream()
-          .filter(each -> context.since(each.savedAtMs()) > CRITICAL_SAVE_MS)
-          .forEach(each -> executors.holder(each.lease).requestCheckpoint());
+    for (LiveAttempt attempt : forecast.running()) {
+      tend(attempt, forecast, even);
+      Lease backup = attempt.lease.task().backup();
+      LiveAttempt rival = backup == null ? null : executors.holder(backup).attempt();
+      if (rival != null && rival.running() && attempt.running()) {
+        referee(attempt, rival, forecast.pace());
+      }
     }
+    splitter.review(stage, forecast);
   }
 
-  private void split(Stage stage, StageForecast forecast) {
-    // While other jobs queue, the slots that come free are theirs.
-    if (isLastWave(stage, forecast.spare())
-        && forecast.spare() + forecast.waiting().size() >= -forecast.running().size() / 2) {
-      splitter.review(forecast);
-    }
+  private long silenceMs(LiveAttempt attempt) {
+    return executors.holder(attempt.lease).silenceMs();
   }
 
   /** The time that an attempt has lost beyond what is usual. Zero or less if it is healthy. */
-  private long doubtMs(ExecutorProxy holder, LiveAttempt attempt) {
-    StagePace pace = watch(attempt.lease.task().stage()).pace();
+  private long doubtMs(LiveAttempt attempt, StagePace pace) {
     return Math.max(
-        pace.unusualSilenceMs(holder),
+        pace.unusualSilenceMs(silenceMs(attempt)),
         pace.unusualLagMs(attempt.headway) - context.settings.heartbeat().toMillis());
   }
 
-  private Estimate estimate(
-      ExecutorProxy holder, LiveAttempt attempt, StageForecast forecast, double even) {
-    Task task = attempt.lease.task();
-    long doubtMs = doubtMs(holder, attempt);
-
-    boolean lastWave = isLastWave(task.stage(), forecast.spare());
-    double move = forecast.pace().moveSeconds();
-    double redo = forecast.secondsLeft(task);
-    // A lease that this leader inherited may only be slow to find it.
-    boolean shares = task.canBeCut() && lastWave && holder.invocation() != 0;
-    return new Estimate(
-        doubtMs == forecast.pace().unusualSilenceMs(holder)
-            ? Estimate.Sign.SILENT
-            : signOf(attempt),
-        (double) doubtMs / 1000,
-        attempt.headway.speed() > 0 ? forecast.secondsLeft(attempt) : Double.POSITIVE_INFINITY,
-        redo * task.weightOf(attempt.headway.position() - task.position()) / task.weightLeft(),
-        redo,
-        shares ? move + even + redo / forecast.slots() : redo,
-        move,
-        attempt.state() == LiveAttempt.State.YIELDING,
-        lastWave || doubtMs > context.settings.lease().toMillis());
-  }
-
-  private static Estimate.Sign signOf(LiveAttempt attempt) {
-    if (attempt.headway.stillMs() == 0) {
-      return Estimate.Sign.SLOW;
-    }
-    boolean ownCode = OwnCode.isIn(attempt.lease.task().job().spec().getJar());
-    return ownCode && attempt.blockedMs() > 0 ? Estimate.Sign.BLOCKED : Estimate.Sign.STALLED;
+  private boolean runsWell(LiveAttempt attempt) {
+    return attempt.headway.lagMs() == 0
+        && attempt.headway.pace().progress() > 0
+        && silenceMs(attempt) <= 0;
   }
 
   private void tend(LiveAttempt attempt, StageForecast forecast, double even) {
     Lease lease = attempt.lease;
-    Task task = lease.task();
-    ExecutorProxy holder = executors.holder(lease);
-    if (doubtMs(holder, attempt) <= 0) {
-      cancelBackup(lease);
-      return;
+    Bets bets = watch(lease.task().stage()).bets();
+    long doubtMs = doubtMs(attempt, forecast.pace());
+    boolean silent = doubtMs == forecast.pace().unusualSilenceMs(silenceMs(attempt));
+    if (runsWell(attempt)) {
+      bets.settle(lease.task());
     }
-    Estimate estimate = estimate(holder, attempt, forecast, even);
-    Bets bets = watch(task.stage()).bets();
-    Remedy remedy = policy.choose(estimate);
-    if (bets.allow(task, estimate.sign()) && apply(remedy, holder, lease)) {
-      bets.place(task, estimate.sign(), remedy == Remedy.BACK_UP);
+    if (doubtMs <= 0) {
+      placement.cancelBackup(lease);
+    } else if (bets.allow(lease, doubtMs, silent)) {
+      Estimate.Sign sign = silent ? Estimate.Sign.LOST : signOf(attempt);
+      // Before the last wave, the stage's end is not waiting for it.
+      boolean urgent =
+          forecast.lastWave()
+              || sign == Estimate.Sign.SLOW
+              || doubtMs > context.settings.lease().toMillis();
+      if (urgent && apply(policy.choose(estimate(attempt, sign, forecast, even)), lease)) {
+        bets.place(lease, doubtMs);
+      }
     }
+  }
+
+  private static Estimate.Sign signOf(LiveAttempt attempt) {
+    Task task = attempt.lease.task();
+    // A save would end a backup, which may be far ahead.
+    if (attempt.headway.stillMs() == 0
+        && task.backup() == null
+        && attempt.headway.position() < task.end()
+        && attempt.state() == LiveAttempt.State.WORKING) {
+      return Estimate.Sign.SLOW;
+    }
+    return OwnCode.isIn(task.job().spec().getJar()) && !attempt.awaitsStorage()
+        ? Estimate.Sign.BLOCKED
+        : Estimate.Sign.LOST;
+  }
+
+  private Estimate estimate(
+      LiveAttempt attempt, Estimate.Sign sign, StageForecast forecast, double even) {
+    Task task = attempt.lease.task();
+    long doubtMs = doubtMs(attempt, forecast.pace());
+    double move = forecast.pace().moveSeconds();
+    double redo = forecast.secondsLeft(task);
+    // A lease that this leader inherited may only be slow to find it.
+    boolean mayEnd = forecast.lastWave() && executors.holder(attempt.lease).invocation() != 0;
+    return new Estimate(
+        sign,
+        (double) doubtMs / 1000,
+        (double) (context.since(attempt.savedAtMs()) - doubtMs) / 1000,
+        redo,
+        mayEnd && task.canBeCut() ? move + even + redo / forecast.slots() : redo,
+        move,
+        mayEnd
+            && forecast.spare() <= 0
+            && task.backup() == null
+            && attempt.headway.position() < task.end());
   }
 
   /** Returns whether it did anything. */
-  private boolean apply(Remedy remedy, ExecutorProxy holder, Lease lease) {
-    return switch (remedy) {
-      case WAIT -> false;
-      case BACK_UP -> placement.requestBackup(lease);
-      case MOVE -> {
-        // Its checkpoint would end a backup, which may be far ahead.
-        boolean alone = lease.task().backup() == null;
-        if (alone) {
-          holder.enter(ExecutorProxy.State.RETIRING);
-          holder.requestYield();
-        }
-        yield alone;
-      }
-      case GIVE_UP -> {
-        holder.revoke(
-            holder.silenceMs() > 0 ? Ending.EXPIRED : Ending.STUCK,
-            "the end of its stage was waiting for it");
-        yield true;
-      }
-    };
+  private boolean apply(Remedy remedy, Lease lease) {
+    ExecutorProxy holder = executors.holder(lease);
+    if (remedy == Remedy.MOVE) {
+      holder.enter(ExecutorProxy.State.RETIRING);
+      holder.requestYield();
+    } else if (remedy == Remedy.GIVE_UP) {
+      holder.revoke(
+          holder.silenceMs() > 0 ? Ending.EXPIRED : Ending.STUCK,
+          "the end of its stage was waiting for it");
+    }
+    return remedy == Remedy.BACK_UP ? placement.requestBackup(lease) : remedy != Remedy.WAIT;
   }
 
-  /** Ends the race between a backup and its task's holder, once one of them has won it. */
-  private void referee(Lease backup) {
-    ExecutorProxy runner = executors.holder(backup);
-    ExecutorProxy holder = executors.holder(Objects.requireNonNull(backup.task().lease()));
-    LiveAttempt second = runner.attempt();
-    LiveAttempt first = holder.attempt();
-    if (first == null || second == null || !first.running() || !second.running()) {
-      return;
-    }
+  /** Ends the race between a task's holder and its backup, once one of them has won it. */
+  private void referee(LiveAttempt holder, LiveAttempt backup, StagePace pace) {
+    long lead = backup.headway.position() - holder.headway.position();
     // Two attempts that stop at the same call may still report slightly different positions.
-    double lead = backup.task().weightOf(second.headway.position() - first.headway.position());
-    boolean holderWorks = first.headway.pace().progress() > 0 && holder.silenceMs() <= 0;
-    if (lead > watch(backup.task().stage()).pace().speed() && doubtMs(holder, first) > 0) {
-      overtake(backup);
-    } else if (holderWorks && first.headway.lagMs() == 0) {
-      keepTheFurther(first, second, "the task's holder has recovered");
-    } else if (holderWorks
-        && first.headway.stillMs() == 0
-        && doubtMs(runner, second) > 0
-        && 2 * second.headway.lagMs() > first.headway.lagMs()) {
-      // It is the task that is slow. Neither would ever win, and neither may save while they race.
-      keepTheFurther(first, second, "the backup was slow too");
-    } else if (runner.connected() && !runner.responsive()) {
-      runner.revoke(Ending.WITHDRAWN, "the backup went silent too");
-    } else if (holder.responsive()
-        && doubtMs(runner, second) > 0
-        && 2 * second.headway.stillMs() > first.headway.stillMs()) {
-      // What blocks both may pass. Each further backup waits twice as long, on the same bet.
-      refundBackup(backup.task());
-      runner.revoke(Ending.WITHDRAWN, "the backup stood still too");
-    }
-  }
-
-  /** Ends a race that is only a waste. Where positions are mute, bytes tell who has done more. */
-  private void keepTheFurther(LiveAttempt holder, LiveAttempt backup, String reason) {
-    if (backup.headway.position() >= holder.headway.position()
-        && backup.headway.progress() > holder.headway.progress()) {
+    boolean farAhead =
+        holder.lease.task().weightOf(lead) > pace.speed() && doubtMs(holder, pace) > 0;
+    // Where positions are mute, bytes tell who has done more.
+    boolean ahead = lead >= 0 && backup.headway.progress() > holder.headway.progress();
+    ExecutorProxy runner = executors.holder(backup.lease);
+    if (farAhead || (ahead && runsWell(holder))) {
       overtake(backup.lease);
-    } else {
-      executors.holder(backup.lease).revoke(Ending.WITHDRAWN, reason);
+    } else if (runsWell(holder)) {
+      runner.revoke(Ending.WITHDRAWN, "the task's holder has recovered");
+    } else if (2 * doubtMs(backup, pace) > Math.max(0, doubtMs(holder, pace))) {
+      // Neither may save while they race. If what holds up both passes, the next backup will tell.
+      runner.revoke(Ending.WITHDRAWN, "the backup fell behind too");
     }
   }
 
@@ -246,34 +220,21 @@ public final class Stragglers {
 
   /** A backup has become its task's lease, and may save from now on. */
   public void promoted(Lease lease) {
-    refundBackup(lease.task());
     executors.holder(lease).requestCheckpoint();
-  }
-
-  private void cancelBackup(Lease lease) {
-    if (placement.cancelBackup(lease)) {
-      refundBackup(lease.task());
-    }
-  }
-
-  private void refundBackup(Task task) {
-    watch(task.stage()).bets().refundBackup(task);
   }
 
   /** Learns from an attempt that has ended, and splits its task if that is due. */
   public void attemptEnded(LiveAttempt attempt, Ending ending, int spare) {
     Task task = attempt.lease.task();
-    cancelBackup(attempt.lease);
+    placement.cancelBackup(attempt.lease);
     splitter.attemptEnded(attempt);
     Watch watch = watch(task.stage());
     if (ending == Ending.FINISHED) {
       watch.pace().finished(attempt, context.nowMs());
-      watch.bets().finished(task);
-    } else if (ending != Ending.YIELDED
-        && task.runnable()
-        && task.stage().spec().getMinSplit() > 0) {
+      watch.bets().settle(task);
+    } else if (ending != Ending.YIELDED && task.runnable()) {
       // The task is about to be granted again, and then only a yield could split it.
-      split(task.stage(), forecast(task.stage(), spare - 1));
+      splitter.review(task.stage(), forecast(task.stage(), spare - 1));
     }
   }
 
