@@ -92,6 +92,7 @@ final class Scenario {
     spec.profile(Files.writeString(folder.resolve("platform.json"), ZOMBIE_PROFILE));
     duration = Duration.ofSeconds(35);
     makeZombies();
+    series.add(List.of(WorkerFaults::awaitASplit));
     expect("resumes", "splits", "backups promoted", "jobs swept");
   }
 
@@ -117,6 +118,7 @@ final class Scenario {
     spec.faults("5%");
     longestTask = Duration.ofSeconds(18);
     series.add(List.of(WorkerFaults.hit(FaultKind.KILL), WorkerFaults.hit(FaultKind.FREEZE)));
+    series.add(List.of(WorkerFaults::awaitASplit));
     expect("commits: handoff", "tasks that spanned three workers", "splits", "jobs swept");
   }
 

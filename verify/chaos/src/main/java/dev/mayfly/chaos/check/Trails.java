@@ -51,6 +51,12 @@ public record Trails(Map<String, List<JsonNode>> members) {
         Stream.of(1, 2, 3).map(n -> folder.resolve("scheduler-" + n + ".audit.jsonl")).toList());
   }
 
+  /** Whether the log has applied a record of a kind. */
+  public boolean show(String record) {
+    return merge(new Findings()).stream()
+        .anyMatch(line -> line.done() && line.record().equals(record));
+  }
+
   /** Whether a real worker has sent a commit after it lost its lease. */
   public boolean showAZombie() {
     Set<Long> real = new HashSet<>();

@@ -57,6 +57,16 @@ public final class WorkerFaults {
         });
   }
 
+  /** Keeps the run going until a task has been split, which a short run sees only a few times. */
+  public static void awaitASplit(Rig rig) throws IOException, InterruptedException {
+    rig.await(
+        "a split",
+        () -> {
+          rig.rest(3000, 4000);
+          return Trails.in(rig.folder().resolveSibling("")).show("split");
+        });
+  }
+
   static boolean inject(Rig rig, Injection injection) {
     try {
       return !rig.platform().inject(injection).isEmpty();
