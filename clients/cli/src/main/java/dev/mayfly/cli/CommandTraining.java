@@ -39,7 +39,7 @@ final class CommandTraining {
   /** Returns what the commands said besides their results. */
   static String run(boolean sql) throws IOException, InterruptedException {
     PlanTraining.run(sql);
-    HeadStart.of(sql ? "sql" : "submit").await();
+
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/", CommandTraining::answer);
@@ -56,6 +56,7 @@ final class CommandTraining {
         words.add("--cluster=" + folder);
         Main.run(silent, words.toArray(String[]::new));
       }
+      HeadStart.of(sql ? "sql" : "submit").await();
       return notes.toString(StandardCharsets.UTF_8);
     } finally {
       server.stop(0);
