@@ -35,6 +35,36 @@ A test of hot keys failed at once. Tasks were weighed by their bytes, and the ro
 into almost none. Bytes had always been a poor measure of them, since their key column was constant. A
 segment's note now gives each bucket's rows as well, in one byte.
 
+## The compiler was most of the cost
+
+The times above are for compiled code, but a scan passes its groups on once, at its end. The first time took
+0.7 to 0.9 s of CPU before the sort and 1.5 to 1.7 s with it, and the log of compilations filled all of that.
+So the sort would have cost a short job more than its bytes saved.
+
+| Option | |
+|---|---|
+| Train the start-up cache with a measured plan | Built for the planning rounds, whose 0.12 s it did not shorten, and dropped. The cache holds profiles but no compiled code, so it could not help here |
+| Pass the first groups on for real, early | They would come again, and the sort runs only when a segment is written |
+| Rehearse on another thread | The table is not thread-safe, so it needs a copy |
+| Rehearse in the scan's own thread, a batch at a time | Chosen |
+
+Once a table has 262,000 groups, 400 batches of them go through the partitioner, the packer and the sort,
+and are dropped. One follows every fourth batch of input, since a single pause of a second would idle the
+link for as long as it saves. These are three runs of each, side by side on one core each:
+
+| CPU-seconds | Without | With the rehearsal |
+|---|---|---|
+| Passing on 2.2 million groups | 1.62 to 1.76 | 0.46 to 0.67 |
+| The same JVM's first merge, of 7.8 million rows | 0.75 to 0.79 | 0.50 to 0.67 |
+
+The compiler's work is not saved but moved, to where a worker uses less than half of its core.
+
+## The last upload
+
+A task that shuffles rows uploads each segment while it reads on, except for the last, of up to 128 MB
+or 1.7 s. Smaller segments throughout would multiply every reader's requests. Instead a segment of over 32 MB
+ends once it is eight times what is likely to follow it, which adds at most one or two for each task.
+
 ## Spreading a narrow stage
 
 The leader gave each task to the worker that had become idle last. Of 64 mergers on 24 hosts, one host

@@ -23,6 +23,14 @@ public final class PartialAggregation implements Sink {
   /** After that, the table holds this many groups, which still catches the hot keys. */
   private static final int CACHED_GROUPS = 1 << 15;
 
+  /** A table with more groups than this takes long enough to pass on for a rehearsal to pay. */
+  private static final int REHEARSED_GROUPS = 1 << 18;
+
+  /** Enough for the JVM to compile what they run, and so far apart that the link stays busy. */
+  private static final int REHEARSALS = 400;
+
+  private static final int BATCHES_PER_REHEARSAL = 4;
+
   /** Sends partial states to {@code next}. */
   public record Spec(Grouping grouping, Sink.Spec next) implements Sink.Spec {
     @Override
@@ -34,11 +42,16 @@ public final class PartialAggregation implements Sink {
   private final SavedTable table;
   private final Sink next;
   private final long memory;
+
+  /** A merger has no time to spare, and its worker has most likely written groups before. */
+  private final boolean merges;
+
   private final Selection chosen = new Selection();
 
   private final Bypass bypass;
 
   private long rows;
+  private int batches;
   private int mostGroups = Integer.MAX_VALUE;
 
   /** Whether groups are being passed on, and how many have been. */
@@ -50,6 +63,7 @@ public final class PartialAggregation implements Sink {
     this.table = new SavedTable(spec.grouping(), setup);
     this.next = spec.next().open(setup);
     this.bypass = new Bypass(spec.grouping(), next);
+    this.merges = spec.grouping().fromStates();
     this.memory = (long) (PEAK_SHARES * (double) setup.memory());
   }
 
@@ -69,10 +83,23 @@ public final class PartialAggregation implements Sink {
     rows += batch.size();
     int groups = table.groups().size();
     bypass.added(batch.size(), groups - before);
+    rehearse();
     draining = groups > mostGroups || table.groups().peakBytes() > memory;
     // A table that was reloaded has groups from rows that were not counted.
     if (draining && rows >= groups && (double) rows < WORTHWHILE_ROWS * groups) {
       mostGroups = CACHED_GROUPS;
+    }
+  }
+
+  /** Now and then shows the next sink some groups, once there are enough to keep it busy. */
+  private void rehearse() throws IOException {
+    GroupTable groups = table.groups();
+    if (!merges
+        && groups.size() > REHEARSED_GROUPS
+        && batches < REHEARSALS * BATCHES_PER_REHEARSAL
+        && batches++ % BATCHES_PER_REHEARSAL == 0) {
+      chosen.selectRange(0, groups.groupsPerBatch());
+      next.rehearse(groups.states(chosen));
     }
   }
 

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes rows as segments, in order of their buckets. A checkpoint ends a segment only if that is
@@ -32,6 +33,11 @@ public final class ExchangeWriter implements Sink {
 
   /** The same when the attempt stops, so that the state would have to be read back too. */
   private static final long LAST_SEGMENT_BYTES = 1 << 20;
+
+  /** A segment of this size ends once it is so many times all that is likely to follow it. */
+  private static final long EARLY_SEGMENT_BYTES = 32 << 20;
+
+  private static final int EARLY_SEGMENT_RATIO = 8;
 
   /** Rows that pack into almost nothing must not outgrow the counts in a note. */
   private static final long MOST_HEAP_BYTES = 4L << 30;
@@ -66,6 +72,11 @@ public final class ExchangeWriter implements Sink {
   private GroupSketch groups = new GroupSketch();
   private long heapBytes;
   private long bytes;
+
+  /** With those of this attempt's earlier segments. */
+  private long allBytes;
+
+  private @Nullable Rehearsal rehearsal;
 
   /** The first {@link #journaled} of the blocks, as the last checkpoint has them. */
   private final Spool journal;
@@ -111,6 +122,24 @@ public final class ExchangeWriter implements Sink {
     }
   }
 
+  @Override
+  public void rehearse(Batch sample) throws IOException {
+    if (spec.sortKeys().length > 0) {
+      rehearsal = rehearsal == null ? new Rehearsal(spec) : rehearsal;
+      rehearsal.run(sample);
+    }
+  }
+
+  /** Nothing overlaps the last segment's upload, so a large one is sent off a little earlier. */
+  @Override
+  public void advanced(double part) throws IOException {
+    if (bytes > EARLY_SEGMENT_BYTES
+        && (double) bytes * part > EARLY_SEGMENT_RATIO * (double) allBytes * (1 - part)) {
+      encodeStaged();
+      writeSegment();
+    }
+  }
+
   private void encodeStaged() throws IOException {
     heapBytes += staged.usedBytes();
     partitioner.deal(staged, 0, (bucket, rows) -> hold(codec.encode(rows, bucket)));
@@ -120,6 +149,7 @@ public final class ExchangeWriter implements Sink {
   private void hold(byte[] block) {
     blocks.add(block);
     bytes += block.length;
+    allBytes += block.length;
   }
 
   @Override

@@ -28,7 +28,7 @@ public final class PipelineTask implements ResumableTask {
 
   private transient @Nullable Running running;
 
-  private record Running(Source source, List<Operator> chain, Sink sink) {}
+  private record Running(Source source, List<Operator> chain, Sink sink, long start, long end) {}
 
   public PipelineTask(Source.Spec source, List<Operator.Spec> operators, Sink.Spec sink) {
     this.sourceSpec = source;
@@ -60,7 +60,7 @@ public final class PipelineTask implements ResumableTask {
       for (Operator.Spec spec : operatorSpecs) {
         chain.add(spec.open(chain.getLast(), setup));
       }
-      running = new Running(source, chain, sinkSpec.open(setup));
+      running = new Running(source, chain, sinkSpec.open(setup), context.position(), context.end());
     } finally {
       if (running == null) {
         source.close();
@@ -80,6 +80,12 @@ public final class PipelineTask implements ResumableTask {
     }
     if (batch.size() > 0) {
       parts.sink().add(batch);
+      long position = parts.source().position();
+      if (position < parts.end()) {
+        parts
+            .sink()
+            .advanced((double) (position - parts.start()) / (double) (parts.end() - parts.start()));
+      }
     }
     return true;
   }
