@@ -4,6 +4,7 @@ import java.io.Serializable;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The type of a column. Every column may hold nulls.
@@ -90,6 +91,20 @@ public record Type(Kind kind, int precision, int scale) implements Serializable 
 
   public boolean isNumeric() {
     return isExact() || kind == Kind.DOUBLE;
+  }
+
+  /** Written out, since a cold worker would spend 10 ms to generate it. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Type type
+        && kind == type.kind
+        && precision == type.precision
+        && scale == type.scale;
+  }
+
+  @Override
+  public int hashCode() {
+    return (kind.ordinal() * 64 + precision) * 64 + scale;
   }
 
   /** The type as SQL spells it. */

@@ -63,15 +63,29 @@ public final class Closures {
   /** Reads what {@link #serialize} wrote, finding its classes through {@code loader}. */
   public static @Nullable Object deserialize(byte[] bytes, ClassLoader loader)
       throws IOException, ClassNotFoundException {
-    try (ObjectInputStream in =
-        new ObjectInputStream(new ByteArrayInputStream(bytes)) {
-          @Override
-          protected Class<?> resolveClass(ObjectStreamClass type) throws ClassNotFoundException {
-            Class<?> primitive = Class.forPrimitiveName(type.getName());
-            return primitive != null ? primitive : Class.forName(type.getName(), false, loader);
-          }
-        }) {
+    try (ObjectInputStream in = new Resolving(bytes, loader)) {
       return in.readObject();
+    }
+  }
+
+  private static final class Resolving extends ObjectInputStream {
+    private final ClassLoader loader;
+
+    Resolving(byte[] bytes, ClassLoader loader) throws IOException {
+      super(new ByteArrayInputStream(bytes));
+      this.loader = loader;
+      enableResolveObject(true);
+    }
+
+    @Override
+    protected Class<?> resolveClass(ObjectStreamClass type) throws ClassNotFoundException {
+      Class<?> primitive = Class.forPrimitiveName(type.getName());
+      return primitive != null ? primitive : Class.forName(type.getName(), false, loader);
+    }
+
+    @Override
+    protected Object resolveObject(Object object) throws IOException {
+      return object instanceof RecordParts parts ? parts.assemble() : object;
     }
   }
 
@@ -93,7 +107,7 @@ public final class Closures {
     }
 
     @Override
-    protected Object replaceObject(Object object) {
+    protected Object replaceObject(Object object) throws IOException {
       if (!(object instanceof Serializable)) {
         holder =
             written.reversed().stream()
@@ -102,7 +116,7 @@ public final class Closures {
                 .orElse(holder);
       }
       written.add(object);
-      return object;
+      return RecordParts.standFor(object) ? new RecordParts(object) : object;
     }
 
     private static Optional<String> reference(Object candidate, Object held) {

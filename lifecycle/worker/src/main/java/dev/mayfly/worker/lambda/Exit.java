@@ -1,5 +1,10 @@
 package dev.mayfly.worker.lambda;
 
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
 /** The end of a worker's process, which nothing that job code started may delay or outlive. */
 public final class Exit {
   private Exit() {}
@@ -7,9 +12,25 @@ public final class Exit {
   /** Kills the programs that this process started, and halts without running shutdown hooks. */
   public static void now(int status) {
     try {
-      ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+      if (mayHaveChildren()) {
+        ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+      }
     } finally {
       Runtime.getRuntime().halt(status);
+    }
+  }
+
+  /** The JDK finds descendants by reading about every process, which is dear on a full host. */
+  private static boolean mayHaveChildren() {
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        if (Files.readAllBytes(thread.resolve("children")).length > 0) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException unknown) {
+      return true;
     }
   }
 }

@@ -92,6 +92,7 @@ final class PlanWriter {
         .setName(pack.key().substring(jobFolder.length()))
         .setOffset(packed - bytes.length)
         .setLength(bytes.length)
+        .setCrc32C((int) Hashes.crc32c(bytes))
         .setSha256(ByteString.copyFrom(Hashes.sha256().digest(bytes)))
         .build();
   }

@@ -123,6 +123,7 @@ public final class StageOpener {
         Slice.newBuilder()
             .setName(Layout.listName(stage.index(), HexFormat.of().formatHex(hash)))
             .setLength(bytes.size())
+            .setCrc32C((int) Hashes.crc32c(bytes.toByteArray()))
             .setSha256(ByteString.copyFrom(hash));
     return new Listing(Blob.newBuilder().setStored(slice).build(), bytes);
   }
