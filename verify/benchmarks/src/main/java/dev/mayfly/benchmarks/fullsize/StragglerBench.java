@@ -43,7 +43,6 @@ import tools.jackson.databind.json.JsonMapper;
     description = "What one slow, stalled, frozen or silent worker adds, in each phase and format.")
 public final class StragglerBench implements Callable<Integer> {
   private static final Shape QUERY = Shape.NIGHTLY;
-  private static final int CALM_RUNS = 3;
 
   /** A worker on a narrow link needs so little of its core that a tenth would not slow it. */
   private static final double CRAWL = 0.02;
@@ -66,6 +65,9 @@ public final class StragglerBench implements Callable<Integer> {
   @Option(names = "--kinds", split = ",", description = "Default: slow,stall,freeze,cut_silent.")
   private List<FaultKind> kinds =
       List.of(FaultKind.SLOW, FaultKind.STALL, FaultKind.FREEZE, FaultKind.CUT_SILENT);
+
+  @Option(names = "--calm-runs", description = "To compare with. Default: ${DEFAULT-VALUE}.")
+  private int calmCount = 3;
 
   @Option(
       names = "--runs",
@@ -138,11 +140,11 @@ public final class StragglerBench implements Callable<Integer> {
       throws IOException, InterruptedException {
     Totals answer = new Totals(QUERY, clicks);
     List<Timeline> calmRuns = new ArrayList<>();
-    for (int i = 0; i < CALM_RUNS; i++) {
+    for (int i = 0; i < calmCount; i++) {
       calmRuns.add(run(bed, clicks, answer, "calm " + i, _ -> {}));
     }
     calmRuns.sort(Comparator.comparingDouble(Timeline::seconds));
-    Timeline calm = calmRuns.get(CALM_RUNS / 2);
+    Timeline calm = calmRuns.get(calmCount / 2);
     report.figure(
         clicks.format() + ", seconds with no fault",
         calmRuns.stream().map(Timeline::seconds).toList());

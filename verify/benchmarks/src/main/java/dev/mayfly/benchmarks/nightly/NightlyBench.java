@@ -44,6 +44,11 @@ public final class NightlyBench implements Callable<Integer> {
   @Option(names = "--faults-per", description = "invocation (the default) or attempt.")
   private String faultsPer = "invocation";
 
+  @Option(
+      names = "--platform-limit",
+      description = "Invocations at once, zombies included. Default: as many as the slots.")
+  private @Nullable Integer platformLimit;
+
   @Option(names = "--start-rate", description = "instant (the default) or lambda.")
   private String startRate = "instant";
 
@@ -83,6 +88,9 @@ public final class NightlyBench implements Callable<Integer> {
           "%.1f GB, paced at %.0f rows a second; the ideal is %.1f s",
           (double) workload.data().bytes() / 1e9, workload.rowsPerSecond(), ideal);
       bed.platform().changeProfile(profile(ideal));
+      if (platformLimit != null) {
+        bed.platform().changeProfile(Map.of("workers", platformLimit));
+      }
       bed.platform().dropWarm();
       FaultReport before = bed.platform().faults();
       Run run = Run.time(bed, workload.submission(), new ProgressLines(Duration.ofSeconds(10)));
@@ -99,6 +107,7 @@ public final class NightlyBench implements Callable<Integer> {
       report.figure("faults fired mid-task", fired.midTask() - before.midTask());
       report.figure("faults by kind", fired.byKindSince(before));
       report.figure("leases by ending", phases.endings());
+      report.figure("time in leases against useful work", phases.leased() / workload.workSeconds());
       report.figure("seconds to plan and submit", run.secondsToSubmit());
       report.figure("seconds until a slot's first task, mean", phases.meanStart(slots));
       report.figure("seconds until a slot's first task, p99", phases.nearlyAllStarted(slots));

@@ -10,6 +10,13 @@ import java.util.stream.Collectors;
 /** Where a job's time went, from the scheduler's timeline. Times are seconds since its submit. */
 record Phases(JobStatus job, List<Attempt> attempts) {
 
+  /** The seconds of all attempts together. The rest of the bill is starts, waits and zombies. */
+  double leased() {
+    return attempts.stream()
+        .mapToDouble(each -> seconds(each.endedAt()) - seconds(each.startedAt()))
+        .sum();
+  }
+
   /** The mean time until each slot had its first task. */
   double meanStart(int slots) {
     return attempts.stream()

@@ -27,7 +27,7 @@ public final class LiveAttempt {
   private long enteredAtMs;
   private Heartbeat.Phase phase = Heartbeat.Phase.FETCHING;
   private boolean awaitsStorage;
-  private long workedAtMs;
+  private long writingSinceMs = Long.MAX_VALUE;
   private long worstWriteMs;
   private long savedAtMs;
 
@@ -41,7 +41,6 @@ public final class LiveAttempt {
     this.hadFreshWorker = hadFreshWorker;
     this.headway = headway;
     startedAtMs = nowMs;
-    workedAtMs = nowMs;
     savedAtMs = nowMs;
   }
 
@@ -72,8 +71,8 @@ public final class LiveAttempt {
   /** With {@code heldUp}, the attempt waits or writes at a store that is full. */
   public void observe(Heartbeat heartbeat, long nowMs, Headway.Pace usual, boolean heldUp) {
     boolean writing = heldUp || heartbeat.getPhase() == Heartbeat.Phase.SAVING;
-    worstWriteMs = Math.max(worstWriteMs, writing ? nowMs - workedAtMs : 0);
-    workedAtMs = writing ? workedAtMs : nowMs;
+    writingSinceMs = writing ? Math.min(writingSinceMs, nowMs) : Long.MAX_VALUE;
+    worstWriteMs = Math.max(worstWriteMs, nowMs - writingSinceMs);
     phase = heartbeat.getPhase();
     awaitsStorage = heartbeat.getAwaitsStorage();
     headway.observe(heartbeat, nowMs, usual);

@@ -9,7 +9,7 @@ package dev.mayfly.scheduler.core.leader.stragglers;
  * @param redo for another worker to do the task from that checkpoint
  * @param sharedRedo until the stage ends if that work is split between all of the stage's slots
  * @param move what it costs to save the task and restore it on another worker
- * @param crowded whether a backup would have to wait for a whole task to end
+ * @param crowded whether a backup would have to wait for one of its peers to end
  */
 public record Estimate(
     Sign sign,

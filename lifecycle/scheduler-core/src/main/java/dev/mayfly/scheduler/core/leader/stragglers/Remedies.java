@@ -17,12 +17,16 @@ public final class Remedies implements StragglerPolicy {
               ? Remedy.GIVE_UP
               : Remedy.BACK_UP;
       case LOST -> {
-        // A backup needs a slot, and cannot be split, so it may be the slower way.
-        if (!attempt.crowded() && attempt.redo() <= attempt.sharedRedo() + attempt.move()) {
-          yield Remedy.BACK_UP;
+        boolean outwaited =
+            OUTAGE_TO_COME * attempt.doubt() >= Math.min(attempt.sharedRedo(), attempt.unsaved());
+        // A backup cannot be split, so it may be the slower way.
+        if (attempt.sharedRedo() + attempt.move() < attempt.redo()) {
+          yield once(outwaited, Remedy.GIVE_UP);
         }
-        double risk = Math.min(attempt.sharedRedo(), attempt.unsaved());
-        yield once(OUTAGE_TO_COME * attempt.doubt() >= risk, Remedy.GIVE_UP);
+        // Its slot would go to a cold worker, which may be no quicker to start.
+        yield attempt.crowded()
+            ? once(outwaited && attempt.doubt() >= 2 * attempt.move(), Remedy.GIVE_UP)
+            : Remedy.BACK_UP;
       }
     };
   }

@@ -95,9 +95,9 @@ final class StagePace {
     return 1000 * pace.weight();
   }
 
-  /** An attempt's own speed, or else the usual one. */
+  /** An attempt's own speed. If it has none or stands still, its work will go at the usual one. */
   double speedOf(Headway attempt) {
-    return attempt.speed() > 0 ? attempt.speed() : speed();
+    return attempt.speed() > 0 && attempt.stillMs() == 0 ? attempt.speed() : speed();
   }
 
   /**

@@ -165,17 +165,21 @@ public final class Stragglers {
     double redo = forecast.secondsLeft(task);
     // A lease that this leader inherited may only be slow to find it.
     boolean mayEnd = forecast.lastWave() && executors.holder(attempt.lease).invocation() != 0;
+    double shared = move + even + (redo - forecast.secondsLeft(attempt)) / forecast.slots();
+    // Once it has read its input, its peers are about to free their slots.
+    boolean crowded =
+        forecast.spare() <= 0
+            && forecast.running().size() > 1
+            && task.backup() == null
+            && attempt.headway.position() < task.end();
     return new Estimate(
         sign,
         (double) doubtMs / 1000,
         (double) (context.since(attempt.savedAtMs()) - doubtMs) / 1000,
         redo,
-        mayEnd && task.canBeCut() ? move + even + redo / forecast.slots() : redo,
+        mayEnd && task.canBeCut() && Double.isFinite(shared) ? shared : redo,
         move,
-        mayEnd
-            && forecast.spare() <= 0
-            && task.backup() == null
-            && attempt.headway.position() < task.end());
+        mayEnd && crowded);
   }
 
   /** Returns whether it did anything. */
