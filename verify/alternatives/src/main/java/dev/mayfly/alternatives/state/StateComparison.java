@@ -41,14 +41,22 @@ public final class StateComparison {
 
   private final MemoryStore store = new MemoryStore();
   private final Grants grants = new Grants(store, "comparison");
+  private final boolean sorts;
   private long segments;
   private long segmentBytes;
 
-  private StateComparison() {}
+  private StateComparison() {
+    this(true);
+  }
+
+  private StateComparison(boolean sorts) {
+    this.sorts = sorts;
+  }
 
   public static void main(String[] arguments) throws Exception {
     System.out.println("way | segments | MB for readers | MB written | seconds");
     new StateComparison().run("One task, never saved", Pause.SAVE, 1);
+    new StateComparison(false).run("The same, with its buckets unsorted", Pause.SAVE, 1);
     new StateComparison().run("One task, saved 3 times (the product)", Pause.SAVE, 4);
     new StateComparison().run("One task, flushed at 3 checkpoints or yields", Pause.FLUSH, 4);
     new StateComparison().run("One task, reloaded after 3 yields", Pause.SAVE_AND_RELOAD, 4);
@@ -100,7 +108,7 @@ public final class StateComparison {
     return checkpoint;
   }
 
-  private static PipelineTask task() {
+  private PipelineTask task() {
     Expr bytes = new Expr.Column(2, Type.BIGINT);
     Grouping grouping =
         new Grouping(
@@ -115,7 +123,7 @@ public final class StateComparison {
             new int[] {0},
             BUCKETS,
             grouping.keyColumns(),
-            grouping.keyColumns());
+            sorts ? grouping.keyColumns() : new int[0]);
     return new PipelineTask(
         new SkewedClicks(), List.of(), new PartialAggregation.Spec(grouping, writer));
   }
