@@ -9,9 +9,6 @@ public final class Headway {
   /** An attempt is healthy while it goes at more than one part in this many of the usual pace. */
   private static final int TOLERANCE = 3;
 
-  /** Its own speed is measured over the last one to two of these. */
-  private static final long WINDOW_MS = 3000;
-
   /**
    * Work in a millisecond, by both of its measures, or zero where that is unknown.
    *
@@ -37,8 +34,9 @@ public final class Headway {
   /** Null until it has fetched its task. */
   private @Nullable Sample first;
 
-  private Sample older;
-  private Sample newer;
+  /** The first at which its position had moved, since a task's start says little of its speed. */
+  private Sample underWay;
+
   private long movedAtMs;
   private long lagMs;
   private long worstLagMs;
@@ -49,8 +47,7 @@ public final class Headway {
     this.heartbeatMs = heartbeatMs;
     start = new Sample(nowMs, task.position(), 0);
     latest = start;
-    older = start;
-    newer = start;
+    underWay = start;
     movedAtMs = nowMs;
   }
 
@@ -73,15 +70,13 @@ public final class Headway {
     if (now.progress() != latest.progress()) {
       movedAtMs = nowMs;
     }
+    if (first == null || underWay.position() == start.position()) {
+      underWay = now;
+    }
     if (first == null) {
       // What it did under another leader took a time that this one does not know.
       start = inherited ? now : start;
       first = fetching ? null : now;
-      older = now;
-      newer = now;
-    } else if (nowMs - newer.atMs() >= WINDOW_MS) {
-      older = newer;
-      newer = now;
     }
     latest = now;
   }
@@ -139,14 +134,11 @@ public final class Headway {
         pace().progress());
   }
 
-  /** Weight a second of late, or zero if the position has not been seen to move. */
+  /** Weight a second, or zero if the position has not been seen to move twice. */
   public double speed() {
-    Sample from = older.position() < latest.position() || first == null ? older : first;
-    return latest.atMs() == from.atMs()
-        ? 0
-        : task.weightOf(latest.position() - from.position())
-            * 1000
-            / (double) (latest.atMs() - from.atMs());
+    return task.weightOf(latest.position() - underWay.position())
+        * 1000
+        / (double) Math.max(1, latest.atMs() - underWay.atMs());
   }
 
   /** The seconds until it finishes at a speed in weight a second. Silent time counts as lost. */

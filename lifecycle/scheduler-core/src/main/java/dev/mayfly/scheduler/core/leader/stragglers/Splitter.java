@@ -82,9 +82,7 @@ final class Splitter {
     for (LiveAttempt attempt : stage.running()) {
       ExecutorProxy holder = executors.holder(attempt.lease);
       double seconds = stage.secondsLeft(attempt);
-      // A young attempt's speed is mostly its start.
       if (seconds > late
-          && (double) context.since(attempt.startedAtMs) >= 2000 * shortest
           && holder.responsive()
           && attempt.headway.speed() > 0
           && attempt.headway.stillMs() == 0
