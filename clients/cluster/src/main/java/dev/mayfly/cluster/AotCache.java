@@ -78,7 +78,9 @@ public final class AotCache {
       Path recording = jar.resolveSibling(name + ".recording");
       List<String> program =
           List.of("-XX:AOTConfiguration=" + recording, "-jar", jar + "", training);
-      run(jvm, List.of("-XX:AOTMode=record"), program);
+      // A collection that unloads a class also drops every class not yet linked from the recording.
+      // If the JVM itself needs one of those, JDK 25 crashes in the next step.
+      run(jvm, List.of("-XX:AOTMode=record", "-XX:-ClassUnloading"), program);
       run(jvm, List.of("-XX:AOTMode=create", "-XX:AOTCache=" + draft), program);
       Files.delete(recording);
       Files.move(draft, cache, StandardCopyOption.ATOMIC_MOVE);
