@@ -24,6 +24,11 @@ public record Installation(Path home) {
       List.of(
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+UseCompactObjectHeaders",
+          // Most of a job's path runs a few times for each job. By default the first hundred jobs
+          // would run it in the interpreter.
+          "-XX:Tier3InvocationThreshold=20",
+          "-XX:Tier3MinInvocationThreshold=10",
+          "-XX:Tier0InvokeNotifyFreqLog=4",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow");
 

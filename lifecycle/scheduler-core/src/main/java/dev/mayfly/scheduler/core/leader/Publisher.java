@@ -94,6 +94,7 @@ final class Publisher {
 
   private void writeManifest(Job job) {
     Seal seal = job.seal();
+    PublishJob success = PublishJob.newBuilder().setJob(job.id()).build();
     chores.run(
         job,
         new Effect.WriteManifest(
@@ -107,10 +108,6 @@ final class Publisher {
             job.files(),
             job.findings().getBadFilesList()),
         () -> job.state() == JobState.PUBLISHING,
-        _ -> vouching.mark(() -> publish(job)));
-  }
-
-  private void publish(Job job) {
-    context.propose(LogRecord.newBuilder().setPublish(PublishJob.newBuilder().setJob(job.id())));
+        _ -> vouching.markAndPublish(success));
   }
 }

@@ -5,6 +5,7 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.Marker;
 import dev.mayfly.proto.Vouch;
 import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.proto.PublishJob;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
@@ -33,13 +34,16 @@ final class Vouching {
   /** Steps of a lost history may still be on their way, and must land below the new floor. */
   private static final long GAP_AFTER_LOSS = 1000;
 
+  /** Who waits for a marker: to be called once its confirmation is proposed, or is applied. */
+  private record Waiter(Runnable proposed, Runnable applied) {}
+
   private final LeaderContext context;
   private final Chores chores;
   private final String cluster;
   private final Markers markers;
   private final Map<Long, Runnable> proposed = new HashMap<>();
   private final List<Runnable> awaitingLook = new ArrayList<>();
-  private final List<Runnable> awaitingMarker = new ArrayList<>();
+  private final List<Waiter> awaitingMarker = new ArrayList<>();
   private final List<Runnable> awaitingTrust = new ArrayList<>();
   private boolean looking;
   private boolean marking;
@@ -94,7 +98,17 @@ final class Vouching {
    * It waits for as long as there is a loss.
    */
   void mark(Runnable then) {
-    awaitingMarker.add(then);
+    awaitingMarker.add(new Waiter(() -> {}, then));
+    advance();
+  }
+
+  /**
+   * Like {@link #mark}, but proposes the job's success straight behind the confirmation, which saves
+   * a round of the log. Only an accepted loss can refuse a confirmation, and that fails the job.
+   */
+  void markAndPublish(PublishJob job) {
+    awaitingMarker.add(
+        new Waiter(() -> context.propose(LogRecord.newBuilder().setPublish(job)), () -> {}));
     advance();
   }
 
@@ -143,13 +157,13 @@ final class Vouching {
     advance();
   }
 
-  private static List<Runnable> take(List<Runnable> waiting) {
-    List<Runnable> taken = List.copyOf(waiting);
+  private static <T> List<T> take(List<T> waiting) {
+    List<T> taken = List.copyOf(waiting);
     waiting.clear();
     return taken;
   }
 
-  private void writeMarker(List<Runnable> served) {
+  private void writeMarker(List<Waiter> served) {
     log(
         Vouch.newBuilder()
             .setIntend(Marker.newBuilder().setCluster(cluster).setNonce(context.uniqueNumber())),
@@ -165,7 +179,7 @@ final class Vouching {
    * The listing must show the new marker beside the last one. Otherwise the bucket may have gone
    * back just before the write, and confirming would hide that.
    */
-  private void confirm(MarkerKey marker, Evidence evidence, List<Runnable> served) {
+  private void confirm(MarkerKey marker, Evidence evidence, List<Waiter> served) {
     if (evidence.loss(markers, cluster).isPresent() || !evidence.listed().contains(marker)) {
       endMarking(false, served);
       return;
@@ -176,14 +190,15 @@ final class Vouching {
           tidy(evidence);
           endMarking(marker.equals(markers.confirmed()), served);
         });
+    served.forEach(waiter -> waiter.proposed().run());
   }
 
-  private void endMarking(boolean confirmed, List<Runnable> served) {
+  private void endMarking(boolean confirmed, List<Waiter> served) {
     marking = false;
     if (!confirmed) {
       awaitingMarker.addAll(served);
     }
-    finish(confirmed ? served : List.of());
+    finish(confirmed ? served.stream().map(Waiter::applied).toList() : List.of());
   }
 
   private void tidy(Evidence evidence) {
