@@ -128,8 +128,8 @@ public final class Words {
       return -1;
     }
     // Each step joins neighbours: into pairs, then fours, then all eight.
-    value = (value * 10 + (value >>> 8)) & 0x00ff00ff00ff00ffL;
-    value = (value * 100 + (value >>> 16)) & 0x0000ffff0000ffffL;
-    return (value * 10_000 + (value >>> 32)) & 0xffffffffL;
+    value = ((value * (10 << 8 | 1)) >>> 8) & 0x00ff00ff00ff00ffL;
+    value = ((value * (100 << 16 | 1)) >>> 16) & 0x0000ffff0000ffffL;
+    return (value * (10_000L << 32 | 1)) >>> 32;
   }
 }

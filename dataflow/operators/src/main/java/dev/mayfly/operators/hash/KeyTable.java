@@ -167,7 +167,8 @@ public final class KeyTable {
     } else if (given.highs() == null && stored.highs() == null) {
       long[] values = given.longs();
       long[] known = stored.longs();
-      for (int row = 0; row < rows; row++) {
+      boolean allEqual = known.length == 0 || difference(values, known, numbers, rows) == 0;
+      for (int row = 0; !allEqual && row < rows; row++) {
         if (numbers[row] != ABSENT && values[row] != known[numbers[row]]) {
           misled.set(row);
         }
@@ -182,6 +183,16 @@ public final class KeyTable {
     if (given.nulls() != null || stored.nulls() != null) {
       verifyNulls(given.nulls(), stored.nulls(), numbers, rows, misled);
     }
+  }
+
+  /** Zero if every row that has a number has that key. With no branch, its cache misses overlap. */
+  private static long difference(long[] values, long[] known, int[] numbers, int rows) {
+    long bits = 0;
+    for (int row = 0; row < rows; row++) {
+      int present = ~(numbers[row] >> 31);
+      bits |= (values[row] ^ known[numbers[row] & present]) & present;
+    }
+    return bits;
   }
 
   private static void verifyText(
