@@ -41,15 +41,15 @@ final class ExactSum extends Sum {
       return;
     }
     boolean[] nulls = values.nulls();
-    for (int row = 0; row < rows; row++) {
-      if (nulls == null || !nulls[row]) {
-        seen[groups[row]] = true;
-      }
-    }
     long[] longs = values.longs();
     long[] highs = values.highs();
     for (int row = 0; row < rows; row++) {
+      row = highs == null ? addWhileEasy(groups, row, rows, longs) : row;
+      if (row == rows) {
+        return;
+      }
       int group = groups[row];
+      seen[group] |= nulls == null || !nulls[row];
       long value = longs[row];
       long sum = sums[group] + value;
       if (highs != null && highs[row] != value >> 63) {
@@ -61,6 +61,27 @@ final class ExactSum extends Sum {
         sums[group] = sum;
       }
     }
+  }
+
+  /**
+   * Returns the first row that it left, because its sum would overflow or be zero. Any other sum
+   * shows by itself that the group has had a value, which spares {@link #seen} a cache miss.
+   */
+  private int addWhileEasy(int[] groups, int from, int rows, long[] values) {
+    long[] totals = sums;
+    for (int row = from; row < rows; row++) {
+      long before = totals[groups[row]];
+      long sum = before + values[row];
+      if (sum == 0 || ((before ^ sum) & (values[row] ^ sum)) < 0) {
+        return row;
+      }
+      totals[groups[row]] = sum;
+    }
+    return rows;
+  }
+
+  private boolean hasValue(int group) {
+    return sums[group] != 0 || seen[group];
   }
 
   /** Sums in registers, or returns false unless the values are small. A null holds zero. */
@@ -89,6 +110,7 @@ final class ExactSum extends Sum {
 
   @Override
   public void remove(int group, Vector values, int row) {
+    seen[group] = true;
     long value = values.getLong(row);
     long sum = sums[group] - value;
     if (values.getHigh(row) != value >> 63 || ((sums[group] ^ value) & (sums[group] ^ sum)) < 0) {
@@ -109,7 +131,7 @@ final class ExactSum extends Sum {
     Vector partial = states.column(column);
     for (int index = 0; index < groups.size(); index++) {
       int group = groups.rows()[index];
-      if (seen[group]) {
+      if (hasValue(group)) {
         partial.appendLong(sums[group]);
       } else {
         partial.appendNull();
@@ -126,7 +148,7 @@ final class ExactSum extends Sum {
   @Override
   public void writeResult(int group, Vector result) {
     Type type = result.type();
-    if (!seen[group]) {
+    if (!hasValue(group)) {
       result.appendNull();
     } else if (type.isExact()
         && type.scale() == scale

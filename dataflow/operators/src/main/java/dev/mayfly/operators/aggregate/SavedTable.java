@@ -29,6 +29,10 @@ final class SavedTable implements Closeable {
   private final Spool replaying;
   private final Batch entry;
   private long entries;
+
+  /** How many groups the journal has. The others need no mark in {@link #changed}. */
+  private int journaled;
+
   private GroupTable table;
 
   SavedTable(Grouping grouping, Setup setup) throws IOException {
@@ -45,6 +49,7 @@ final class SavedTable implements Closeable {
       codec.decode(Objects.requireNonNull(replaying.poll()), entry);
       table.overwrite(entry);
       entries += entry.size();
+      journaled = table.size();
     }
     return isLoaded();
   }
@@ -61,7 +66,7 @@ final class SavedTable implements Closeable {
   void add(Batch input) {
     int[] groups = table.add(input);
     int rows = Accumulator.isOneGroup(groups, input.size()) ? 1 : input.size();
-    for (int row = 0; row < rows; row++) {
+    for (int row = 0; journaled > 0 && row < rows; row++) {
       changed.set(groups[row]);
     }
   }
@@ -73,12 +78,15 @@ final class SavedTable implements Closeable {
 
   void clear() throws IOException {
     table = new GroupTable(grouping);
+    journaled = 0;
     changed.clear();
     journal.clear();
     entries = 0;
   }
 
   void save(StateWriter out) throws IOException {
+    changed.set(journaled, table.size());
+    journaled = table.size();
     if (!changed.isEmpty()
         && (entries + changed.cardinality() > (long) MAX_ENTRIES_PER_GROUP * table.size()
             || journal.pieces() > MAX_PIECES)) {

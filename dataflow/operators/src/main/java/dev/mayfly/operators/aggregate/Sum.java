@@ -16,7 +16,7 @@ abstract class Sum implements Reversible {
 
   private final Map<Integer, BigDecimal> rests = new HashMap<>();
 
-  /** Whether a group has had a value. */
+  /** Whether a group has had a value. It may be left false while the sum is not zero. */
   boolean[] seen = {};
 
   /** The exact sum of a group that has had values, all finite. */

@@ -3,9 +3,9 @@ package dev.mayfly.scheduler.core.leader;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.Marker;
+import dev.mayfly.proto.PublishJob;
 import dev.mayfly.proto.Vouch;
 import dev.mayfly.protocol.MarkerKey;
-import dev.mayfly.proto.PublishJob;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
@@ -103,8 +103,9 @@ final class Vouching {
   }
 
   /**
-   * Like {@link #mark}, but proposes the job's success straight behind the confirmation, which saves
-   * a round of the log. Only an accepted loss can refuse a confirmation, and that fails the job.
+   * Like {@link #mark}, but proposes the job's success straight behind the confirmation, which
+   * saves a round of the log. Only an accepted loss can refuse a confirmation, and that fails the
+   * job.
    */
   void markAndPublish(PublishJob job) {
     awaitingMarker.add(
