@@ -4,12 +4,16 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 
 /** What one attempt of a task may see and touch. The read methods are thread-safe. */
 public interface TaskContext {
+  /** The {@link #lifetime} where there is no cap, as in the test kit. */
+  Duration UNLIMITED = Duration.ofNanos(Long.MAX_VALUE);
+
   /** The longest note that a segment may carry. */
   int NOTE_BYTES = 24 << 10;
 
@@ -91,4 +95,9 @@ public interface TaskContext {
 
   /** The heap, in bytes, that the task may fill, shared values included. */
   long memoryBudget();
+
+  /** About how long a worker lives, and so the longest that any attempt can run. */
+  default Duration lifetime() {
+    return UNLIMITED;
+  }
 }

@@ -131,22 +131,27 @@ final class Prefetcher implements AutoCloseable {
     queue.close();
   }
 
-  /** Answers a text reader's first read from the queue, and puts its later long ones in front. */
+  /**
+   * Answers a text reader's first long read from the queue, and puts its later long ones in front.
+   */
   private final class TextSource implements FileSource {
-    private final long expectedEnd;
+    private final Range expectedRange;
     private @Nullable InputStream expected;
 
     TextSource(FileRange range) {
-      expectedEnd = new TextFile(range, format.options()).readEnd(range.to());
-      if (range.isAtStart()) {
-        expected = queue.stream(range.file(), new Range(0, expectedEnd), false);
+      TextFile text = new TextFile(range, format.options());
+      // A resumed reader goes to the file's head first, and its rows can be on their way meanwhile.
+      boolean resumes = range.cursor() != FileRange.UNKNOWN;
+      expectedRange = new Range(resumes ? text.resumeAt() : 0, text.readEnd(range.to()));
+      if (range.isAtStart() || (resumes && expectedRange.length() > SHORT_READ)) {
+        expected = queue.stream(range.file(), expectedRange, false);
       }
     }
 
     @Override
     public InputStream read(InputFile file, long offset, long length) throws IOException {
       InputStream first = expected;
-      if (first != null && offset == 0 && length == expectedEnd) {
+      if (first != null && offset == expectedRange.start() && length == expectedRange.length()) {
         expected = null;
         return first;
       }

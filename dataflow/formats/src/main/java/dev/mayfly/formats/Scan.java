@@ -14,6 +14,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class Scan implements Closeable {
   Scan(
       TableFormat format,
       FileSource source,
+      Duration lifetime,
       FileList planned,
       long position,
       long end,
@@ -78,10 +80,14 @@ public final class Scan implements Closeable {
     }
     this.readers =
         new Prefetcher(
-            format, findings, source, planned.readers(), unreadRanges(source, planned.share()));
+            format,
+            findings,
+            source,
+            planned.readers(),
+            unreadRanges(source, lifetime, planned.share()));
   }
 
-  private List<FileRange> unreadRanges(FileSource source, Share planned) {
+  private List<FileRange> unreadRanges(FileSource source, Duration lifetime, Share planned) {
     List<FileRange> ranges = new ArrayList<>();
     long start = base;
     for (InputFile file : files.subList(index, files.size())) {
@@ -90,8 +96,9 @@ public final class Scan implements Closeable {
       Share share = planned.inFile(start, file.size());
       ranges.add(
           ranges.isEmpty()
-              ? new FileRange(source, file, share, from, to, cursor, restored)
-              : new FileRange(source, file, share, from, to, FileRange.UNKNOWN, Bookmark.NONE));
+              ? new FileRange(source, lifetime, file, share, from, to, cursor, restored)
+              : new FileRange(
+                  source, lifetime, file, share, from, to, FileRange.UNKNOWN, Bookmark.NONE));
       start += file.size();
     }
     return ranges;

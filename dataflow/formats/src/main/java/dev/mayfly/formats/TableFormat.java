@@ -3,6 +3,7 @@ package dev.mayfly.formats;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.formats.json.JsonPath;
 import java.io.DataInput;
 import java.io.IOException;
@@ -36,7 +37,17 @@ public record TableFormat(
   }
 
   /**
-   * Starts or resumes a scan of {@code [position, end)}.
+   * Starts or resumes the scan of a task from {@link TableFiles}.
+   *
+   * @param state what {@link Scan#save} wrote at the task's position, or null for a new task
+   */
+  public Scan open(TaskContext task, @Nullable DataInput state) throws IOException {
+    FileList files = FileList.decode(task.payload());
+    return new Scan(this, task::read, task.lifetime(), files, task.position(), task.end(), state);
+  }
+
+  /**
+   * Starts or resumes a scan of {@code [position, end)} that may take any time.
    *
    * @param payload that of a task from {@link TableFiles}
    * @param state what {@link Scan#save} wrote at this position, or null for a new task
@@ -44,7 +55,8 @@ public record TableFormat(
   public Scan open(
       FileSource source, byte[] payload, long position, long end, @Nullable DataInput state)
       throws IOException {
-    return new Scan(this, source, FileList.decode(payload), position, end, state);
+    return new Scan(
+        this, source, TaskContext.UNLIMITED, FileList.decode(payload), position, end, state);
   }
 
   /** An empty batch of the needed columns. */

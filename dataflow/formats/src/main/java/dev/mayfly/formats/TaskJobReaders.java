@@ -34,9 +34,7 @@ public final class TaskJobReaders implements TableReader.Factory {
     @Override
     public Rows open(TaskContext context) throws IOException {
       DataInput saved = context.savedState().orElse(null);
-      return new ScannedRows(
-          format.open(context::read, context.payload(), context.position(), context.end(), saved),
-          context);
+      return new ScannedRows(format.open(context, saved), context);
     }
   }
 

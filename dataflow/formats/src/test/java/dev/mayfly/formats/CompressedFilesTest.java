@@ -13,6 +13,7 @@ import dev.mayfly.formats.compressed.Mark;
 import dev.mayfly.formats.file.FileKind.Compression;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Phaser;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -194,6 +196,51 @@ class CompressedFilesTest {
     assertThat(findings.getLast())
         .isInstanceOfSatisfying(
             Finding.BadRecord.class, bad -> assertThat(bad.line()).isEqualTo(300_002));
+  }
+
+  /**
+   * Neither request is answered until both are open, so a scan that sent them in turn would hang.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"gz", "zst"})
+  @Timeout(120)
+  void aResumedScanAsksForTheHeadAndTheRestAtOnce(String extension) throws IOException {
+    MemoryTable table =
+        new MemoryTable("a BIGINT, b VARCHAR").with("t.csv." + extension, longFile(extension));
+    Phaser together = new Phaser(2);
+    FileSource source =
+        (file, offset, length) -> {
+          together.arriveAndAwaitAdvance();
+          return table.read(file, offset, length);
+        };
+    try (Scan first = table.open(0, table.size(), null)) {
+      int rows = 0;
+      while (rows < 100_000) {
+        rows += first.next(Batch.ROWS).size();
+      }
+      var state = new DataInputStream(new ByteArrayInputStream(MemoryTable.save(first)));
+      byte[] payload = table.files().whole().payload();
+      try (Scan second =
+          table.format().open(source, payload, first.position(), table.size(), state)) {
+        Batch batch = second.next(1);
+        while (batch.size() == 0) {
+          batch = second.next(1);
+        }
+        assertThat(batch.column(0).getLong(0)).isEqualTo(rows);
+      }
+    }
+  }
+
+  @Test
+  void aZstdFrameSaysHowFarOffTheNextMarkIs() throws IOException {
+    byte[] file = MemoryTable.compress("zst", "a".repeat(300_000), "b".repeat(500_000));
+    try (Decompressor text =
+        Decompressor.open(Compression.ZSTD, new ByteArrayInputStream(file), Mark.START)) {
+      text.skipNBytes(1);
+      assertThat(text.noMarkBefore()).isEqualTo(300_000);
+      text.skipNBytes(300_000);
+      assertThat(text.noMarkBefore()).isEqualTo(800_000);
+    }
   }
 
   @Test

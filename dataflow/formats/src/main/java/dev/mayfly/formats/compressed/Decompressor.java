@@ -40,6 +40,16 @@ public abstract class Decompressor extends InputStream {
     return passed;
   }
 
+  /** An offset in the text before which there will be no further mark, or zero if none is known. */
+  public long noMarkBefore() {
+    return 0;
+  }
+
+  /** How much text {@link #decompress} has returned, from the file's start. */
+  final long produced() {
+    return produced;
+  }
+
   /** As {@link #read(byte[], int, int)}, for at least one byte. */
   abstract int decompress(byte[] into, int at, int length) throws IOException;
 

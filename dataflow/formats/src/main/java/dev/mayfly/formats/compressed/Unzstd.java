@@ -1,5 +1,6 @@
 package dev.mayfly.formats.compressed;
 
+import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import java.io.EOFException;
@@ -21,6 +22,7 @@ final class Unzstd extends Decompressor {
   private final ByteBuffer out = arena.allocate(BUFFER_BYTES).asByteBuffer().limit(0);
   private final byte[] fetched = new byte[BUFFER_BYTES / 2];
   private long fetchedEnd;
+  private long frameEnd;
   private boolean betweenFrames = true;
 
   private Unzstd(InputStream source, Mark from) {
@@ -44,6 +46,11 @@ final class Unzstd extends Decompressor {
       if (!more && betweenFrames) {
         return -1;
       }
+      if (betweenFrames) {
+        // A frame that was compressed from a pipe does not say how long it is.
+        long text = Zstd.getDirectByteBufferFrameContentSize(in, in.position(), in.remaining());
+        frameEnd = produced() + Math.clamp(text, 0, Long.MAX_VALUE - produced());
+      }
       try {
         betweenFrames = context.decompressDirectByteBufferStream(out.clear(), in);
       } catch (ZstdException e) {
@@ -58,6 +65,11 @@ final class Unzstd extends Decompressor {
     int count = Math.min(length, out.remaining());
     out.get(into, at, count);
     return count;
+  }
+
+  @Override
+  public long noMarkBefore() {
+    return frameEnd;
   }
 
   private boolean fetch() throws IOException {

@@ -3,6 +3,7 @@ package dev.mayfly.formats.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.JobCodeException;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.compressed.Decompressor;
 import dev.mayfly.formats.compressed.Mark;
@@ -58,6 +59,19 @@ public final class TextFile {
 
   boolean seekable() {
     return seekable;
+  }
+
+  long size() {
+    return range.file().size();
+  }
+
+  Duration lifetime() {
+    return range.lifetime();
+  }
+
+  /** Where reading starts again, for a range that has a saved cursor. */
+  public long resumeAt() {
+    return seekable() ? range.cursor() : range.bookmark().mark().stored();
   }
 
   /** Where the first request of a window ends, if its records are expected to end here. */
@@ -130,6 +144,22 @@ public final class TextFile {
         cause);
   }
 
+  /** Another worker may be faster, so this fails the attempt, and only in the end the job. */
+  JobCodeException outlastsALife(Duration needed) {
+    String start = isTranscoded() ? "a file in " + charset : "a zstd frame";
+    String remedy = isTranscoded() ? "Convert it to UTF-8" : "Compress it with pzstd or gzip";
+    return new JobCodeException(
+        ("%s: is too long for workers that live for %d s. A task can resume only at the start of"
+                + " %s, and decoding this one takes %d s or more. %s, or divide it into smaller"
+                + " files.")
+            .formatted(
+                range.file().key(),
+                Math.round((double) lifetime().toMillis() / 1000),
+                start,
+                Math.ceilDiv(needed.toMillis(), 1000),
+                remedy));
+  }
+
   /** Returns an error that names the line at an offset. */
   public BadInputException error(long offset, String problem) {
     return new BadInputException(place(offset) + ": " + problem);
@@ -176,7 +206,7 @@ public final class TextFile {
         }
       }
       return 1 + window.linesBefore((int) Math.min(window.limit(), offset - window.offsetOf(0)));
-    } catch (IOException | UncheckedIOException | BadInputException e) {
+    } catch (IOException | UncheckedIOException | BadInputException | JobCodeException e) {
       // What is being reported matters more than its line.
       return 0;
     }

@@ -31,6 +31,7 @@ public final class TextWindow implements Closeable {
   private final Mark origin;
   private final long expectedEnd;
   private final boolean countsLines;
+  private final Rereading rereading;
   private @Nullable InputStream decoded;
   private @Nullable Decompressor decompressor;
   private byte[] bytes;
@@ -49,6 +50,7 @@ public final class TextWindow implements Closeable {
       int capacity,
       boolean countsLines) {
     this.file = file;
+    this.rereading = new Rereading(file.lifetime());
     this.stored = stored;
     this.base = from.text();
     this.origin = from;
@@ -162,11 +164,12 @@ public final class TextWindow implements Closeable {
       decompressor = plain instanceof Decompressor marking ? marking : null;
       decoded = file.transcode(plain);
     }
-    // This lets go of the marks that are behind the window.
-    var _ = markBefore(base);
+    // This also lets go of the marks that are behind the window.
+    Mark resumable = markBefore(base);
     // A buffer that once had to grow is not filled again, or it would not stay in the cache.
     int capacity = Math.min(bytes.length - PADDING, Math.max(wanted, TextFile.WINDOW_SIZE));
-    long deadline = System.nanoTime() + PATIENCE_NANOS;
+    long began = System.nanoTime();
+    long deadline = began + PATIENCE_NANOS;
     while (limit < wanted
         || (limit < capacity && base + limit < expectedEnd && System.nanoTime() - deadline < 0)) {
       int count = decoded.read(bytes, limit, capacity - limit);
@@ -175,6 +178,21 @@ public final class TextWindow implements Closeable {
         return;
       }
       limit += count;
+    }
+    if (!file.seekable()) {
+      checkResumable(resumable, System.nanoTime() - began);
+    }
+  }
+
+  private void checkResumable(Mark resumable, long readNanos) {
+    long reached = base + limit;
+    long next =
+        decompressor == null || file.isTranscoded()
+            ? (long) ((double) reached * (double) file.size() / (double) stored.offset())
+            : decompressor.noMarkBefore();
+    rereading.note(resumable.text(), reached, next, readNanos);
+    if (rereading.outlastsALife()) {
+      throw file.outlastsALife(rereading.estimate());
     }
   }
 

@@ -17,10 +17,7 @@ public final class TableSource implements Source {
     @Override
     public Source open(Setup setup) throws IOException {
       TaskContext context = setup.context();
-      return new TableSource(
-          format.open(
-              context::read, context.payload(), context.position(), context.end(), setup.saved()),
-          context);
+      return new TableSource(format.open(context, setup.saved()), context);
     }
   }
 

@@ -148,6 +148,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
       String task = lease.getJob() + " " + lease.getStage() + " " + lease.getTask();
       equipment.console().announce("attempt-start " + task + " " + lease.getToken());
       tasks++;
+      equipment.sandbox().setLifetime(lifetime);
       run = new AttemptRunner(equipment.sandbox(), grant, workerId, equipment.console(), this);
       equipment.taskThread().start(run);
     } else if (action instanceof Action.Save(long _, boolean last)) {

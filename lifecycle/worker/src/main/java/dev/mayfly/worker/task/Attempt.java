@@ -99,7 +99,8 @@ public final class Attempt implements AutoCloseable {
             writes,
             notes,
             findings,
-            sandbox.taskMemory()));
+            sandbox.taskMemory(),
+            sandbox.lifetime()));
     if (!Reads.isVerified(state)) {
       reads.verify(grant.getHead().getState().getStored());
     }

@@ -13,6 +13,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +29,8 @@ record AttemptContext(
     Writes writes,
     Map<String, ByteString> notes,
     UnsentFindings findings,
-    long memoryBudget)
+    long memoryBudget,
+    Duration lifetime)
     implements TaskContext {
 
   @Override

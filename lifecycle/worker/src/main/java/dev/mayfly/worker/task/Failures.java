@@ -50,6 +50,10 @@ public final class Failures {
         }
       }
     }
+    if (thrown instanceof JobCodeException && thrown.getCause() == null) {
+      // The engine threw it, and its frames add nothing.
+      failure.clearStackTrace();
+    }
     String message = thrown instanceof JobCodeException ? messageOf(thrown) : thrown.toString();
     return failure.setCause(Cause.JOB_CODE).setMessage(cut(message));
   }

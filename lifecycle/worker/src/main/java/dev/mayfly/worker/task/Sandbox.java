@@ -1,5 +1,6 @@
 package dev.mayfly.worker.task;
 
+import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.storage.ObjectStore;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ public final class Sandbox implements AutoCloseable {
   private final BlobCache blobs;
   private final JobClasses classes;
   private volatile ThreadPoolExecutor transfers = newTransfers();
+  private volatile Duration lifetime = TaskContext.UNLIMITED;
   private @Nullable WarmStage stage;
 
   /**
@@ -63,6 +65,15 @@ public final class Sandbox implements AutoCloseable {
       transfers.setKeepAliveTime(1, TimeUnit.MILLISECONDS);
       transfers = newTransfers();
     }
+  }
+
+  /** Learns the lifetime of the invocation that is starting. */
+  public void setLifetime(Duration cap) {
+    lifetime = cap;
+  }
+
+  Duration lifetime() {
+    return lifetime;
   }
 
   /** The bucket. */
