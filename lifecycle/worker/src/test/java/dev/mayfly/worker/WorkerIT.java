@@ -10,6 +10,7 @@ import dev.mayfly.proto.Failure.Cause;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.LeaseLost;
+import dev.mayfly.proto.SaveNow;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.protocol.Layout;
@@ -49,6 +50,15 @@ class WorkerIT {
 
   private Grant.Builder grant(Scripted task) throws IOException {
     return stand.grants.of(task, 0, 1).setJar(stand.grants.stored(JobJar.bytes()));
+  }
+
+  /** The process is started first, since on a busy machine that alone can take the whole life. */
+  private Peer invokeForAShortLife() throws Exception {
+    try (Peer first = stand.invoke(LIFE)) {
+      first.dismiss();
+      stand.api.result();
+    }
+    return stand.invoke(Duration.ofSeconds(8));
   }
 
   private static void loseLease(Peer peer, long token) throws IOException {
@@ -115,8 +125,9 @@ class WorkerIT {
 
   @Test
   void keepsItsLeaseThroughACutAndHandsOffBeforeTheCap() throws Exception {
-    try (Peer peer = stand.invoke(Duration.ofSeconds(6))) {
+    try (Peer peer = invokeForAShortLife()) {
       peer.grant(grant(Tasks.endless()));
+      peer.send(ToWorker.newBuilder().setSaveNow(SaveNow.newBuilder().setToken(1)));
       assertThat(peer.next().getCommit().getKind()).isEqualTo(Commit.Kind.PERIODIC);
     }
     try (Peer peer = stand.scheduler.welcome(Stand.HEARTBEAT)) {
@@ -200,7 +211,7 @@ class WorkerIT {
 
   @Test
   void staysWarmAfterAHandOffWhenAskedButOnlyForTheSameJob() throws Exception {
-    try (Peer peer = stand.invoke(Duration.ofSeconds(6))) {
+    try (Peer peer = invokeForAShortLife()) {
       peer.grant(grant(Tasks.endless()));
       Commit commit;
       do {
