@@ -47,7 +47,8 @@ between them, and the scheduler did not change. A planned cut never moves to a f
 positions up to that edge would then stand for no row.
 
 The price is paid by a piece that starts inside a group: it fetches the earlier pages of its columns,
-though it does not decompress them.
+though it does not decompress them. So that files with large groups need not pay it, the reader uses the
+writer's index of pages where there is one. That also shortens a resume inside a group.
 
 ## Position and state
 

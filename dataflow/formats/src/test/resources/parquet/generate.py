@@ -32,3 +32,4 @@ write("plain-lz4.parquet", use_dictionary=False, compression="lz4", coerce_times
 write("v2-zstd.parquet", data_page_version="2.0", compression="zstd", use_dictionary=False, column_encoding={
     "ID": "DELTA_BINARY_PACKED", "small": "DELTA_BINARY_PACKED", "big": "DELTA_BINARY_PACKED", "flag": "RLE",
     "single": "BYTE_STREAM_SPLIT", "money": "BYTE_STREAM_SPLIT", "name": "DELTA_BYTE_ARRAY", "wide": "DELTA_BYTE_ARRAY"})
+write("indexed.parquet", row_group_size=200, dictionary_pagesize_limit=300, write_page_index=True)

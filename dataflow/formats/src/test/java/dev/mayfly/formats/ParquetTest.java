@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.task.BadInputException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.Util;
 import org.assertj.core.data.Index;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +63,7 @@ class ParquetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"default", "int96-gzip", "plain-lz4", "v2-zstd"})
+  @ValueSource(strings = {"default", "indexed", "int96-gzip", "plain-lz4", "v2-zstd"})
   void everyEncodingReadsTheSameUnderCutsAndResumes(String name) throws IOException {
     MemoryTable table = new MemoryTable(COLUMNS).with("a.parquet", fixture(name));
     assertThat(table.rows()).isEqualTo(ROWS);
@@ -77,6 +83,38 @@ class ParquetTest {
       assertThat(table.rows(0, cut)).hasSize((int) (300 * cut / table.size()));
       assertThat(table.rowsCutAt(cut)).isEqualTo(ROWS);
     }
+  }
+
+  @Test
+  void aPieceOfAGroupReadsTheSameNestedValuesWithAnIndexOfPages() throws IOException {
+    for (String path : List.of("$", "$.a")) {
+      MemoryTable table =
+          new MemoryTable("nested VARCHAR")
+              .with("a.parquet", fixture("indexed"))
+              .reading("nested", path);
+      List<Row> whole = table.rows();
+      assertThat(whole).hasSize(300);
+      for (long cut = 0; cut <= table.size(); cut += 101) {
+        assertThat(table.rowsCutAt(cut)).isEqualTo(whole);
+      }
+    }
+  }
+
+  @Test
+  void anIndexOfPagesSparesAPieceThePagesBeforeIt() throws IOException {
+    byte[] file = fixture("indexed");
+    int footer = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(file.length - 8);
+    var in = new ByteArrayInputStream(file, file.length - 8 - footer, footer);
+    for (ColumnChunk chunk : Util.readFileMetaData(in).getRow_groups().getFirst().getColumns()) {
+      int firstPage = (int) chunk.getMeta_data().getData_page_offset();
+      Arrays.fill(file, firstPage, firstPage + 8, (byte) 0);
+    }
+    MemoryTable table =
+        new MemoryTable("id BIGINT, big BIGINT, name VARCHAR").with("a.parquet", file);
+    assertRefused(table, "damaged");
+    assertThat(table.rows(Math.ceilDiv(table.size() * 3, 5), table.size()))
+        .extracting(row -> row.get(0))
+        .isEqualTo(LongStream.range(180, 300).boxed().toList());
   }
 
   @Test
@@ -113,7 +151,7 @@ class ParquetTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"default", "plain-lz4", "v2-zstd"})
+  @ValueSource(strings = {"default", "indexed", "plain-lz4", "v2-zstd"})
   void damageThatIsNoticedNamesTheFile(String name) throws IOException {
     byte[] whole = fixture(name);
     Random random = new Random(1);

@@ -78,11 +78,24 @@ final class Chunks {
     }
   }
 
-  /** Queues the needed chunks of each row group, and returns their streams in the same shape. */
-  List<List<InputStream>> open(List<List<Range>> groups) throws IOException {
+  /** Waits for a short range, which takes no request if it lies in the tail. */
+  byte[] read(Range wanted) throws IOException {
+    if (wanted.start() < 0 || wanted.end() > file.size()) {
+      throw new IOException("an index lies outside the file");
+    }
+    if (wanted.start() >= tailStart) {
+      return inTail(wanted).readAllBytes();
+    }
+    try (var in = new RangeStream(range.source(), file, wanted.start(), wanted.end())) {
+      return in.readNBytes((int) wanted.length());
+    }
+  }
+
+  /** Queues the needed pages of each row group, and returns their streams in the same shape. */
+  List<List<InputStream>> open(List<List<Pages>> groups) throws IOException {
     List<Piece> pieces = new ArrayList<>();
     List<List<List<InputStream>>> streams = new ArrayList<>();
-    for (List<Range> group : groups) {
+    for (List<Pages> group : groups) {
       streams.add(cut(streams.size(), group, pieces));
     }
     pieces.sort(
@@ -99,19 +112,25 @@ final class Chunks {
   }
 
   /** Cuts a group that is too large for the window into rounds that each take from every column. */
-  private List<List<InputStream>> cut(int index, List<Range> group, List<Piece> pieces)
+  private List<List<InputStream>> cut(int index, List<Pages> group, List<Piece> pieces)
       throws IOException {
     long bytes = 0;
-    for (Range chunk : group) {
-      if (chunk.start() < 0 || chunk.end() < chunk.start() || chunk.end() > file.size()) {
+    for (Pages chunk : group) {
+      if (chunk.head().start() < 0
+          || chunk.body().length() < 0
+          || chunk.body().end() > file.size()) {
         throw new IOException("a column chunk lies outside the file");
       }
-      bytes += chunk.length();
+      bytes += chunk.bytes();
     }
     long rounds = Math.ceilDiv(bytes * ROUNDS_PER_WINDOW + 1, queue.window());
     List<List<InputStream>> chunks = new ArrayList<>();
-    for (Range chunk : group) {
+    for (Pages pages : group) {
       chunks.add(new ArrayList<>());
+      if (pages.head().length() > 0) {
+        pieces.add(new Piece(index, 0, pages.head(), chunks.getLast()));
+      }
+      Range chunk = pages.body();
       long length = chunk.length();
       long count = Math.clamp(length / SHORTEST_PIECE, 1, rounds);
       for (long i = 0; i < count; i++) {
@@ -124,7 +143,8 @@ final class Chunks {
   }
 
   private InputStream inTail(Range piece) {
-    return new ByteArrayInputStream(tail(0), (int) piece.start(), (int) piece.length());
+    return new ByteArrayInputStream(
+        tail(0), (int) (piece.start() - tailStart), (int) piece.length());
   }
 
   private static InputStream joined(List<InputStream> pieces) {

@@ -68,7 +68,7 @@ final class ColumnReader implements FieldReader {
   }
 
   /** Where this column of a group lies in the file. */
-  Range locate(RowGroup group) throws IOException {
+  Pages locate(RowGroup group) throws IOException {
     ColumnChunk stored = group.getColumns().get(field.chunk());
     ColumnMetaData metadata = stored.getMeta_data();
     if (metadata == null || stored.isSetCrypto_metadata()) {
@@ -80,7 +80,8 @@ final class ColumnReader implements FieldReader {
     long data = metadata.getData_page_offset();
     long entries = metadata.getDictionary_page_offset();
     long start = entries > 0 && entries < data ? entries : data;
-    return new Range(start, start + metadata.getTotal_compressed_size());
+    return Pages.all(
+        new Range(start, start + metadata.getTotal_compressed_size()), metadata.getNum_values());
   }
 
   @Override
@@ -91,15 +92,15 @@ final class ColumnReader implements FieldReader {
         : StoredBounds.of(field.element(), metadata, conversion, footer.hasTypeOrder(field));
   }
 
-  /** Starts on the bytes that {@link #locate} named. */
-  void start(RowGroup group, InputStream bytes) throws IOException {
+  /** Starts on the bytes of all or some of the pages that {@link #locate} named. */
+  void start(RowGroup group, Pages pages, InputStream bytes) throws IOException {
     ColumnMetaData metadata = group.getColumns().get(field.chunk()).getMeta_data();
-    chunk.start(bytes, metadata.getTotal_compressed_size());
+    chunk.start(bytes, pages.bytes());
     codec = metadata.getCodec();
     dictionary = new Dictionary(new Vector(type()));
     longestEntry = 1;
-    row = 0;
-    chunkRows = metadata.getNum_values();
+    row = pages.first();
+    chunkRows = pages.end();
     leftInPage = 0;
   }
 
@@ -158,6 +159,11 @@ final class ColumnReader implements FieldReader {
     }
     definitions.read(flags, count);
     appendDefined(count, flags, out);
+  }
+
+  /** The number in its group of the next entry. */
+  long nextEntry() {
+    return row;
   }
 
   boolean hasEntries() {

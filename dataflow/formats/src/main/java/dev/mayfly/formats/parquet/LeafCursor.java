@@ -32,7 +32,8 @@ final class LeafCursor {
   void startGroup() {
     values.clear();
     next = 0;
-    rowsBegun = 0;
+    // Only a column with one entry for each row starts anywhere but at its first.
+    rowsBegun = column.nextEntry();
   }
 
   /** The next entry's definition level. */

@@ -8,7 +8,6 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.RowFilter.Bounds;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.ahead.ReadAhead;
-import dev.mayfly.formats.ahead.ReadAhead.Range;
 import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.RowReader;
@@ -21,7 +20,6 @@ import java.io.InputStream;
 import java.nio.BufferUnderflowException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import org.apache.parquet.format.RowGroup;
@@ -33,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ParquetReader implements RowReader {
   /** A row group, whose rows before {@code endRow} are wanted. */
-  private record Group(RowGroup stored, long firstRow, long endRow) {}
+  private record Group(RowGroup stored, long firstRow, long endRow, List<Pages> pages) {}
 
   private final FileRange range;
   private final TableFormat format;
@@ -133,17 +131,19 @@ public final class ParquetReader implements RowReader {
     RowPositions rows = new RowPositions(footer.rowGroups(), range.file().size(), range.share());
     startRow = cursor == FileRange.UNKNOWN ? rows.rowAt(range.from()) : cursor;
     chooseGroups(footer, rows.rowAt(range.to()));
-    streams = chunks.open(locateChunks());
+    streams = chunks.open(groups.stream().map(Group::pages).toList());
     positions = rows;
   }
 
-  private void chooseGroups(Footer footer, long endRow) {
+  private void chooseGroups(Footer footer, long endRow) throws IOException {
     long row = 0;
     for (RowGroup stored : footer.rowGroups()) {
       long next = row + Math.max(0, stored.getNum_rows());
-      if (Math.max(row, startRow) < Math.min(next, endRow)
-          && format.filter().mayKeep(name -> bounds(name, stored, footer))) {
-        groups.add(new Group(stored, row, Math.min(next, endRow)));
+      long from = Math.max(row, startRow) - row;
+      long to = Math.min(next, endRow) - row;
+      if (from < to && format.filter().mayKeep(name -> bounds(name, stored, footer))) {
+        List<Pages> pages = PageIndexes.locate(stored, from, to, leaves, chunks);
+        groups.add(new Group(stored, row, row + to, pages));
       }
       row = next;
     }
@@ -157,17 +157,6 @@ public final class ParquetReader implements RowReader {
       }
     }
     return Bounds.UNKNOWN;
-  }
-
-  private List<List<Range>> locateChunks() throws IOException {
-    List<List<Range>> located = new ArrayList<>();
-    for (Group each : groups) {
-      located.add(new ArrayList<>());
-      for (ColumnReader leaf : leaves) {
-        located.getLast().add(leaf.locate(each.stored()));
-      }
-    }
-    return located;
   }
 
   private FieldReader reader(Field field, Column column) {
@@ -208,10 +197,9 @@ public final class ParquetReader implements RowReader {
 
   private Group start(int index) throws IOException {
     Group next = groups.get(index);
-    Iterator<InputStream> bytes = streams.get(index).iterator();
     cursor = Math.max(startRow, next.firstRow());
-    for (ColumnReader leaf : leaves) {
-      leaf.start(next.stored(), bytes.next());
+    for (int leaf = 0; leaf < leaves.size(); leaf++) {
+      leaves.get(leaf).start(next.stored(), next.pages().get(leaf), streams.get(index).get(leaf));
     }
     for (FieldReader column : columns) {
       if (column != null) {
