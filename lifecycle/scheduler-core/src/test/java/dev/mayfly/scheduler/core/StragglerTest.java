@@ -234,6 +234,18 @@ class StragglerTest {
   }
 
   @Test
+  void aSilentWorkerWithLittleToLoseDoesNotHoldASlotForItsWholeLease() {
+    String job = rig.submit(ANA, stage(30));
+    List<ScriptedWorker> workers = rig.dial(10, 1);
+    rig.passSeconds(4);
+    workers.getFirst().silent = true;
+    rig.passSeconds(2);
+    assertThat(rig.endings(job).getFirst()).isEqualTo("null");
+    rig.passSeconds(2);
+    assertThat(rig.endings(job).getFirst()).isEqualTo("EXPIRED");
+  }
+
+  @Test
   void aStagesOnlyTaskIsBackedUpWithinSeconds() {
     rig.submit(ANA, stage(1));
     rig.dial(1, 1).getFirst().awaitsStorage = true;

@@ -132,9 +132,10 @@ public final class Stragglers {
       placement.cancelBackup(lease);
     } else if (bets.allow(lease, doubtMs, silent)) {
       Estimate.Sign sign = silent ? Estimate.Sign.LOST : signOf(attempt);
-      // Before the last wave, the stage's end is not waiting for it.
+      // Before the last wave a standstill costs only a slot, and one that is heard may well pass.
       boolean urgent =
           forecast.lastWave()
+              || silent
               || sign == Estimate.Sign.SLOW
               || doubtMs > context.settings.lease().toMillis();
       if (urgent && apply(policy.choose(estimate(attempt, sign, forecast, even)), lease)) {
@@ -164,11 +165,13 @@ public final class Stragglers {
     double move = forecast.pace().moveSeconds();
     double redo = forecast.secondsLeft(task);
     // A lease that this leader inherited may only be slow to find it.
-    boolean mayEnd = forecast.lastWave() && executors.holder(attempt.lease).invocation() != 0;
+    boolean mayEnd = executors.holder(attempt.lease).invocation() != 0;
     double shared = move + even + (redo - forecast.secondsLeft(attempt)) / forecast.slots();
+    boolean shares = forecast.lastWave() && task.canBeCut() && Double.isFinite(shared);
     // Once it has read its input, its peers are about to free their slots.
     boolean crowded =
         forecast.spare() <= 0
+            && (forecast.lastWave() || silenceMs(attempt) > 0)
             && forecast.running().size() > 1
             && task.backup() == null
             && attempt.headway.position() < task.end();
@@ -177,7 +180,7 @@ public final class Stragglers {
         (double) doubtMs / 1000,
         (double) (context.since(attempt.savedAtMs()) - doubtMs) / 1000,
         redo,
-        mayEnd && task.canBeCut() && Double.isFinite(shared) ? shared : redo,
+        mayEnd && shares ? shared : redo,
         move,
         mayEnd && crowded);
   }
@@ -190,8 +193,7 @@ public final class Stragglers {
       holder.requestYield();
     } else if (remedy == Remedy.GIVE_UP) {
       holder.revoke(
-          holder.silenceMs() > 0 ? Ending.EXPIRED : Ending.STUCK,
-          "the end of its stage was waiting for it");
+          holder.silenceMs() > 0 ? Ending.EXPIRED : Ending.STUCK, "its stage was waiting for it");
     }
     return remedy == Remedy.BACK_UP ? placement.requestBackup(lease) : remedy != Remedy.WAIT;
   }
