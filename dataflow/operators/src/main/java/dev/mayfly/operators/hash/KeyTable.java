@@ -37,6 +37,12 @@ public final class KeyTable {
   /** The upper half of a key's hash and its number plus one, or zero. At most half are in use. */
   private long[] slots = new long[FIRST_SLOTS];
 
+  /** Chosen for the first keys. Without one, {@link Hasher} hashes them. */
+  private @Nullable KeyPacking packing;
+
+  /** Whether every key fits the packing. */
+  private boolean allFit = true;
+
   /** One thread's scratch space for lookups, so that a finished table can be shared. */
   public static final class Lookup {
     private final Hasher hasher = new Hasher();
@@ -45,15 +51,19 @@ public final class KeyTable {
     private final BitSet misled = new BitSet();
     private int[] numbers = {};
     private long[] firstSlots = {};
+    private long[] packed = {};
 
-    private long[] start(Batch batch) {
+    /** Whether the batch's keys and the table's all fit a packing. */
+    private boolean hashesDecide;
+
+    private void start(Batch batch) {
       if (numbers.length < batch.size()) {
         numbers = new int[batch.size()];
         firstSlots = new long[batch.size()];
+        packed = new long[batch.size()];
       }
       added.clear(batch.size());
       misled.clear();
-      return hasher.hash(batch);
     }
   }
 
@@ -89,16 +99,33 @@ public final class KeyTable {
   /** Like {@link #add}, but slower, and new keys are sure to be numbered in the rows' order. */
   public int[] addInOrder(Batch batch, Lookup lookup) {
     reserve(size() + batch.size());
-    long[] hashes = lookup.start(batch);
+    long[] hashes = start(batch, lookup, true);
     for (int row = 0; row < batch.size(); row++) {
       lookup.numbers[row] = numberExactly(batch, row, hashes[row], true);
     }
     return lookup.numbers;
   }
 
+  /** Prepares a lookup, and returns the batch's hashes. */
+  private long[] start(Batch batch, Lookup lookup, boolean adding) {
+    lookup.start(batch);
+    if (adding && size() == 0) {
+      packing = KeyPacking.around(batch);
+    }
+    if (packing == null) {
+      lookup.hashesDecide = false;
+      return lookup.hasher.hash(batch);
+    }
+    lookup.hashesDecide = packing.hash(batch, lookup.packed) && allFit;
+    if (adding) {
+      allFit = lookup.hashesDecide;
+    }
+    return lookup.packed;
+  }
+
   private int[] number(Batch batch, Lookup lookup, boolean adding) {
     int rows = batch.size();
-    long[] hashes = lookup.start(batch);
+    long[] hashes = start(batch, lookup, adding);
     int[] numbers = lookup.numbers;
     loadFirstSlots(hashes, rows, lookup.firstSlots);
     matchHashes(hashes, rows, lookup, adding);
@@ -108,7 +135,7 @@ public final class KeyTable {
       if (keys.column(column).isText() && size() > CACHED_KEYS) {
         loadText(keys.column(column), numbers, rows, lookup.firstSlots);
       }
-      verify(batch.column(column), keys.column(column), numbers, rows, misled);
+      verify(batch.column(column), keys.column(column), rows, lookup);
     }
     for (int row = misled.nextSetBit(0); row >= 0; row = misled.nextSetBit(row + 1)) {
       numbers[row] = numberExactly(batch, row, hashes[row], adding);
@@ -161,13 +188,16 @@ public final class KeyTable {
   }
 
   /** A null holds zero or the empty string, so values and nulls can be compared apart. */
-  private static void verify(Vector given, Vector stored, int[] numbers, int rows, BitSet misled) {
+  private static void verify(Vector given, Vector stored, int rows, Lookup lookup) {
+    int[] numbers = lookup.numbers;
+    BitSet misled = lookup.misled;
     if (given.isText()) {
       verifyText(given, stored, numbers, rows, misled);
     } else if (given.highs() == null && stored.highs() == null) {
       long[] values = given.longs();
       long[] known = stored.longs();
-      boolean allEqual = known.length == 0 || difference(values, known, numbers, rows) == 0;
+      boolean allEqual =
+          lookup.hashesDecide || known.length == 0 || difference(values, known, numbers, rows) == 0;
       for (int row = 0; !allEqual && row < rows; row++) {
         if (numbers[row] != ABSENT && values[row] != known[numbers[row]]) {
           misled.set(row);

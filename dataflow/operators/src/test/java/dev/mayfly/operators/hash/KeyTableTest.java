@@ -3,9 +3,13 @@ package dev.mayfly.operators.hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Type;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,7 +27,7 @@ class KeyTableTest {
     Batch batch = new Batch(types);
     for (long key = 0; key < KEYS; key++) {
       String digits = Long.toString(1_000_000 + key * 7919);
-      batch.column(0).append(text.isEmpty() ? (Object) key : text.replace("%s", digits));
+      batch.column(0).append(text.isEmpty() ? (Object) (key << 20) : text.replace("%s", digits));
     }
     batch.setSize(KEYS);
     assertThat(Arrays.stream(new Hasher().hash(batch)).map(hash -> hash >>> 32).distinct().count())
@@ -39,5 +43,33 @@ class KeyTableTest {
                         batch.column(0).get(key).equals(table.keys().column(0).get(numbers[key]))))
         .isTrue();
     assertThat(Arrays.equals(table.find(batch, new KeyTable.Lookup()), numbers)).isTrue();
+  }
+
+  /** The first batch suggests a packing. Later keys fit it or not, and share its hashes or not. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, -500, 1L << 40, Long.MAX_VALUE - 999})
+  void keysThatOutgrowThePackingKeepTheirOwnNumbers(long first) {
+    Random random = new Random(first);
+    List<Type> types = List.of(Type.BIGINT, Type.BIGINT);
+    KeyTable table = new KeyTable(types);
+    KeyTable.Lookup lookup = new KeyTable.Lookup();
+    Map<Row, Integer> expected = new HashMap<>();
+    for (long range : new long[] {1000, 1 << 17, 1L << 36, 1 << 17, 1000}) {
+      Batch batch = new Batch(types);
+      Row[] rows = new Row[range == 1000 ? 2000 : KEYS / 3];
+      for (int row = 0; row < rows.length; row++) {
+        Long day = random.nextInt(99) == 0 ? null : Long.valueOf(random.nextInt(7));
+        rows[row] = Row.of(first + random.nextLong(range), day);
+        batch.append(rows[row]);
+      }
+
+      int[] found = Arrays.copyOf(table.find(batch, lookup), rows.length);
+      assertThat(IntStream.range(0, rows.length))
+          .allMatch(row -> found[row] == expected.getOrDefault(rows[row], KeyTable.ABSENT));
+      int[] added = table.add(batch, lookup);
+      assertThat(IntStream.range(0, rows.length))
+          .allMatch(row -> added[row] == expected.computeIfAbsent(rows[row], _ -> added[row]));
+      assertThat(table.size()).isEqualTo(expected.size());
+    }
   }
 }
