@@ -44,10 +44,10 @@ with ExitStack() as stack:
             for label, time in times.items():
                 seconds[label][case] += [time] * (number >= 0)
 
-print("| Seconds: median (range) |", " | ".join(", ".join(case) for case in cases), "|")
-print("|---" * (1 + len(cases)) + "|")
-for label, runs in seconds.items():
-    print("|", label, "|", " | ".join(f"{median(t):.2f} ({min(t):.2f}-{max(t):.2f})" for t in runs.values()), "|")
-ratios = [min(median(runs[case]) for label, runs in seconds.items() if label.startswith("Trino"))
-          / median(seconds["Mayfly"][case]) for case in cases]
-print("| The faster Trino against Mayfly |", " | ".join(f"{ratio:.2f}" for ratio in ratios), "|")
+print("| Seconds: median (range) |", " | ".join(seconds), "| The faster Trino over Mayfly |")
+print("|---" * (2 + len(seconds)) + "|")
+for case in cases:
+    times = {label: runs[case] for label, runs in seconds.items()}
+    trino = min(median(each) for label, each in times.items() if label.startswith("Trino"))
+    cells = [f"{median(each):.2f} ({min(each):.2f}-{max(each):.2f})" for each in times.values()]
+    print("|", ", ".join(case), "|", " | ".join(cells), f"| {trino / median(times['Mayfly']):.2f} |")

@@ -43,7 +43,7 @@ class Mayfly:
             f"CREATE EXTERNAL TABLE {table} ({columns}) LOCATION 'tables/{format}/{table}/'{options};"
             for table, columns in COLUMNS.items()) + QUERIES[name])
         times = {}
-        for label, run in {"Mayfly, from the command's launch": self.command, "Mayfly": self.ask_client}.items():
+        for label, run in {"Mayfly": self.ask_client, "Mayfly, from the command's launch": self.command}.items():
             start = time.monotonic()
             run("sql", script, "--output", name, "--replace", "--no-header")
             times[label] = time.monotonic() - start
@@ -133,12 +133,12 @@ class Trino:
             raise OSError(f"Trino: {reply['error']['message']}")
 
     def session(self, name):
-        """The settings that a short search found fastest for the two joins."""
+        """The settings that a short search found fastest for the two tuned joins, and else the defaults."""
         broadcast = "join_distribution_type=BROADCAST,join_reordering_strategy=NONE,enable_dynamic_filtering=false"
         writers = (f"scale_writers=false,task_scale_writers_enabled=false,"
                    f"task_min_writer_count={self.cores},task_max_writer_count={self.cores}")
         if not self.retries:
-            return broadcast
+            return broadcast if name in ("nightly", "variant") else ""
         return f"{broadcast},{writers}" if name == "nightly" else ""
 
     def run(self, name, format, keep):

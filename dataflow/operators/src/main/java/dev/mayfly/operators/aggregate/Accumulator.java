@@ -33,6 +33,12 @@ interface Accumulator {
   /** Appends a group's result, or throws {@link ArithmeticException} if it does not fit. */
   void writeResult(int group, Vector result);
 
+  /**
+   * Appends the results of as many of the first chosen groups as it can in one quick loop, which
+   * cannot fail. {@link #writeResult} does the rest.
+   */
+  default void writePlainResults(Selection groups, Vector result) {}
+
   /** The heap that this many groups take. */
   long usedBytes(int groups);
 
@@ -53,6 +59,17 @@ interface Accumulator {
 
   private static Sum sum(Type input) {
     return input.isExact() ? new ExactSum(input.scale()) : new DoubleSum();
+  }
+
+  /** Appends the chosen groups' values to a vector that has no wide ones. */
+  static void append(long[] values, Selection groups, Vector out) {
+    int first = out.size();
+    out.resize(first + groups.size());
+    long[] longs = out.longs();
+    int[] chosen = groups.rows();
+    for (int index = 0; index < groups.size(); index++) {
+      longs[first + index] = values[chosen[index]];
+    }
   }
 
   /** Whether several rows are all of one group, as they are without keys. */

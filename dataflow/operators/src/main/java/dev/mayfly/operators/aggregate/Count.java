@@ -61,9 +61,12 @@ final class Count implements Reversible {
 
   @Override
   public void writeStates(Selection groups, Batch states, int column) {
-    for (int index = 0; index < groups.size(); index++) {
-      writeResult(groups.rows()[index], states.column(column));
-    }
+    writePlainResults(groups, states.column(column));
+  }
+
+  @Override
+  public void writePlainResults(Selection groups, Vector result) {
+    Accumulator.append(counts, groups, result);
   }
 
   @Override

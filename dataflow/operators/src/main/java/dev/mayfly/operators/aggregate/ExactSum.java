@@ -128,16 +128,29 @@ final class ExactSum extends Sum {
 
   @Override
   public void writeStates(Selection groups, Batch states, int column) {
-    Vector partial = states.column(column);
+    writeWords(groups, states.column(column));
+    writeRests(groups, states.column(column + 1));
+  }
+
+  @Override
+  public void writePlainResults(Selection groups, Vector result) {
+    Type type = result.type();
+    if (type.isExact()
+        && type.scale() == scale
+        && !hasRests()
+        && Numbers.fits(Long.MAX_VALUE, type)) {
+      writeWords(groups, result);
+    }
+  }
+
+  private void writeWords(Selection groups, Vector out) {
+    int first = out.size();
+    Accumulator.append(sums, groups, out);
     for (int index = 0; index < groups.size(); index++) {
-      int group = groups.rows()[index];
-      if (hasValue(group)) {
-        partial.appendLong(sums[group]);
-      } else {
-        partial.appendNull();
+      if (!hasValue(groups.rows()[index])) {
+        out.setNull(first + index);
       }
     }
-    writeRests(groups, states.column(column + 1));
   }
 
   @Override

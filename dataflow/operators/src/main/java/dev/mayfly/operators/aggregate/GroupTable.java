@@ -132,7 +132,8 @@ final class GroupTable {
     copyKeys(groups, results);
     for (int index = 0; index < accumulators.length; index++) {
       Vector column = results.column(keyColumns.length + index);
-      for (int row = 0; row < groups.size(); row++) {
+      accumulators[index].writePlainResults(groups, column);
+      for (int row = column.size(); row < groups.size(); row++) {
         int group = groups.rows()[row];
         try {
           accumulators[index].writeResult(group, column);

@@ -45,6 +45,10 @@ abstract class Sum implements Reversible {
     return 17L * groups + (long) REST_BYTES * rests.size();
   }
 
+  final boolean hasRests() {
+    return !rests.isEmpty();
+  }
+
   final boolean hasRest(int group) {
     return !rests.isEmpty() && rests.containsKey(group);
   }
