@@ -120,7 +120,8 @@ final class CheckpointPacer {
             Math.sqrt(2 * DurationMath.seconds(cost) * DurationMath.seconds(timeToLoss)));
     Duration cheap = DurationMath.scale(cost, AFFORDABLE_PARTS);
     // A save that took far longer than it should have has met a full store.
-    Duration bearable = DurationMath.max(cheap.dividedBy(10), lastSaveTook.multipliedBy(5));
+    Duration bearable =
+        DurationMath.max(DurationMath.part(cheap, 10), DurationMath.scale(lastSaveTook, 5));
     Duration affordable = whole ? DurationMath.clamp(LONGEST_REDO, bearable, cheap) : cheap;
     Duration best = hasSlack ? young : DurationMath.min(young, affordable);
     return DurationMath.scale(

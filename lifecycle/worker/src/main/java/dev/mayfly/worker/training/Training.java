@@ -18,6 +18,7 @@ import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.worker.lambda.RuntimeLoop;
+import dev.mayfly.worker.lambda.Scratch;
 import dev.mayfly.worker.runner.Console;
 import dev.mayfly.worker.session.Worker;
 import dev.mayfly.worker.training.LoopbackScheduler.Peer;
@@ -51,11 +52,16 @@ public final class Training {
 
   /** Runs the training. It takes over the process's standard streams. */
   public static void run() throws Exception {
+    Scratch.clear();
     Training training = new Training();
     training.console.takeOverSystemStreams();
     TrainingJob job = new TrainingJob(training.store);
     training.serve(
-        null, List.of(job.plan(JoinStrategy.BROADCAST), job.plan(JoinStrategy.PARTITIONED)));
+        null,
+        List.of(
+            job.plan(JoinStrategy.BROADCAST),
+            job.plan(JoinStrategy.PARTITIONED),
+            job.planWithFunction()));
     // S3's certificates are RSA, and a cluster's own are EC.
     for (String algorithm : List.of("RSA", "EC")) {
       try (TrainingKeys keys = new TrainingKeys(algorithm)) {

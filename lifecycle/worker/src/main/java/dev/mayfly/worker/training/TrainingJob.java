@@ -3,6 +3,9 @@ package dev.mayfly.worker.training;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.dataflow.Dataflow;
+import dev.mayfly.api.dataflow.Measure;
+import dev.mayfly.api.dataflow.Term;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -74,6 +77,17 @@ final class TrainingJob implements Catalog {
                 Aggregation.of(Aggregation.Function.SUM, Exprs.column(row, 6))),
             List.of("account", "tier", "since", "clicks", "last", "spent", "billed"));
     return Planner.plan(new Output(totals, "csv").tuned(new Tuning(2 << 20, 2)), this);
+  }
+
+  /** A dataflow with a function, which is read and run in other ways than a query. */
+  TaskGraph planWithFunction() throws IOException {
+    Output days =
+        Dataflow.read("bills.csv", BILL)
+            .filter(row -> row.get(0) != null)
+            .groupBy(Term.column("id").dividedBy(7L).as("week"))
+            .aggregate(Measure.sum(Term.column("id").times(Term.column("price"))).as("cost"))
+            .write("csv");
+    return Planner.plan(days, this);
   }
 
   @Override

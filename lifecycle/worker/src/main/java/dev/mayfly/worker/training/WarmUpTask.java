@@ -17,6 +17,7 @@ final class WarmUpTask implements ResumableTask {
   @Override
   public void restore(TaskContext restored) {
     context = restored;
+    var _ = restored.keptState();
   }
 
   @Override

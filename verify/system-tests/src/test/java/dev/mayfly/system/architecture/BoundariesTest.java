@@ -7,6 +7,7 @@ import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import java.io.ObjectInput;
 import java.net.URLClassLoader;
+import java.time.Duration;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -42,6 +43,19 @@ class BoundariesTest {
         .dependOnClassesThat(elsewhere)
         .allowEmptyShould(module.equals("sql"))
         .check(Modules.classesOf(module));
+  }
+
+  /** These two initialize {@code BigDecimal}, a tenth of a start. {@code DurationMath} does not. */
+  @Test
+  void aWorkerStartsWithoutDecimals() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("..training..")
+        .should()
+        .callMethod(Duration.class, "multipliedBy", long.class)
+        .orShould()
+        .callMethod(Duration.class, "dividedBy", long.class)
+        .check(Modules.classesOf("worker"));
   }
 
   @Test
