@@ -59,9 +59,45 @@ used from its age.
 Noise slows the idle run too, and once made the night look faster than idle (0.96). So the benchmark
 also compares each job with its tasks' paced length, which noise can only make worse.
 
-## Still missed
+## Missed at the first release
 
 With the leader killed in the middle of the burst (`--crash-at 17s`), the figure was 3.5, and 5.4 in a
 second run that shared the machine with a build. Every job was still published once and exactly. The
 slow jobs lost time in every phase, uploading and publishing too, so no sharing policy would hide it:
 a failover of a second or two is longer than these jobs are.
+
+## Head starts in order of size
+
+Once a job with its own code had a process to itself, every slot that changed hands cost a cold start, and
+the burst's p95 rose to 1.9 times idle on 60 slots and 3.5 on 200. The guess was that the cold starts
+themselves were the loss, and that spare workers started ahead would be the cure. With the platform's
+limit equal to the slots, though, a spare is a slot taken from someone, and in the burst the small jobs
+want every slot anyway.
+
+Real runs on a shared machine were too noisy to compare policies. So the product's scheduler core and lease
+keeper ran the benchmark's nights in simulated time, with 28 cores for the workers, 0.38 CPU-seconds for
+each process, and no faults. The model was not kept. Its timelines showed something else: half of the
+medium jobs have under 20 tasks, so they get a head start too. Served oldest first, such a job took 15
+slots ahead of the small jobs behind it, used up its allowance within a second, and gave them all back.
+
+The figures are the p95 seconds of small jobs in the burst, as the median of nine seeds on 60 slots and
+five on 200. Idle, it is 2.6 s.
+
+| Order of head starts | 60 slots | 60, long calls and the leader killed | 200 slots | Starts in 10 s on 200 |
+|---|---|---|---|---|
+| Oldest first | 3.29 | 5.73 | 4.82 | 787 |
+| Fewest tasks first | 2.80 | 4.33 | 3.50 | 739 |
+| Submit time plus 1 s a task | 2.80 | 4.33 | 3.45 | 759 |
+| Oldest first, with two slots for a job of over eight tasks, until they prove long | 2.89 | 4.47 | 3.73 | 694 |
+| **Submit time plus 1 s a task, and only the slots that it could keep for 1 s** | 2.60 | 3.68 | 3.45 | 674 |
+
+Fewest first can pass a job for ever, and the sum cannot. A limit of five tasks did a little better still
+(3.15 s on 200 slots), but five is the benchmark's own size of a small job. Evicting a young attempt
+before its heartbeats show it to be blocked gained 0.1 s, and was dropped.
+
+With a core for each worker, even oldest first took 2.87 s on 200 slots. So on one machine the burst is
+also short of CPU, and [cheaper starts](the-cold-worker.md) are the other half of the cure.
+
+One case had no bound at all. A job's oldest attempt was never evicted, so as many blocked jobs as slots
+shut a small job out for as long as their calls took. Such attempts now keep only half of the slots
+against a head start.

@@ -16,6 +16,11 @@ the first kind (`Dealer`). It includes the dial, the JAR and the checksum, so it
 against it can't be compared with those below. With 40 workers on a shared machine they were 1.28
 for one payload and 0.96 for a payload each, in one run.
 
+The harder floor is back, beside the other, as the bare floor. `BareFetch` is a program of the benchmark's
+own, which the host runs in the worker's place with the worker's options and start-up cache. It does what
+the probe did, and the production worker has no second job. [The cold worker](the-cold-worker.md) has what
+was done to close the gap.
+
 The first floor of a run is thrown away, since a platform that has not compiled its own code yet
 would raise it (20 s against 16 s, in one run of 1,000).
 
@@ -55,8 +60,8 @@ A host can now limit how many processes start up at once, and the benchmark sets
 floor too. With 1,000 workers on a quiet machine, p99 was then under 25 ms, against 100 to 250 ms
 without the limit. This spreads the dial-backs over
 the whole start-up, so the burst is tested elsewhere: `bench scheduler` has 18,000 dial in within
-5 s, and `--starts-at-once 0` gives the old behaviour. It is not the hosts' default, so that other
-benchmarks stay comparable with their baseline.
+5 s, and `--starts-at-once 0` gives the old behaviour. It was not the hosts' default at first, so that other
+benchmarks stayed comparable with their baseline, and now is.
 
 Without the limit, the platform's times also bunched together, as if the host's loop were seconds
 behind. The memory check was the first suspect, but it already ran elsewhere. The loop did start a
