@@ -87,3 +87,34 @@ The first cache was never used. It was trained without `--enable-native-access` 
 the JVM then drops the whole cache. The script's `-Xlog:disable`, which keeps such messages out of a
 command's result, hid that. A cache's name is now a hash of the training JVM's options as well as of
 the JDK and the JARs, and the script's options must still be kept equal to those by hand.
+
+## The third pass: `sql`
+
+A profile of `sql` showed no one cause. Its thread took 470 ms, on a busy machine: 120 in picocli, 160 in
+Calcite, about 100 in Jackson and the rest in the planner and in serialization. Nearly all of it was first
+use, which the cache does not hold: static initializers, proxies and method handles.
+
+| Change | Why |
+|---|---|
+| Calcite, Jackson and the planner each practise on a made-up input, on their own threads, while picocli reads the options | They need nothing from each other. The command waits for them before it goes on, since two threads that initialize one library's classes can deadlock |
+| The training server lists files and takes a submit | It had answered with an empty listing, so training had always stopped at "there are no input files". A test now checks that the query is accepted |
+| C1 alone, with no replay of compilations | 2.9 to 1.6 CPU-seconds, and no slower |
+| The tables of a query are listed side by side | Each takes up to four requests in turn |
+
+`-Xmn128m` and mapping the cache without relocation gained nothing.
+
+Medians of 11 alternating runs on four cores, at a load of 75, so only the ratios mean much:
+
+| Seconds, and CPU-seconds | `c5ba709` | `4e458b2` |
+|---|---|---|
+| `sql --detach` | 1.97, 3.10 | 1.31, 1.87 |
+| `status` | 1.13, 1.08 | 0.83, 1.06 |
+
+### The crash that it uncovered
+
+With those threads in the training run, the JVM crashed in 13 of 32 tries to write the cache. Each failed
+recording had left out `java.lang.annotation.Annotation`, with a warning long before the run's end. The first
+guess, the recording of compilations, was wrong. The warnings come from a full collection, and only when classes
+may be unloaded: JDK 25 then drops every class that is not linked yet. So the hazard was older than the threads, and
+depended on the heap's size. With 1 GB, 9 of 12 recordings lost classes that way, and none of 12 did with
+`-XX:-ClassUnloading`, which every recording now has.
