@@ -1,5 +1,6 @@
 package dev.mayfly.operators.expression;
 
+import dev.mayfly.api.data.Decimals;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
@@ -47,7 +48,7 @@ public final class Comparing implements ScalarFunction {
       compareDoubles(left.longs(), right.longs(), rows, out);
     } else if (areNarrowAndAlike(left, right)) {
       compareLongs(left.longs(), right.longs(), rows, out);
-    } else {
+    } else if (!compareRescaled(left, right, rows, out)) {
       for (int row = 0; row < rows; row++) {
         out[row] = answer(compare(left, row, right, row));
       }
@@ -81,6 +82,27 @@ public final class Comparing implements ScalarFunction {
     for (int row = 0; row < rows; row++) {
       out[row] = answer(left[row], right[row]);
     }
+  }
+
+  /** Compares decimals of two scales as longs of the finer, or returns false if they don't fit. */
+  private boolean compareRescaled(Vector left, Vector right, int rows, long[] out) {
+    int shift = right.type().scale() - left.type().scale();
+    if (left.highs() != null || right.highs() != null || Math.abs(shift) > Decimals.LONG_DIGITS) {
+      return false;
+    }
+    long factor = Decimals.powerOfTen(Math.abs(shift));
+    long[] coarse = (shift > 0 ? left : right).longs();
+    long most = Long.MAX_VALUE / factor;
+    long outside = 0;
+    for (int row = 0; row < rows; row++) {
+      outside |= (most - coarse[row]) | (most + coarse[row]);
+      out[row] = coarse[row] * factor;
+    }
+    if (outside < 0) {
+      return false;
+    }
+    compareLongs(shift > 0 ? out : left.longs(), shift > 0 ? right.longs() : out, rows, out);
+    return true;
   }
 
   private void compareDoubles(long[] left, long[] right, int rows, long[] out) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr.Comparison;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -30,6 +31,28 @@ final class ComparingTest {
       values.addAll(List.of(value, -value));
     }
     check(Type.DOUBLE, values, (left, right) -> Double.compare(left + 0.0, right + 0.0));
+  }
+
+  @Test
+  void decimalsOfTwoScales() {
+    List<String> small = List.of("-7", "-0.01", "0", "6.99", "7");
+    List<String> large = List.of("-90000000000000000", "0", "7", "90000000000000000");
+    for (List<String> coarse : List.of(small, large)) {
+      for (int scale : new int[] {3, 20, 25}) {
+        Vector left = new Vector(Type.decimal(38, 2));
+        Vector right = new Vector(Type.decimal(38, scale));
+        List<Integer> orders = new ArrayList<>();
+        for (String first : coarse) {
+          for (String second : List.of("-0.01", "0", "0.001", "7")) {
+            left.append(new BigDecimal(first));
+            right.append(new BigDecimal(second));
+            orders.add(new BigDecimal(first).compareTo(new BigDecimal(second)));
+          }
+        }
+        check(left, right, orders);
+        check(right, left, orders.stream().map(order -> -order).toList());
+      }
+    }
   }
 
   @Test
@@ -65,6 +88,10 @@ final class ComparingTest {
         orders.add(Integer.signum(order.compare(first, second)));
       }
     }
+    check(left, right, orders);
+  }
+
+  private static void check(Vector left, Vector right, List<Integer> orders) {
     for (Comparison comparison : Comparison.values()) {
       Vector result = new Vector(Type.BOOLEAN);
       new Comparing(comparison).apply(new Vector[] {left, right}, left.size(), result);
