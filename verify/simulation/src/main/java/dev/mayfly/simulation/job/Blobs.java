@@ -27,6 +27,7 @@ public final class Blobs {
             Slice.newBuilder()
                 .setName(name)
                 .setLength(bytes.size())
+                .setCrc32C(object(name, bytes).getCrc32C())
                 .setSha256(ByteString.copyFrom(Hashes.sha256().digest(bytes.toByteArray()))))
         .build();
   }
