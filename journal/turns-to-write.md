@@ -71,6 +71,15 @@ longer timeouts had lengthened those of the parts, which were the harmless ones.
 except on S3 and the bundled store, where repeating it is safe. The test did not reproduce the 11 objects that
 the 40 TB run could not read back. With one parity drive, two nodes of a set that count as offline would do that.
 
+## What the check of the promises found
+
+Both faults failed a job for the store's slowness, with short lives or limits, and neither gave a wrong answer.
+
+- A large write to a paused store counted as stuck code. Only small writes had counted as waits for storage,
+  because a slow link can make a large one look still. A large one now counts after 4 s in which no byte left.
+- The hand-off's margin ignored queued uploads. A full window of 160 MB at the aimed speed takes all of its
+  10 s. The margin now includes them, and a life that ends after 2 s of waiting for turns is storage's fault.
+
 ## Not built
 
 - Keeping an object's parts, to send them again if the store loses one. With turns, none was lost. A second

@@ -16,7 +16,7 @@ final class CheckpointPacer {
   private static final Duration ASSUMED_TIME_TO_LOSS = Duration.ofMinutes(30);
 
   /** About half of a Lambda sandbox's bandwidth. Used until a save has been timed. */
-  private static final double ASSUMED_BYTES_PER_SECOND = 40e6;
+  static final double ASSUMED_BYTES_PER_SECOND = 40e6;
 
   /**
    * A stage ends with its unluckiest task, which the mean loss in Young's formula ignores. So in

@@ -117,7 +117,8 @@ final class HeldLease {
   }
 
   private Duration handOffAt() {
-    return lifetime.handOffAt(stage == Stage.CLOSING ? Duration.ZERO : pacer.saveTime());
+    return lifetime.handOffAt(
+        stage == Stage.CLOSING ? Duration.ZERO : pacer.saveTime().plus(turn.backlog()));
   }
 
   /** Starts the attempt if it is waiting and worth starting. Returns whether it did. */
@@ -353,6 +354,8 @@ final class HeldLease {
     if (stalledKey != null) {
       retire(
           Failure.Cause.STORAGE, "storage did not answer for " + stalledKey + ": " + problem, now);
+    } else if (turn.wasHeldUp()) {
+      retire(Failure.Cause.STORAGE, "storage had more writers than it could take: " + problem, now);
     } else {
       retire(Failure.Cause.OUT_OF_TIME, problem, now);
     }

@@ -153,8 +153,8 @@ public final class LeaseKeeper {
   }
 
   /** An attempt has one more large write, which waits for {@link Action.Write}. */
-  public void writeQueued(long token, Duration now) {
-    ifHeld(token, held -> held.turn.queued(now));
+  public void writeQueued(long token, long bytes, Duration now) {
+    ifHeld(token, held -> held.turn.queued(bytes, now));
   }
 
   /** One of those writes has ended, and storage took this many bytes. */

@@ -13,6 +13,9 @@ final class WriteTurn {
   /** An attempt that writes without a pause lets others in after this many. */
   private static final int WRITES_IN_A_TURN = 4;
 
+  /** A store with room gives a turn far sooner, even across a change of leader. */
+  private static final Duration LONG_WAIT = Duration.ofSeconds(2);
+
   private final long token;
   private final LeaderLink link;
   private final Consumer<Action> actions;
@@ -23,7 +26,10 @@ final class WriteTurn {
   private int started;
   private int ended;
   private long bytes;
-  private Duration beganAt = Duration.ZERO;
+  private long unsentBytes;
+  private double bytesPerSecond = CheckpointPacer.ASSUMED_BYTES_PER_SECOND;
+  private Duration enteredAt = Duration.ZERO;
+  private Duration waited = Duration.ZERO;
 
   WriteTurn(long token, LeaderLink link, Consumer<Action> actions) {
     this.token = token;
@@ -31,7 +37,18 @@ final class WriteTurn {
     this.actions = actions;
   }
 
-  void queued(Duration now) {
+  /** How long the writes that have not ended should take, once they have their turn. */
+  Duration backlog() {
+    return DurationMath.ofSeconds((double) unsentBytes / bytesPerSecond);
+  }
+
+  /** Whether a full store has kept the attempt waiting. */
+  boolean wasHeldUp() {
+    return waited.compareTo(LONG_WAIT) >= 0;
+  }
+
+  void queued(long size, Duration now) {
+    unsentBytes += size;
     queued++;
     advance(now);
   }
@@ -51,6 +68,7 @@ final class WriteTurn {
   void ended(long written, Duration now) {
     ended++;
     bytes += written;
+    unsentBytes -= written;
     advance(now);
   }
 
@@ -66,7 +84,9 @@ final class WriteTurn {
       }
       if (ended == started) {
         state = Writing.State.DONE;
-        send(Writing.newBuilder().setBytes(bytes).setMicros(now.minus(beganAt).toNanos() / 1000));
+        long micros = Math.max(1, now.minus(enteredAt).toNanos() / 1000);
+        bytesPerSecond = bytes > 0 ? 1e6 * (double) bytes / (double) micros : bytesPerSecond;
+        send(Writing.newBuilder().setBytes(bytes).setMicros(micros));
       }
     }
     if (queued > 0 && state != Writing.State.WRITES && hurried) {
@@ -74,16 +94,20 @@ final class WriteTurn {
       resend();
     } else if (queued > 0 && state == Writing.State.DONE) {
       state = Writing.State.WAITS;
+      enteredAt = now;
       resend();
     }
   }
 
   private void begin(Duration now) {
+    if (state == Writing.State.WAITS) {
+      waited = waited.plus(now.minus(enteredAt));
+    }
     state = Writing.State.WRITES;
     started = 0;
     ended = 0;
     bytes = 0;
-    beganAt = now;
+    enteredAt = now;
     advance(now);
   }
 

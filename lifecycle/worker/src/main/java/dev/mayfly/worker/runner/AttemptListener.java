@@ -8,7 +8,7 @@ public interface AttemptListener {
   void restored(long token);
 
   /** A large write waits for {@link AttemptRunner#allowWrite}. */
-  void writeQueued(long token);
+  void writeQueued(long token, long bytes);
 
   void writeEnded(long token, long bytes);
 

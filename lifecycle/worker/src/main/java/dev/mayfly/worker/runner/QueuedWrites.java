@@ -17,10 +17,10 @@ final class QueuedWrites implements WriteTurns {
   }
 
   @Override
-  public CompletableFuture<Void> ask() {
+  public CompletableFuture<Void> ask(long bytes) {
     CompletableFuture<Void> turn = new CompletableFuture<>();
     waiting.add(turn);
-    reports.writeQueued(token);
+    reports.writeQueued(token, bytes);
     return turn;
   }
 

@@ -199,8 +199,8 @@ final class Session implements ControlConnection.Listener, AttemptListener {
   }
 
   @Override
-  public void writeQueued(long token) {
-    tell(now -> keeper.writeQueued(token, now));
+  public void writeQueued(long token, long bytes) {
+    tell(now -> keeper.writeQueued(token, bytes, now));
   }
 
   @Override

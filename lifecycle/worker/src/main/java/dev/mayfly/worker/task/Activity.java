@@ -13,7 +13,10 @@ final class Activity {
   /** Far over a healthy answer, and within the shortest margin of a hand-off. */
   private static final Duration STALL = Duration.ofMillis(250);
 
-  private record Wait(String key, long sinceNanos) {}
+  /** A slow link may take this long to drain a socket's buffer, while nothing more is sent. */
+  private static final Duration SENDING_STALL = Duration.ofSeconds(4);
+
+  private record Wait(String key, long sinceNanos, boolean sending) {}
 
   private final AtomicLong progress = new AtomicLong();
   private final AtomicLong steps = new AtomicLong();
@@ -21,19 +24,35 @@ final class Activity {
   private final AtomicLong writes = new AtomicLong();
   private final Map<Thread, Wait> awaited = new ConcurrentHashMap<>();
   private volatile boolean ended;
+  private long lastSentBytes;
+  private long sentAtNanos = System.nanoTime();
 
   /** This thread waits for storage to answer about a key, until it calls {@link #answered}. */
   void awaits(String key) {
-    awaited.put(Thread.currentThread(), new Wait(key, System.nanoTime()));
+    awaited.put(Thread.currentThread(), new Wait(key, System.nanoTime(), false));
+  }
+
+  /** As {@link #awaits}, for a large write, which is not waiting while bytes leave. */
+  void sends(String key) {
+    awaited.put(Thread.currentThread(), new Wait(key, System.nanoTime(), true));
   }
 
   void answered() {
     awaited.remove(Thread.currentThread());
   }
 
-  @Nullable String stalledKey() {
+  /** Takes the count of all bytes that have been sent to storage. */
+  synchronized @Nullable String stalledKey(long sentBytes) {
+    long now = System.nanoTime();
+    if (sentBytes != lastSentBytes) {
+      lastSentBytes = sentBytes;
+      sentAtNanos = now;
+    }
     for (Wait wait : awaited.values()) {
-      if (System.nanoTime() - wait.sinceNanos() > STALL.toNanos()) {
+      long waitedNanos = now - wait.sinceNanos();
+      if (wait.sending()
+          ? Math.min(waitedNanos, now - sentAtNanos) > SENDING_STALL.toNanos()
+          : waitedNanos > STALL.toNanos()) {
         return wait.key();
       }
     }

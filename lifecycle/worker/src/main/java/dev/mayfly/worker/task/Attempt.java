@@ -246,7 +246,7 @@ public final class Attempt implements AutoCloseable {
 
   /** The key of an object for which storage is keeping it waiting, if any. */
   public @Nullable String stalledKey() {
-    return activity.stalledKey();
+    return activity.stalledKey(sandbox.store().sentBytes());
   }
 
   /** Makes every later step, read and write fail. */

@@ -8,7 +8,7 @@ public interface WriteTurns {
   WriteTurns AT_ONCE =
       new WriteTurns() {
         @Override
-        public CompletableFuture<Void> ask() {
+        public CompletableFuture<Void> ask(long bytes) {
           return CompletableFuture.completedFuture(null);
         }
 
@@ -17,7 +17,7 @@ public interface WriteTurns {
       };
 
   /** Completes when one more write may begin. Those who ask are served in order. */
-  CompletableFuture<Void> ask();
+  CompletableFuture<Void> ask(long bytes);
 
   /** Follows each write that was asked for, with the bytes that storage took. */
   void ended(long bytes);

@@ -277,7 +277,7 @@ final class Writes {
       }
       WriteTurns pacing = size > FREE_BYTES ? turns : WriteTurns.AT_ONCE;
       tail =
-          CompletableFuture.allOf(tail, pacing.ask())
+          CompletableFuture.allOf(tail, pacing.ask(length))
               .thenRunAsync(() -> run(transfer, length), sandbox.transfers())
               .whenComplete(
                   (_, failure) -> {
@@ -299,9 +299,10 @@ final class Writes {
       try {
         activity.checkLive();
         activity.wrote();
-        // A large write may only look stalled, while a slow link drains the socket's buffer.
         if (length <= SMALL_WRITE_BYTES && upload == null) {
           activity.awaits(key);
+        } else {
+          activity.sends(key);
         }
         transfer.run();
         activity.moved(length + 1L);

@@ -5,6 +5,7 @@ import static dev.mayfly.proto.Writing.State.WAITS;
 import static dev.mayfly.proto.Writing.State.WRITES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.WriteNow;
@@ -18,7 +19,7 @@ class WriteTurnTest {
 
   private void queue(int writes) {
     for (int i = 0; i < writes; i++) {
-      rig.keeper.writeQueued(1, rig.now);
+      rig.keeper.writeQueued(1, 100, rig.now);
     }
   }
 
@@ -89,5 +90,35 @@ class WriteTurnTest {
     end(4);
     assertThat(rig.all(Action.Write.class)).hasSize(5);
     assertThat(said()).extracting(Writing::getState).containsExactly(WAITS, WRITES, DONE, WRITES);
+  }
+
+  @Test
+  void theHandOffAllowsForWhatIsStillToBeSent() {
+    Rig light = Rig.working(Duration.ofMinutes(10), 1);
+    light.keeper.writeQueued(1, 0, light.now);
+    light.await(Action.Write.class);
+
+    queue(1);
+    allow();
+    rig.pass(Duration.ofSeconds(1));
+    end(1);
+    queue(20);
+    rig.await(Action.Write.class);
+    assertThat(light.now.minus(rig.now)).isCloseTo(Duration.ofSeconds(40), Duration.ofMillis(10));
+  }
+
+  @Test
+  void aLifeThatEndsAfterALongWaitForATurnIsStoragesFault() {
+    queue(1);
+    rig.await(Action.End.class);
+    assertThat(rig.failure().getCause()).isEqualTo(Failure.Cause.STORAGE);
+  }
+
+  @Test
+  void aWriteThatHadItsTurnAndOutlastsTheLifeIsNot() {
+    queue(1);
+    allow();
+    rig.await(Action.End.class);
+    assertThat(rig.failure().getCause()).isEqualTo(Failure.Cause.OUT_OF_TIME);
   }
 }

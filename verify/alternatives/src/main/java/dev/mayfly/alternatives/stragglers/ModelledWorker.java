@@ -302,7 +302,7 @@ final class ModelledWorker {
         return;
       }
       if (unsent.element().bytes() > LARGE_WRITE_BYTES) {
-        keeper.writeQueued(token, now());
+        keeper.writeQueued(token, (long) unsent.element().bytes(), now());
       } else {
         beginWrite();
       }

@@ -170,7 +170,7 @@ final class TaskRun {
       upload.run();
     } else {
       largeUpload = upload;
-      worker.tell((keeper, now) -> keeper.writeQueued(token, now));
+      worker.tell((keeper, now) -> keeper.writeQueued(token, saved.bytes(), now));
     }
   }
 
