@@ -2,6 +2,7 @@ package dev.mayfly.formats.csv;
 
 import dev.mayfly.formats.text.TextWindow;
 import dev.mayfly.formats.value.Words;
+import java.util.Arrays;
 
 /**
  * Cuts runs of ordinary rows: the right number of fields, and no quote or control character. It
@@ -25,11 +26,8 @@ final class PlainRecords {
   private final int width;
   private final FalseRows falseRows;
 
-  /** For each byte of the stretch, a bit that says whether it is punctuation. */
-  private final byte[] bits = new byte[STRETCH_WORDS + Long.BYTES];
-
-  /** The same, with a whole element for each word of the stretch. */
-  private final long[] wideBits = new long[STRETCH_WORDS];
+  /** For each word of the stretch, eight bits that say which of its bytes are punctuation. */
+  private final long[] bits = new long[STRETCH_WORDS + Long.BYTES];
 
   /** The indexes of those bytes. The ones in {@code [next, count)} are still to be used. */
   private final int[] marks = new int[(STRETCH_WORDS + 1) * Long.BYTES];
@@ -114,10 +112,7 @@ final class PlainRecords {
   private void mark(byte[] bytes, int from, int limit) {
     int words = Math.min(STRETCH_WORDS, (limit - from) / Long.BYTES + 1);
     findBits(bytes, from, words);
-    for (int index = 0; index < words; index++) {
-      bits[index] = (byte) wideBits[index];
-    }
-    Words.put(bits, words, 0);
+    Arrays.fill(bits, words, words + Long.BYTES, 0);
     count = listBits(from, words);
     next = 0;
     stretchEnd = from + words * Long.BYTES;
@@ -125,7 +120,7 @@ final class PlainRecords {
 
   /** The compiler turns this loop into vector instructions, but not if it writes bytes. */
   private void findBits(byte[] bytes, int from, int words) {
-    long[] out = wideBits;
+    long[] out = bits;
     for (int index = 0; index < words; index++) {
       long word = Words.at(bytes, from + index * Long.BYTES);
       long low = word & LOW_BITS;
@@ -142,7 +137,7 @@ final class PlainRecords {
     int[] out = marks;
     int listed = 0;
     for (int index = 0; index < words; index += Long.BYTES) {
-      long rest = Words.at(bits, index);
+      long rest = joinFour(bits, index) | joinFour(bits, index + 4) << 32;
       int base = from + index * Long.BYTES;
       int end = listed + Long.bitCount(rest);
       // Writing eight whether or not there are so many spares a branch that can't be predicted.
@@ -153,6 +148,10 @@ final class PlainRecords {
       listed = end;
     }
     return listed;
+  }
+
+  private static long joinFour(long[] parts, int at) {
+    return parts[at] | parts[at + 1] << 8 | parts[at + 2] << 16 | parts[at + 3] << 24;
   }
 
   private static long listFour(long set, int base, int[] out, int at) {
