@@ -2,6 +2,7 @@ package dev.mayfly.chaos;
 
 import dev.mayfly.chaos.check.Checker;
 import dev.mayfly.chaos.faults.HistoryFaults;
+import dev.mayfly.chaos.faults.RareEvents;
 import dev.mayfly.chaos.faults.Rig.Fault;
 import dev.mayfly.chaos.faults.SchedulerFaults;
 import dev.mayfly.chaos.faults.StorageFaults;
@@ -92,7 +93,12 @@ final class Scenario {
     spec.profile(Files.writeString(folder.resolve("platform.json"), ZOMBIE_PROFILE));
     duration = Duration.ofSeconds(35);
     makeZombies();
-    series.add(List.of(WorkerFaults::awaitASplit));
+    series.add(
+        List.of(
+            RareEvents.overtaking(),
+            RareEvents.yielding(),
+            RareEvents.logged("split"),
+            RareEvents.logged("swept")));
     expect("resumes", "splits", "backups promoted", "jobs swept");
   }
 
@@ -105,7 +111,7 @@ final class Scenario {
     }
     series.add(hits);
     series.add(List.of(WorkerFaults.scriptedMistakes()));
-    series.add(List.of(WorkerFaults::makeAZombie));
+    series.add(List.of(RareEvents.lateCommit()));
     expect(
         "zombies refused",
         "scripted late commits refused",
@@ -118,7 +124,7 @@ final class Scenario {
     spec.faults("5%");
     longestTask = Duration.ofSeconds(18);
     series.add(List.of(WorkerFaults.hit(FaultKind.KILL), WorkerFaults.hit(FaultKind.FREEZE)));
-    series.add(List.of(WorkerFaults::awaitASplit));
+    series.add(List.of(RareEvents.logged("split"), RareEvents.logged("swept")));
     expect("commits: handoff", "tasks that spanned three workers", "splits", "jobs swept");
   }
 

@@ -51,10 +51,10 @@ public record Trails(Map<String, List<JsonNode>> members) {
         Stream.of(1, 2, 3).map(n -> folder.resolve("scheduler-" + n + ".audit.jsonl")).toList());
   }
 
-  /** Whether the log has applied a record of a kind. */
-  public boolean show(String record) {
+  /** Whether the log has applied a record with this text in a field. */
+  public boolean show(String field, String text) {
     return merge(new Findings()).stream()
-        .anyMatch(line -> line.done() && line.record().equals(record));
+        .anyMatch(line -> line.done() && line.text(field).equals(text));
   }
 
   /** Whether a real worker has sent a commit after it lost its lease. */

@@ -1,6 +1,5 @@
 package dev.mayfly.chaos.faults;
 
-import dev.mayfly.chaos.check.Trails;
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.load.ScriptedWorker;
 import dev.mayfly.cluster.Role;
@@ -38,33 +37,6 @@ public final class WorkerFaults {
   public static void cutOffAll(Rig rig) throws IOException, InterruptedException {
     Injection cut = Injection.all(FaultKind.CUT_RESET).lasting(Duration.ofSeconds(9));
     rig.await("workers to cut off", () -> inject(rig, cut));
-  }
-
-  /**
-   * Cuts workers off until one commits late. Most learn of their loss before they have a commit.
-   */
-  public static void makeAZombie(Rig rig) throws IOException, InterruptedException {
-    Injection cut = Injection.any(FaultKind.CUT_SILENT).lasting(Duration.ofSeconds(9));
-    rig.await(
-        "a zombie to commit",
-        () -> {
-          boolean seen = Trails.in(rig.folder().resolveSibling("")).showAZombie();
-          if (!seen) {
-            inject(rig, cut);
-            rig.rest(3000, 4000);
-          }
-          return seen;
-        });
-  }
-
-  /** Keeps the run going until a task has been split, which a short run sees only a few times. */
-  public static void awaitASplit(Rig rig) throws IOException, InterruptedException {
-    rig.await(
-        "a split",
-        () -> {
-          rig.rest(3000, 4000);
-          return Trails.in(rig.folder().resolveSibling("")).show("split");
-        });
   }
 
   static boolean inject(Rig rig, Injection injection) {
