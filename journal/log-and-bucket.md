@@ -70,3 +70,7 @@ They now fail as unreachable, and `--unchecked` keeps the data readable for whoe
 took 109, 116 and 113 ms before, and 139, 134 and 126 ms after. That includes reading its output
 before the seal. Logging the intent together with the seal would save one round of the log, at the
 price of a second way to start a marker; it was not built.
+
+The job's success is now proposed straight behind the confirmation, so the two share a round of the log.
+That is safe because the log applies them in order, and the only record that can make it refuse the
+confirmation, an accepted loss, also fails the job.

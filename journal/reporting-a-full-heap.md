@@ -13,7 +13,7 @@ and 1,746 KiB of live objects in a survivor space. Whatever was freed, compactio
 | A reserve larger than a survivor space, from the start | About 65 MiB resident in every worker |
 | No survivor spaces | Changes every job's collections for a rare failure; not measured |
 | Exit on the error | The cause is lost |
-| **That reserve, taken once the heap passes a third of its maximum** | Misses a single step that fills the other two thirds between two heartbeats |
+| **That reserve, taken once a third of the heap is in use** | Misses a single step that fills the other two thirds between two heartbeats |
 
 The last is in `HeapReserve`. The test passes with a 256 MB worker, and the same task was reported
 correctly by a 2 GB one. In the case that it misses, the process dies or stalls and the lease ends as

@@ -1,19 +1,26 @@
-# What the real size cost the short jobs
+# What the real size cost the short jobs, and how it was won back
 
 ## Problem
 
 The work for 40 TB was meant to leave the warm 3 GB join and the one-task job no slower. Each change was
-timed against its own parent, if at all, and most looked free. Timed together against `1a8a18c` they are
-not.
+timed against its own parent, if at all, and most looked free. Timed together against `1a8a18c` they were
+not. These runs alternated old and new on a quiet 32-core machine, with seeds 1, 2 and 3. The join is
+`taskset -c 0-15 ./mayfly bench join --api java,sql`, and a warm figure is the median of three rounds.
 
-All runs here alternate old and new on a quiet 32-core machine, with seeds 1, 2 and 3.
+| Seconds | `1a8a18c` | `ff2ca8a`, and `a9fe4cb` for the last two rows |
+|---|---|---|
+| SQL, warm | 1.31, 1.26, 1.23 | 1.52, 1.42, 1.52 |
+| Java, warm | 1.32, 1.32, 1.31 | 1.66, 1.46, 1.61 |
+| SQL, from no workers | 3.70, 3.80, 3.68 | 4.13, 4.28, 4.47 |
+| Java, from no workers | 4.32, 3.64, 3.43 | 4.26, 4.11, 4.47 |
+| SQL with `--passes 10`, warm, one run | 9.79, 9.91, 9.08 | 13.19, 10.65, 10.01 |
+| `bench small`, the median of 30 one-task jobs | 0.118, 0.114, 0.114 | 0.116, 0.129, 0.133 |
 
-## The gain
+None of that work could be taken out. Reading ahead lifts small files and Parquet from 11-157 Mbit/s to
+about 600, the marker is needed for safety, and planning from measured sizes gave this on
+`./mayfly bench full-size` (32 workers, 448 GB, an ideal of 179.3 s):
 
-`./mayfly bench full-size`: 32 workers, 448 GB, an ideal of 179.3 s. `0c636fc` is the last commit with
-plans fixed at submit.
-
-| | `0c636fc` | `9bdf001` |
+| | `0c636fc`, with plans fixed at submit | `9bdf001` |
 |---|---|---|
 | Seconds to manifest | 220.8, 219.3, 217.4 | 195.9, 191.1, 187.8 |
 | After the scan, s | 22.3, 26.5, 23.8 | 3.9, 4.2, 2.9 |
@@ -22,48 +29,61 @@ plans fixed at submit.
 | Dollars | 0.300, 0.297, 0.296 | 0.213, 0.208, 0.205 |
 | CPU-seconds that other guests took | 226, 1,447, 880 | 742, 637, 142 |
 
-Seeds 2 and 3 drew the same fault and made the same grants, yet differ by 3.3 s. So the host's other
-guests probably move this figure by about 0.02 of the ideal.
+## Where the time went
 
-## The loss
+The warm join is bound by CPU alone: workers, store and schedulers together use about as many CPU-seconds
+as 16 cores have in its time. So the figures below are CPU time. They come from async-profiler, `/proc`
+and small loops around one class, mostly with 4 workers on a quarter of the data. The machine was shared,
+at a load of 40 to 150, and the same loop varied by a half from one second to the next.
 
-`taskset -c 0-15 ./mayfly bench join --api java,sql`. A warm figure is the median of three runs.
+| Share of the workers' CPU in a job's first warm rounds | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Collections, 12% | The heap started at 128 MB. The serial collector grows the old generation as it promotes, but the young one only after a full collection, so eden stayed at 26 MB. Each job copied 170 MB of tables into pages that had never been touched, at 2.5 µs a page | The heap starts at its full size | 650 ms and 180,000 page faults a job | 10 to 150 ms, and few faults after the second job |
+| CSV, 21% | Each field's end was found only after the last one's, and each number went through three calls | `PlainRecords` lists all punctuation first, and whole numbers are read a column at a time | 95 to 105 ns a row | 40 to 65 |
+| Key lookups, 13% | Comparing keys cost a cache miss for each column | `KeyPacking` gives small keys hashes that can't collide | 28 ns a row in 2.5 million rows, and 43 in 12 million | 15 and 14 |
+| Accumulators and marks of change, 6% | Two more random writes a row | A sum that is not zero needs no flag, and a table that was never saved needs no marks | | Not timed alone |
+| Writing CSV, 4% | A division for each digit | Eight digits at a time | | Not timed alone |
 
-| Seconds | `1a8a18c` | `ff2ca8a` |
-|---|---|---|
-| SQL, warm | 1.31, 1.26, 1.23 | 1.52, 1.42, 1.52 |
-| Java, warm | 1.32, 1.32, 1.31 | 1.66, 1.46, 1.61 |
-| SQL, from no workers | 3.70, 3.80, 3.68 | 4.13, 4.28, 4.47 |
-| Java, from no workers | 4.32, 3.64, 3.43 | 4.26, 4.11, 4.47 |
+A row of 75 bytes now costs a scanning worker about 60 ns on the socket and in two more copies, 50 ns to
+parse and 35 ns to aggregate. The floor is about 60 ns in all: one copy out of the kernel at 15 GB/s is 5,
+the parser's 250 or so instructions are 25, and three cache misses that overlap are about 25. That floor is an
+estimate. The socket is furthest from it, and over half of its cost is the kernel's.
 
-| Seconds | `1a8a18c` | `a9fe4cb` |
-|---|---|---|
-| SQL with `--passes 10`, warm, one run | 9.79, 9.91, 9.08 | 13.19, 10.65, 10.01 |
-| The same from no workers | 12.31, 12.67, 14.07 | 16.47, 15.03, 14.62 |
-| `bench small`, the median of 30 one-task jobs | 0.118, 0.114, 0.114 | 0.116, 0.129, 0.133 |
+The one-task job is a chain of log rounds and small requests, all in code that runs a few times for each job.
+The schedulers spent 450 ms of CPU on each of the first 30 jobs, much of it in the interpreter.
 
-The gap grows with the input, so it is not only a fixed cost.
-
-The first guess was the new planning task, and it was wrong: the 3 GB job has none, and both versions
-make 38 grants. The second was the fresh worker for each Java job, but this job has no code of its own
-and shares warm workers.
-
-Both versions were then profiled side by side, on a quarter of the data and a busy machine. No one
-place stands out:
-
-| Part | Size |
+| Servers' compiler, one run each under load | Median of 30 jobs, ms |
 |---|---|
-| Reading ahead copies each byte once more, and hands each 256 KB from one thread to another | About 4% of the samples, without the switches between threads |
-| Garbage collection | 278 young collections in 22 s against 197, and 2.9 s of pauses against 2.2 |
-| The last stage | 0.30 to 0.54 s a task against 0.24 to 0.42; the cause was not found |
-| The marker that is written before a job reports success | 21 ms, measured on one-task jobs |
+| Default, three runs | 187, 184, 154 |
+| C1 only | 151 |
+| C1 only, with a tenth of the thresholds | 135 |
+| **Both compilers, and C1 after 20 calls** | 142 |
 
-With 4 workers and cores to spare, the gap was 0.03 to 0.09 s in most rounds. It is 0.26 s when 16 workers
-share 16 cores with the store and the schedulers, which suggests that much of it is CPU time on other
-threads.
+A scheduler needs C2 for a wide job, so it keeps both. The [marker](log-and-bucket.md#cost) also lost one
+of its rounds of the log.
 
-## Choice
+## Result
 
-Nothing was taken out. Reading ahead is what lifts small files and Parquet from 11-157 Mbit/s to about
-600 at S3's latency, where a worker's core is mostly idle. The marker is needed for safety. The next thing
-to try is to let the CSV reader parse the read-ahead's buffers in place.
+[The performance page](../docs/performance.md#against-earlier-versions) compares this version with the release.
+
+## What did not help
+
+- **The first guesses** were the planning task, which this job does not have, and a fresh worker for each
+  Java job, which it does not get. The next was the read-ahead's extra copy. That is under 2% of the
+  samples, so its buffers are still not parsed in place.
+- **Writing the punctuation's bits as bytes.** C2 vectorizes the search only if it writes longs: 0.3 ns a
+  word against 2. A second loop that narrowed them was quick, but doubled the time to compile the method.
+- **Vectorizing the digits.** Collecting the fields into words cost what the arithmetic saved.
+- **Transparent huge pages.** On a machine that keeps its memory, they took the join from no workers from
+  4.7 to 4.3 s and left the warm one alike. On a VM that gives free memory back to its host, first touching
+  400 MB took 1.4 s against 0.25, and each cold worker used 0.75 s more. They are off.
+- **Compiler thresholds for workers.** A cold worker's 3 s of CPU are about 0.85 in C2, 0.3 in C1, 0.35 in
+  page faults, 0.7 of real work, and the rest starting and running slow code. C2 compiles most loops twice,
+  once to replace the running call and once for later calls, and the cache's profiles make it do so
+  whatever the thresholds say. Rarer checks on loops stopped that, but the flags that went with them compiled
+  start-up code, and the sum was within the noise. So were less inlining, less unrolling, and no profiles.
+
+## Left
+
+A scan still does not read into the next task. A slot has one long scan task, so that would save one
+latency in each stage, and it was not measured. Rows with a quote still take the slower tokenizer.
