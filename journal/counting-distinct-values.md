@@ -60,3 +60,22 @@ The join of four dimensions had another fault. To keep its batches small, each p
 rows, and measuring them copied out the text that earlier joins had only picked from a dictionary. The
 grouping then hashed and compared that text. Those were a tenth of the workers' samples, and a probe of
 unique keys now skips the measure.
+
+These are three runs of each, in turn, at 40 GB on 32 workers of a quiet machine, with one worker cut off. The
+later commit also has a quicker command, CSV reader and heap, so not all of the gain is the join's.
+
+| Median (worst) | Before | After |
+|---|---|---|
+| Times the limit of 17.9 s | 2.00 (2.54) | 1.64 (1.65) |
+| Seconds for the join, with any mergers | 10.0 (17.6) | 5.4 (5.4) |
+| GB of clicks exchanged | 2.93 | 1.96 |
+
+The goal of 1.5 needs 2.6 s more. Of the 11.5 s over the limit, 4.7 pass before the first click is read: the
+command, the workers' starts, and billing's scan in code that is not yet compiled. Three things were tried
+for the rest on a few workers of a very busy machine, and none was kept.
+
+| Tried | Result |
+|---|---|
+| Sorting the clicks of each bucket by account, as totals are | 29% fewer bytes, and 0.5 s less CPU in each join task. But the sort took 0.75 s more in each scan, during which its link idled. It might win if it were spread over the scan |
+| Less inlining and unrolling | The compiler took a fifth less time, and the scan lost as much |
+| Partitioning without waiting for billing's measure | Not built. It would save under a second, and a wrong guess would shuffle all the clicks |
