@@ -267,6 +267,19 @@ class StragglerTest {
   }
 
   @Test
+  void aWorkerThatCrawledToItsFinishGetsNoTaskOfTheNextStage() {
+    rig.submit(ANA, stage(4), stage(4).addInputs(0));
+    List<ScriptedWorker> workers = rig.dial(4, 10);
+    workers.forEach(worker -> worker.bytesPerBeat = 1000);
+    rig.passSeconds(10);
+    workers.getFirst().bytesPerBeat = 20;
+    rig.passSeconds(2);
+    workers.reversed().forEach(ScriptedWorker::finish);
+    assertThat(workers.getFirst().got(ToWorker.MessageCase.DISMISS)).isTrue();
+    assertThat(workers.subList(1, 4)).allMatch(worker -> worker.working);
+  }
+
+  @Test
   void wrongGuessesDoNotUseUpTheRemedies() {
     Rig roomy = new Rig(60);
     roomy.submit(ANA, stage(50));

@@ -80,9 +80,8 @@ final class StagePace {
     return pace;
   }
 
-  /** By how much an attempt's lag is more than twice the usual. */
-  long unusualLagMs(Headway attempt) {
-    return attempt.lagMs() - 2 * Math.min(lagMs, LAG_FOR_EACH_SLOT_MS * slots);
+  long usualLagMs() {
+    return Math.min(lagMs, LAG_FOR_EACH_SLOT_MS * slots);
   }
 
   /** By how much a worker's silence is more than twice the usual. */

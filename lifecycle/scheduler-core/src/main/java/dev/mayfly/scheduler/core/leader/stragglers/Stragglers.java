@@ -111,7 +111,7 @@ public final class Stragglers {
   private long doubtMs(LiveAttempt attempt, StagePace pace) {
     return Math.max(
         pace.unusualSilenceMs(silenceMs(attempt)),
-        pace.unusualLagMs(attempt.headway) - context.settings.heartbeat().toMillis());
+        attempt.headway.lagMs() - 2 * pace.usualLagMs() - context.settings.heartbeat().toMillis());
   }
 
   private boolean runsWell(LiveAttempt attempt) {
@@ -227,6 +227,17 @@ public final class Stragglers {
   /** A backup has become its task's lease, and may save from now on. */
   public void promoted(Lease lease) {
     executors.holder(lease).requestCheckpoint();
+  }
+
+  /**
+   * Whether an attempt that has ended was crawling. Such a worker is the last to finish, and would
+   * be the first to get a task of the next stage. Early in a stage, too little is known to say.
+   */
+  public boolean crawled(LiveAttempt attempt) {
+    Stage stage = attempt.lease.task().stage();
+    return 2 * stage.finishedCount() > stage.taskCount()
+        && attempt.headway.lagMs() - watch(stage).pace().usualLagMs()
+            > context.settings.heartbeat().toMillis();
   }
 
   /** Learns from an attempt that has ended, and splits its task if that is due. */
