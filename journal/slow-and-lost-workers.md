@@ -97,5 +97,8 @@ inherited worker's place now counts as free 50 ms after it has left.
 
 ## Still open
 
+[Real processes and an ablation](stragglers-on-real-processes.md) later changed several of these rules, and the
+model's jobs, so the table above no longer repeats.
+
 The aim was less code, and there is more: about 750 lines against 470, with as many constants. A task of
 one second on a worker that is three times slower is not helped, since doubt needs two heartbeats.
