@@ -48,7 +48,8 @@ had been hidden by an assumption of the model.
   Parquet reader's position stands still while it fetches a row group. Speed is now taken over the whole
   run, from the first time that the position moved.
 - **The crawler got the next stage.** It finishes last, and the newest idle worker is used first. One
-  ran the planning task and then a merge, and added 24 s. It is now retired when its task ends.
+  ran the planning task and then a merge, and added 24 s. It is now retired when its task ends. A
+  crawler whose heartbeat was a little late had also been given up as silent, and so redialled and came back.
 - **A crawl in the last write was left alone,** since it had no input left. It is now treated as a stall.
 
 ## Ablation

@@ -172,7 +172,10 @@ final class Attempts {
     // A worker that has to interrupt a job's own code ends its process.
     boolean interrupted = proxy.dedicatedTo() != null && !proxy.hasReleased(lease.token());
     boolean crawled = attempt != null && workforce.stragglers.crawled(attempt);
-    if (interrupted || crawled || end.ending() == Ending.STUCK || end.ending() == Ending.OVERTAKEN) {
+    if (interrupted
+        || crawled
+        || end.ending() == Ending.STUCK
+        || end.ending() == Ending.OVERTAKEN) {
       proxy.enter(ExecutorProxy.State.RETIRING);
     }
     workforce.update(proxy);

@@ -138,7 +138,7 @@ public final class Stragglers {
               || silent
               || sign == Estimate.Sign.SLOW
               || doubtMs > context.settings.lease().toMillis();
-      if (urgent && apply(policy.choose(estimate(attempt, sign, forecast, even)), lease)) {
+      if (urgent && apply(policy.choose(estimate(attempt, sign, forecast, even)), lease, silent)) {
         bets.place(lease, doubtMs);
       }
     }
@@ -186,14 +186,13 @@ public final class Stragglers {
   }
 
   /** Returns whether it did anything. */
-  private boolean apply(Remedy remedy, Lease lease) {
+  private boolean apply(Remedy remedy, Lease lease, boolean silent) {
     ExecutorProxy holder = executors.holder(lease);
     if (remedy == Remedy.MOVE) {
       holder.enter(ExecutorProxy.State.RETIRING);
       holder.requestYield();
     } else if (remedy == Remedy.GIVE_UP) {
-      holder.revoke(
-          holder.silenceMs() > 0 ? Ending.EXPIRED : Ending.STUCK, "its stage was waiting for it");
+      holder.revoke(silent ? Ending.EXPIRED : Ending.STUCK, "its stage was waiting for it");
     }
     return remedy == Remedy.BACK_UP ? placement.requestBackup(lease) : remedy != Remedy.WAIT;
   }
