@@ -44,6 +44,24 @@ status once, with a short timeout. It now asks until it gets an answer.
 The first correction, and the dial with the wrong secret, at first waited only for a count of refusals
 to rise. Both now require the log to hold that very commit as refused, by its token and kind.
 
+## Failures that came now and then
+
+The whole suite was run again and again on five cores that were shared with other work, with five
+clusters at once, which is three times the usual crowding. Each failure was traced to a cause.
+
+| What failed | Cause | Change |
+|---|---|---|
+| A held task never saved | [A race that nobody wins](a-race-that-nobody-wins.md) | The product |
+| A job succeeded although its input had changed | Probably a backup, which had read the input and outlived the worker that the test killed. Its trail was not kept | Tests that count attempts run with `--no-remedies` |
+| Healthy leases ended in a storm | [Resets that trickled in](leases-and-the-listening-clock.md#resets) | The product |
+| A worker's first checkpoint was its hand-off | The JVM's start used up a life of 6 s | The test starts the process first |
+| Chaos saw no zombie, or no last sweep | Both were left to chance. A zombie that returns old, or after its job, is dismissed before its commit is read | The run provokes each rare event, or waits for it |
+| None yet | Tests drew ports at random from one range, and could draw that of a member that was down | Each kind of test has its own range |
+
+One change was wrong. A zombie that has run a job's own code exits once it learns of its loss, so the task
+that it is granted meanwhile is wasted. Dismissing it as it dialled saved that grant, and also meant
+that no real zombie's commit was ever read. Chaos noticed, and it was taken back.
+
 ## Can they fail?
 
 In a scratch copy I took out the lease check on commits, and let finished consumers keep their results
