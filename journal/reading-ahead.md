@@ -60,6 +60,18 @@ A worker's time for a file is the larger of its bytes over the link and its requ
 the rate. Reading a gap trades one for the other, so the least time is where they meet. The rate is taken
 as 4,400 a second, which leaves a fifth for late requests and for other readers of the prefix.
 
+The table counts one task's requests for two columns (33 MB) of a file of 371 MB in 33 row groups. The
+seconds are worked out from those counts, at 625 Mbit/s and 5,500 requests a second. No fleet of that
+width has run it.
+
+| Workers | Requests | MB read | Seconds for the file | With 67 requests, as before |
+|---|---|---|---|---|
+| 1 | 67 | 33 | 0.43 | 0.43 |
+| 32 | 66 | 37 | 0.47 | 0.43 |
+| 256 | 34 | 155 | 2.0 | 3.1 |
+| 1,000 | 15 | 281 | 3.6 | 12 |
+| 3,000 | 6 | 341 | 4.4 | 37 |
+
 ## Late requests
 
 A late request is raced, and not abandoned: the first is often just about to answer. The caller waits on

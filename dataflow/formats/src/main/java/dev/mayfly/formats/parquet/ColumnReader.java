@@ -281,6 +281,9 @@ final class ColumnReader implements FieldReader {
       throw new IOException("a dictionary has too few values");
     }
     Vector decoded = new Vector(type());
+    if (decoded.isText()) {
+      decoded.reserveBytes(in.remaining());
+    }
     decoders.plain(in).fill(entries, decoded);
     if (decoded.isText()) {
       decoded.appendNull();

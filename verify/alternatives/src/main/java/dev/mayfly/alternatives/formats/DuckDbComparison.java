@@ -28,7 +28,10 @@ import java.util.concurrent.Callable;
  * match, or {@code DuckDbComparison FILE COLUMNS QUERY...} for a file of your own.
  */
 public final class DuckDbComparison {
-  /** A task runs for minutes, so the rounds start once the compiler has done its work. */
+  /**
+   * A task runs for minutes, so the rounds start once the compiler has done its work. These are
+   * seconds of CPU, of which a busy machine gives fewer in the same time.
+   */
   private static final int WARM_UP_SECONDS = 8;
 
   private static final int ROUNDS = 5;
@@ -71,7 +74,7 @@ public final class DuckDbComparison {
     Callable<String> ours = () -> tester.run(job).lines().getLast();
     Callable<String> theirs = () -> answer(duck, scan.forDuckDb());
     String expected = theirs.call();
-    for (long start = System.nanoTime(); System.nanoTime() - start < WARM_UP_SECONDS * 1e9; ) {
+    for (long start = cpuNanos(); cpuNanos() - start < WARM_UP_SECONDS * 1e9; ) {
       var _ = millis(ours, expected);
     }
     double[] mayfly = new double[ROUNDS];
@@ -92,18 +95,21 @@ public final class DuckDbComparison {
   }
 
   private static double millis(Callable<String> query, String expected) throws Exception {
-    var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    long start = system.getProcessCpuTime();
+    long start = cpuNanos();
     for (int runs = 1; ; runs++) {
       String answer = query.call();
       if (!answer.equals(expected)) {
         throw new IllegalStateException("Expected " + expected + " but got " + answer);
       }
-      long nanos = system.getProcessCpuTime() - start;
+      long nanos = cpuNanos() - start;
       if (nanos >= LEAST_NANOS) {
         return nanos / 1e6 / runs;
       }
     }
+  }
+
+  private static long cpuNanos() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 
   private static String answer(Statement duck, String query) throws SQLException {
