@@ -90,14 +90,26 @@ That shows no gain, and the change was taken back. Parts were lost in both. Neit
 fleet had, so the ratio is not the whole cause. Four nodes form one erasure set and talk to three peers
 each, where 32 pass most uploads on to another set.
 
-What to try next, in order:
+[Turns to write](turns-to-write.md), [smaller partial results](smaller-partial-results.md) and a
+[straggler model](slow-and-lost-workers.md) that counts a full store came of this. The whole job has not been
+run since.
 
-1. Let the leader admit large writes, a number at a time that it raises while they succeed. It alone sees
-   all of them. A random delay on each worker can't know what the store will bear.
-2. Keep a segment's blocks until it is durable, and send it again if the store loses it. Today a failed
-   upload of 37 MB costs up to a minute of scanning.
-3. Stop the splitter from cutting while the store is what everyone waits for. Each piece is one more write,
-   and four more reads for the mergers.
+## The short runs again
+
+With those changes, 448 GB on 256 workers took 14.7 s over the ideal in one run. That is no better than the
+13.9 s of the same seed before, though the merge fell to 2.7 s.
+
+| | Seconds |
+|---|---|
+| The command, the first on a new cluster, until the submit | 1.9 |
+| Until the median slot has its task | 1.8 |
+| The median task, beyond the ideal: a cold JVM, one checkpoint and the last write | 2.9 |
+| Waiting for the last task, with 11 workers lost | 2.9 |
+| Two rounds of planning, the merge and the last stage | 5.0 |
+| Publishing | 0.2 |
+
+No part is large, so the goal of 12 s needs several of them to shrink. At 114 GB the job ended after about
+16 s, or 10 s over. The run was cut off before it had checked the answer, so that is not counted.
 
 ## What did not work
 

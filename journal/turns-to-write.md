@@ -55,6 +55,23 @@ node of the 40 TB run. One run each, on the same machines.
 | Tasks done after 19 s | 14 | 187 |
 | Seconds to read it back | 30.3 | 24.5 |
 
+Then 3,000 workers on 14 hosts, with 32 such nodes, wrote the 22 MB that a partial result had by then
+[shrunk to](smaller-partial-results.md). No attempt failed, nothing was rolled back, and the answer was exact.
+
+| Seconds after the submit | |
+|---|---|
+| 22 | All are due to write. Each host has 214 workers on 8 cores, which are full |
+| 30 | Only 67 tasks are done, since the hosts are still making the bytes |
+| 35 to 50 | 156 tasks finish each second, which is 3.4 GB/s |
+| 54 | All 66 GB are written |
+| 90 | 500 readers have read them back |
+
+The reading took 36 s, at 1.8 GB/s, where such a store has given 6.2. Half of the readers were done in 15 s,
+and three hosts were about twice as busy as the rest. So I take the hosts for the limit, but did not show it.
+That run outlasted my timeout for the benchmark, so its answer was fetched and checked afterwards. A mistyped
+option then spoilt the measurement of the store's own rates, and no machine time was left for the run with
+outages. **Each command of a paid run needs a rehearsal, even a one-line change to one that works.**
+
 ## Who lost the parts
 
 "Storage lost a part" turned out to be partly our doing. Against MinIO on four drives, a script cut off
