@@ -47,3 +47,35 @@ finalists on any file.
 - A function of a dictionary's strings ran by entry only up to 2,048 entries. It now does so up to
   65,536, once the rows seen have cost as much as the entries would.
 - An aggregate without keys marked its one group as changed for every row.
+
+## Results
+
+`formats.DuckDbComparison` gives Mayfly's CPU time as a multiple of DuckDB's. The machine's 32 cores had
+load averages of 40 to 120, and the same query took up to twice as long in one run as in another. "Before"
+is one run, and "after" the range of three or four. No quiet machine was measured.
+
+| Query | Before | After |
+|---|---|---|
+| Three sums | 1.38 | 1.18 to 1.28 |
+| Filter on two short strings | 1.59 | 1.50 to 1.67 |
+| Filter on a URL | 1.29 | 1.06 to 1.32 |
+| The same URL inside a struct | 1.35 | 1.03 to 1.13 |
+| Three kinds of grouping | 0.93 to 1.24 | 0.80 to 1.21 |
+| `orders.py`: sums, `LIKE`, nanoseconds | Not run | 1.00 to 1.10, 0.92 to 0.99, 1.17 to 1.29 |
+
+The aim is missed for the shortest queries. One run midway, when DuckDB took 70 ms for the filter and
+not 100, gave 1.21 for it and 1.13 for the sums. One sum alone took 2.17 in a single late run. Two causes
+are known. A job that reads nothing takes 22 ms against DuckDB's 7, for planning and the footer. And the
+new Snappy loop gains less on a busy machine, 7% on numbers against 30%. The guess is that it runs more
+instructions, which costs when another thread shares the core. Copying only 8 bytes in columns of numbers
+was a tenth faster in the harness, and was not built.
+
+Two more sets of files were first read after a round of tuning.
+
+| Files | First reading | After |
+|---|---|---|
+| `plays.py`: nulls, floats and wide strings; five queries on each of six codecs and encodings | 0.82 to 1.75, with 16 of 30 over 1.2 | 0.64 to 1.42, with 5 over. Four are in Polars' zstd file, where a later run gave up to 1.47 |
+| `trips.py`: decimals, dates and unsigned numbers; five queries on pyarrow's and Polars' files | 0.52 to 1.26, with 2 of 10 over | Only comparing decimals of two scales was changed, with no gain that showed. Those two then took 1.25 to 1.41 |
+
+In several profiles the compiler spent 1 to 2 s on one method of the pipeline, with every loop beneath
+it inlined. A worker pays that once.

@@ -47,11 +47,39 @@ With no cap it took 56.6 and 53.1 s on the busy machine, and 47.8 and 48.5 s on 
 So nine hand-offs cost no time that could be measured, and the one loss cost 5 to 7 s. That is 10 to 16%
 of so short a job.
 
+## Where a hand-off's time goes
+
+A file of 3.0 GB that the link limits was timed attempt by attempt, on a shared machine at load averages
+of 50 to 130. The next attempt is granted 10 to 20 ms after the last one ends. Each attempt then loses
+0.2 to 0.3 s, probably to requests in turn: the saved state, the file's head, its rows, and the last save.
+The head and the rows are now asked for together, a gain too small to show on that machine. A kill loses
+the work since the last checkpoint, which is up to 0.4 of a short life.
+
+| Lifetime and link | Lives | Fault | Time against no cap | Bytes against the file's |
+|---|---|---|---|---|
+| 20 s, 200 Mbit/s | 8 | None | 1.02 | 1.01 |
+| The same | 8 | A kill | 1.05 | 1.03 |
+| The same | 8 | A silent cut of 15 s | 1.06 | 1.14 |
+| 6 s, 625 Mbit/s | 10 to 12 | A kill, in three runs | 1.12, 1.20, 1.21 | 1.08, 1.06, 1.08 |
+
+At 6 s, one run before the change took 1.10 with a kill just after a checkpoint. In the two slowest runs
+the workers were short of CPU. The silent cut misses the aim for bytes: the backup reads again what the
+holder had not saved, and the holder reads on beside it. Shorter checkpoint intervals would trim the
+kill's cost, but would only serve lives far shorter than Lambda's, so they were left alone.
+
 ## zstd
 
 A frame's start is a mark that needs no state. Inside a frame a resume would need a window of megabytes,
 four entropy tables and three recent offsets, and the library gives none of them out. That would take a
 decoder of our own, and was not built. A file of one frame is still read again from its start.
+
+Such a file finishes only if decoding the frame takes less than a life. Otherwise the job used to stand
+still for one and a half lifetimes, and fail without naming the file. The reader now times its decoding,
+leaves stalls out, and scales that to the length in the frame's header. A frame from a pipe has no
+length, so only the part already read counts: taking it to run to the file's end would refuse files that
+work. The estimate fails the attempt and not the job, because the worker may be a slow one. With lives of
+8 s, a frame of 796 MB was refused after three tries and 10 s. The same rows in 40 frames finished across
+three lives of 6 s, and 1.03 times their bytes were read.
 
 ## Splits
 
