@@ -52,6 +52,19 @@ had been hidden by an assumption of the model.
   crawler whose heartbeat was a little late had also been given up as silent, and so redialled and came back.
 - **A crawl in the last write was left alone,** since it had no input left. It is now treated as a stall.
 
+These are the seconds that one fault then added. CSV ran on an idle machine with three seeds, and each
+case was compared with one calm run. The others ran on a shared machine with seed 1, before the last two
+changes to how a crawler is retired.
+
+| | Cases | Median | Worst | Goal |
+|---|---|---|---|---|
+| CSV, in the fetch, scan, last write and merge | 48 | 0.4 | 4.1 | 10 |
+| The same with the earlier rules, two seeds | 32 | 0.9 | 7.5 | 10 |
+| Gzip, in the scan and last write | 8 | 11 | 16.2 | 18 |
+| Parquet, in the scan and last write | 8 | 7.6 | 24.1, for a crawl in the last write | 10 |
+
+After those changes, that crawl added 5.4, 6.6 and 8.3 s.
+
 ## Ablation
 
 Each rule was switched off in the model, with 10 or 20 seeds. Seconds are the median, with p95 in brackets.
@@ -116,4 +129,4 @@ poll, does nothing for a frozen worker, and saves 0.2% of the bill at 5% faults.
 - A silent worker still costs a short stage a second to notice, plus the work that it had done. Only
   running every short task twice would avoid that, and merges are limited by the store.
 - One good heartbeat clears an attempt's lag, so a worker that crawls in bursts is noticed late.
-- The model is about 700 lines with 14 constants. The release's rules were 469 with 16.
+- The model is about 710 lines with 14 constants. The release's rules were 469 with 16.

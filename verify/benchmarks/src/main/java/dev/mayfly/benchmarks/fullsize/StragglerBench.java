@@ -186,7 +186,9 @@ public final class StragglerBench implements Callable<Integer> {
         0.03,
         hit.stream().mapToDouble(Timeline::shareInBackups).average().orElseThrow());
     report.figure(clicks.format() + ", seconds added, median", Report.percentile(added, 0.5));
-    report.figure(clicks.format() + ", faults", bed.platform().faults().byKindSince(before));
+    report.figure(
+        clicks.format() + ", faults fired mid-task",
+        bed.platform().faults().midTask() - before.midTask());
   }
 
   private Timeline run(
