@@ -57,14 +57,29 @@ The schedulers spent 450 ms of CPU on each of the first 30 jobs, much of it in t
 | Default, three runs | 187, 184, 154 |
 | C1 only | 151 |
 | C1 only, with a tenth of the thresholds | 135 |
-| **Both compilers, and C1 after 20 calls** | 142 |
+| **Both compilers, and C1 after 20 calls** (this run also lowered the threshold for loops) | 142 |
 
 A scheduler needs C2 for a wide job, so it keeps both. The [marker](log-and-bucket.md#cost) also lost one
 of its rounds of the log.
 
 ## Result
 
-[The performance page](../docs/performance.md#against-earlier-versions) compares this version with the release.
+The release and `a88456b` ran `bench join --api sql --scale 0.25` at the same moment on the same four cores
+of the shared machine, once for each case. So only their ratios mean anything.
+
+| | `1a8a18c` | `a88456b` |
+|---|---|---|
+| Warm, the median of five rounds, s | 4.08 | 3.57 |
+| From no workers, s | 15.9 | 16.8 |
+| Workers' CPU-seconds in those six jobs | 44.4 | 36.4 |
+| With `--passes 10`, warm, s | 23.5 | 20.5 |
+| The same from no workers, s | 38.1 | 35.5 |
+| Workers' CPU-seconds in those two jobs | 91.6 | 77.4 |
+
+The warm and the long jobs are about an eighth faster than the release. The short job from no workers is
+still slower. The one-task job was level with it in one such pair, at a load of over 100 that makes the
+figure worth little. [The performance page](../docs/performance.md#against-earlier-versions) has the
+runs on a quiet machine.
 
 ## What did not help
 
