@@ -101,3 +101,16 @@ also short of CPU, and [cheaper starts](the-cold-worker.md) are the other half o
 One case had no bound at all. A job's oldest attempt was never evicted, so as many blocked jobs as slots
 shut a small job out for as long as their calls took. Such attempts now keep only half of the slots
 against a head start.
+
+On real processes, on a 32-core machine that ran only these benchmarks, one run each:
+
+| Night | p95 in the burst, s | Idle, s | Ratio | p95 of each job's own slowdown |
+|---|---|---|---|---|
+| 60 slots | 2.33 | 2.37 | 0.98 | 1.22 |
+| 60 slots, long calls, two seeds | 3.39, 4.29 | 2.37, 2.86 | 1.43, 1.50 | 2.06, 2.14 |
+| 200 slots | 4.93 | 2.81 | 1.75 | 2.56 |
+| 200 slots, the leader killed in the burst | 6.36 | 2.99 | 2.13 | 3.22 |
+
+The first four runs overlapped, with their bursts apart. The strict reading is still missed in most. The
+slowest jobs are now mostly those that lost a worker: to notice its silence and run the task again takes
+longer than such a job does when idle.

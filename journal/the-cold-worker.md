@@ -80,3 +80,17 @@ wait for cores: 500 workers at 0.58 CPU-seconds each, two fifths of it compiling
 needs at once and a paced one never does. Without that wait the run would be at 1.054. Lowering the
 compilers' priority would hide much of it, and was not done: on a function's one core they would starve
 behind the task.
+
+## The storm is no nearer its bare floor
+
+Two storms of 1,000 ran with default settings, each on a fresh 32-core machine that ran nothing else.
+
+| Seconds until 99% of tasks run | Bare floor | Floor with a dealer | Storm | Against the bare floor |
+|---|---|---|---|---|
+| Seed 1 | 9.19 | 10.96 | 11.88 | 1.29 |
+| Seed 2 | 7.60 | 9.39 | 12.03 | 1.58 |
+
+The dial, the JAR, the checksum and the copy of the payload cost 1.8 s in both, or 57 ms a worker, and no
+part of that is over 15 ms. The storm's task has no plan to read, so the largest saving above does not
+reach it. The rest, 0.9 and 2.6 s, comes with the real scheduler, for which the storm is its first job.
+Why that differed so much between the runs is not known.
