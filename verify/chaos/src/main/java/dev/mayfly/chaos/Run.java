@@ -84,6 +84,8 @@ final class Run {
   /** Goes on for the scenario's duration, and until every fault has had a turn. */
   private void injectFaults(LocalCluster cluster, Load load, Recorder history)
       throws IOException, InterruptedException {
+    // The faults share this client, which waits out an outage only once it has had an answer.
+    var _ = cluster.client().api().cluster();
     Crew crew = new Crew(history);
     Random seeds = new Random(seed);
     long end = history.now() + scenario.duration.toMillis();
