@@ -353,3 +353,65 @@ its mutations.
 | A dedicated process stays warm after a hand-off | It keeps its job across invocations, says so when it dials, and returns another job's task, so it runs no other job. Another job's invocation can reach it, and then costs one more start. The simulator does not model this |
 | `DialTest` | Looser, by design: a worker that hears nothing at all may give up after 15 s, not 90. Three silent schedulers can so cost unsaved work, which the manual states. The old bounds hold for refused dials |
 | `OutputPathsTest`, `MisbehavingServerTest`, `BundledContractTest` | As strict. An overtaken append must still be planned twice, now also when its scan is planned at run time |
+
+## TLS on separate machines, and turns to write
+
+A model that wrote none of the code checked it again, in two rounds. Until then TLS had run on one
+machine only, and no check had more than 32 large writers. Promises and safety rules were first matched
+to a check:
+
+| Promise or rule | Checked on real processes by |
+|---|---|
+| Exact output; pinned inputs and checksums; reading only committed segments; roll-backs | Chaos, and the script's queries against DuckDB while objects are damaged |
+| All or nothing; seal, manifest, success; appends; only dead objects are deleted; prunes | Chaos's readers, appenders and sweep check; the script's ledger, `get` and killed prunes |
+| Fencing; the log record is the commit; one lease; backups; an invocation carries no task | The replayed trails. The large writers' chain of random numbers, which reads no trail |
+| Durable jobs; repeats; the vote floor; old disks | Chaos `failover` and `disks`; on separate machines, partitions, an old disk and a power cut |
+| Safe resume; one record for a checkpoint; splits; run-time plans | The replayed trails, the `CHAIN` job and the large writers |
+| The log and the bucket vouch for each other | Chaos `restores`; the script's old logs and buckets under load |
+| A result does not depend on what its worker ran before | The mark that chaos's tasks leave on their process |
+| Turns to write only pace, and a wait for storage is not the job's fault | 44 or 48 tasks that each write 5 or 17 MiB at one instant, while the leader is killed or paused, or the store is |
+
+**The machines.** Ten, with 14 cores: three schedulers, four MinIO nodes, two hosts, and one for the platform
+and the clients. They ran the release archive as the manual says, with TLS on every link, MinIO's too. The
+large writers went first. Then `chaos load` and the command line ran for 205 s, with 25 s lives and a tenth of
+attempts hit. In turn:
+
+- Each scheduler was cut off: from everyone, from its peers, or one way.
+- The leader was paused, killed, and brought back with an old disk.
+- A host was cut from the schedulers but not from storage.
+- All nine servers lost power at once, and with it their unsynced writes.
+- A host and a MinIO node were destroyed, and a scheduler was replaced on another machine.
+
+The same plan was rehearsed in ten network namespaces, where a power cut is only a kill.
+
+### First round
+
+| Run | Result |
+|---|---|
+| Ten machines, `e24bf420` | Every promise kept: 35 chaos jobs, 8 queries, 75 appends, 82 objects over 4 MiB. Commits paused for 13 s at the power cut, and for 30 s when the MinIO node was destroyed. The leader was lost while 44 tasks wrote, but too early for any to be waiting for a turn. No zombie committed late |
+| Namespaces, twice | Every promise kept. The leader was killed with 32 writers admitted and 12 not |
+| `b51f74ff`: the script three times, and 100,000 simulator seeds from 18,100,001 | Passed |
+| Chaos 18101 to 18110 | Every promise kept. **Three failed on (21)** |
+| `1e2e14b4`: `zombies` twice, `everything` five times | Every promise kept. **Three of `everything` failed on (22)** |
+| Large writers on one machine | 48 outlasted a paused store. **8 failed on (23). Under faults, two runs failed on (24).** On `97192c4e` both cases passed, with the same seed and limits |
+| 17 mutations in the simulator | All reported |
+
+21. **No real zombie reached the log's fence.** The leader retired a late worker as it dialled, before it
+    had read its commit. That was safe, but left the fence untested. **Fixed.**
+22. **Chaos still leaves its zombie to chance.** It cuts off one worker at a time for up to 60 s, and runs
+    saw none to two. STATUS22
+23. **A large write to a silent store counted as being stuck,** and the job failed. It took a `--stuck-after`
+    shorter than the storage client's patience. With 48 writers the queue for turns hid it. **Fixed.**
+24. **A hand-off did not allow for queued uploads,** and its miss was charged to the job. With 24 s lives and
+    40 Mbit/s, 45 attempts missed theirs and none succeeded. **Fixed:** 42 then succeeded. At a load average of 240,
+    19 still missed and were charged.
+
+The manual also did not say how MinIO takes TLS, and now does.
+
+| Changed test | Verdict |
+|---|---|
+| `StrayReadTest` sorts evenly spaced keys | As strict: it still fails without the key in the salt |
+| Most system tests run with `--no-remedies` | Looser: they no longer run the default settings. That a failover restarts no task with remedies on is now checked only by `chaos failover` |
+| `StragglersTest`; chaos waits for a split | As strict about the frozen attempt, its resume and the split |
+| `WorkerIT` starts its process before the short life, and asks for the first checkpoint | As strict about the hand-off. The system tests cover checkpoints that nobody asks for |
+| `ExchangeTest`'s costs and `RequestBudgetTest`'s bytes for a group | Not fault tests. Both have easier inputs, and the second follows a measurement |
