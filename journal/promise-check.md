@@ -398,8 +398,8 @@ The same plan was rehearsed in ten network namespaces, where a power cut is only
 
 21. **No real zombie reached the log's fence.** The leader retired a late worker as it dialled, before it
     had read its commit. That was safe, but left the fence untested. **Fixed.**
-22. **Chaos still leaves its zombie to chance.** It cuts off one worker at a time for up to 60 s, and runs
-    saw none to two. STATUS22
+22. **Chaos still left its zombie to chance.** It cut off one worker at a time for up to 60 s, and runs
+    saw none to two. **Fixed:** it now cuts off all of them, for up to three minutes.
 23. **A large write to a silent store counted as being stuck,** and the job failed. It took a `--stuck-after`
     shorter than the storage client's patience. With 48 writers the queue for turns hid it. **Fixed.**
 24. **A hand-off did not allow for queued uploads,** and its miss was charged to the job. With 24 s lives and
@@ -412,6 +412,46 @@ The manual also did not say how MinIO takes TLS, and now does.
 |---|---|
 | `StrayReadTest` sorts evenly spaced keys | As strict: it still fails without the key in the salt |
 | Most system tests run with `--no-remedies` | Looser: they no longer run the default settings. That a failover restarts no task with remedies on is now checked only by `chaos failover` |
+| Chaos provokes its rare events (`RareEvents`) | As strict: the required counts and the checks are the same, and a run that gives up still fails. It has three times as long, and its cuts reset connections where they were silent |
 | `StragglersTest`; chaos waits for a split | As strict about the frozen attempt, its resume and the split |
 | `WorkerIT` starts its process before the short life, and asks for the first checkpoint | As strict about the hand-off. The system tests cover checkpoints that nobody asks for |
 | `ExchangeTest`'s costs and `RequestBudgetTest`'s bytes for a group | Not fault tests. Both have easier inputs, and the second follows a measurement |
+
+### Second round, on the finished code
+
+Commit `eaade6b6` had the whole check again. The part on one machine took 10 minutes, at a load average of about 70.
+No promise was found broken, but three runs failed, and one of them lost an acknowledged job's JAR.
+
+| Run | Result |
+|---|---|
+| Ten machines | The checker found every promise kept: 45 chaos jobs, 11 queries, 85 appends, 22 backups, 4 zombies refused. The leader was killed with 32 of 44 writers admitted, and all 87 large objects were exact. Commits paused for at most 23 s. **One append failed on (25)** |
+| Namespaces | The five promises kept. **Failed on (26)** |
+| The script: 18212 (TLS), 18213 (MinIO, 400 MB), 18214 (old logs and buckets) | Passed: 26 results exact, 76 appends, 57 roll-backs, 149 backups, 14 plans made again, 48 late commits refused |
+| Large writers under faults, and with a paused store | Passed. There were 85 hand-offs, and none was missed |
+| Chaos 18201 to 18210 | Every promise kept, and nine passed. **18201 failed on (27)** |
+| `bench full-size`, two shapes | Exact |
+| 100,000 simulator seeds from 18,200,001 | None failed |
+| The mutation `unmarked_success`, since publishing had changed | Reported |
+
+25. **MinIO can lose its last writes when all its nodes lose power.** A job's JAR was acknowledged under a
+    second before the cut and was gone afterwards, so the job failed, naming it, and published nothing.
+    The promises rest on storage keeping what it acknowledged, and the same could hit an output or a manifest.
+    MinIO alone shows it, with ten PUTs to four nodes and then a cut. The likely cause is a rename that is not synced.
+
+    | MinIO | Cuts | Cuts that lost the last object |
+    |---|---|---|
+    | Default settings | 2 | 2 |
+    | `MINIO_FS_OSYNC=on` | 2 | 0 |
+    | `chattr +D` on its folder | 1 | 0 |
+
+    Four more cuts showed nothing, because MinIO was not yet taking writes. The samples are small. Neither remedy's cost
+    in speed was measured, and the ten machines were not run again with one.
+26. **MinIO listed objects whose deletion it had acknowledged,** just after all its nodes were killed and
+    restarted. A file that `put` had removed was listed and could not be read. Two files that were pruned about
+    10 to 13 s after the restart were still listed at the end; whether they could be read was not recorded. No result named
+    them. It is **open**, and the manual states it.
+27. **One of chaos's own faults gave up** when its first request came just after all three members were killed.
+    **Fixed** in `b39a9fb2`, with no change to the product. The same seed then passed, in one run.
+
+Not covered: the bundled store's power cut with TLS, a store that is really full for minutes with the default
+lifetime, an upgrade, and clocks that differ between machines.
