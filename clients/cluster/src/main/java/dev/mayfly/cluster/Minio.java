@@ -47,6 +47,8 @@ public final class Minio {
         "MINIO_ROOT_PASSWORD", keys.secretKey(),
         // Lets it use folders on the system's own disk.
         "MINIO_CI_CD", "1",
+        // Without this, a power cut can lose what it has acknowledged.
+        "MINIO_FS_OSYNC", "on",
         "MINIO_UPDATE", "off",
         "MINIO_BROWSER", "off",
         "MINIO_CALLHOME_ENABLE", "off");
