@@ -445,7 +445,8 @@ No promise was found broken, but three runs failed, and one of them lost an ackn
     | `chattr +D` on its folder | 1 | 0 |
 
     Four more cuts showed nothing, because MinIO was not yet taking writes. The samples are small. Neither remedy's cost
-    in speed was measured, and the ten machines were not run again with one.
+    in speed was measured. **Fixed** in `71eda2f5`: `up` and the manual now set `MINIO_FS_OSYNC=on`.
+    The ten machines then passed, in [one run](#the-ten-machines-again-with-minio-syncing).
 26. **MinIO listed objects whose deletion it had acknowledged,** just after all its nodes were killed and
     restarted. A file that `put` had removed was listed and could not be read. Two files that were pruned about
     10 to 13 s after the restart were still listed at the end; whether they could be read was not recorded. No result named
@@ -455,3 +456,31 @@ No promise was found broken, but three runs failed, and one of them lost an ackn
 
 Not covered: the bundled store's power cut with TLS, a store that is really full for minutes with the default
 lifetime, an upgrade, and clocks that differ between machines.
+
+### The ten machines again, with MinIO syncing
+
+Commit `71eda2f5` ran once on ten new machines, with `MINIO_FS_OSYNC=on` on all four MinIO nodes. The workload,
+faults, limits and seed (12) were those of the run that failed on (25). There were 14 cores again: three and two
+for the hosts, two for the platform and the clients, and one for each of the rest. The earlier run's split was not recorded.
+
+**It passed.** Every promise was kept, every planned fault fired, no job failed, and no object was reported missing.
+
+| | `eaade6b6`, MinIO's defaults | `71eda2f5`, `MINIO_FS_OSYNC=on` |
+|---|---|---|
+| Jobs that failed on a lost object | 1 | 0 |
+| Chaos jobs | 45 | 40 |
+| Exact queries | 11 | 9 |
+| Appends | 85 | 75 |
+| Objects over 4 MiB, all exact | 87 | 81 |
+| Writers admitted when the leader was killed | 32 of 44 | 32 of 44 |
+| Zombies refused | 4 | 2 |
+| Longest pause in commits | 22.8 s | 28.5 s |
+
+The power cut met fresh writes. About a second before it, one job was accepted and another published its result,
+and the accepted job succeeded afterwards. This is still only one cut, and a seed does not repeat a run's timing, so
+it supports the fix and does not prove it. Less work was done than before, but the machines differed, so the
+table does not measure what the setting costs. (26) did not appear, and stays open.
+
+Seven attempts failed in the 45 s after the MinIO node was destroyed, and none ended its job. Six were put down to
+storage. The seventh took 16.8 s of a 25 s life to restore, and was charged to its job as out of time, although slow
+storage is the likely cause.
