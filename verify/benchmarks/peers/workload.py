@@ -21,7 +21,6 @@ QUERIES = {
     "regulars": """
         SELECT user_id, count(*) AS clicks, sum(bytes) AS bytes
         FROM clicks GROUP BY user_id HAVING count(*) >= 4""",
-    # Mayfly was not tuned to these two. They were fixed before either engine ran them.
     "hourly": """
         SELECT ts / 3600000 AS hour_number, plan, count(*) AS clicks, sum(duration_ms) AS ms,
             sum(CASE WHEN duration_ms > 3000 THEN 1 ELSE 0 END) AS slow
@@ -29,6 +28,15 @@ QUERIES = {
     "pages": """
         SELECT url, count(*) AS clicks, sum(bytes) AS bytes FROM clicks
         WHERE ts >= 1767312000000 AND ts < 1767398400000 GROUP BY url ORDER BY clicks DESC, url LIMIT 100""",
+    # Mayfly was not tuned to these two. They were fixed before either engine ran them.
+    "daily": """
+        SELECT ts / 86400000 AS day, count(*) AS clicks, count(DISTINCT account_id) AS accounts,
+            sum(bytes) AS bytes, max(duration_ms) AS slowest
+        FROM clicks WHERE url NOT LIKE '%/c/0/%' GROUP BY ts / 86400000 ORDER BY day""",
+    "customers": """
+        SELECT account_id, region, count(*) AS clicks, sum(bytes) AS traffic, max(ts) AS last_seen
+        FROM clicks JOIN billing USING (account_id) WHERE plan IN ('team', 'enterprise') AND duration_ms >= 1000
+        GROUP BY account_id, region ORDER BY traffic DESC, account_id LIMIT 50""",
 }
 
 
