@@ -43,6 +43,7 @@
     <module>verify/simulation</module>
     <module>verify/chaos</module>
     <module>verify/system-tests</module>
+    <module>verify/test-ports</module>
     <module>verify/benchmarks</module>
     <module>verify/alternatives</module>
   </modules>

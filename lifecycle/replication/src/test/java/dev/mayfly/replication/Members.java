@@ -2,9 +2,8 @@ package dev.mayfly.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,17 +15,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 
 /** Real members in this process, on real sockets and disks. */
 final class Members implements AutoCloseable {
-  private static final AtomicInteger nextPort = new AtomicInteger(new Random().nextInt(2000, 6500));
-
   static final LogTuning TUNING = new LogTuning(Duration.ofMillis(400), 100_000, 256 << 10, 0);
 
   /** A running member. */
@@ -44,24 +39,7 @@ final class Members implements AutoCloseable {
   Members(Path root, String... names) throws IOException {
     this.root = root;
     for (String name : names) {
-      addresses.add(new Member(name, "127.0.0.1", freePort()));
-    }
-  }
-
-  /**
-   * Never the same port twice, since its member may be down just now. The range lies below those of
-   * the scheduler's tests, of local clusters and of outgoing connections.
-   */
-  static int freePort() throws IOException {
-    for (int tries = 1; ; tries++) {
-      try (var socket =
-          new ServerSocket(nextPort.getAndIncrement(), 1, InetAddress.getLoopbackAddress())) {
-        return socket.getLocalPort();
-      } catch (IOException busy) {
-        if (tries == 100) {
-          throw busy;
-        }
-      }
+      addresses.add(new Member(name, "127.0.0.1", TestPorts.reserve()));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.mayfly.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -43,7 +44,7 @@ class OperatorTest {
       members.awaitAgreement();
       List<LogSettings> before = Stream.of("a", "b", "c").map(members::settings).toList();
       members.stop("c");
-      Member replacement = new Member("c", "127.0.0.1", Members.freePort());
+      Member replacement = new Member("c", "127.0.0.1", TestPorts.reserve());
       members.node("a").log().replaceMember(replacement).join();
       assertThatThrownBy(
               members.node("a").log().replaceMember(new Member("d", "127.0.0.1", 1))::join)

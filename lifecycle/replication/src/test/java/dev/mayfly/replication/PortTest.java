@@ -13,8 +13,10 @@ import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 @Timeout(90)
+@Isolated("A process that is being started keeps the listeners of other tests open for a moment")
 class PortTest {
   @TempDir Path root;
 

@@ -13,9 +13,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Faults that need a real process: kill -9, a pause, and writes that the kernel refuses. */
 @Timeout(120)
+@Isolated("A process that is being started keeps the listeners of other tests open for a moment")
 class ProcessTest {
   @TempDir Path root;
   private final Map<String, Process> processes = new HashMap<>();

@@ -12,6 +12,7 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -150,9 +151,7 @@ class SchedulerApiTest {
   }
 
   private static URI closedPort() throws IOException {
-    try (ServerSocket port = silentPort()) {
-      return url(port);
-    }
+    return URI.create("http://127.0.0.1:" + TestPorts.reserve());
   }
 
   private static URI url(ServerSocket port) {

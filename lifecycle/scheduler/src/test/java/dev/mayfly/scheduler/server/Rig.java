@@ -9,9 +9,9 @@ import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.scheduler.server.members.MemberAddress;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.Tls;
+import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -64,7 +64,9 @@ final class Rig implements AutoCloseable {
             dir.resolve("users"),
             List.of("# users", user("ana", ANA), user("ben", BEN), user("root", ADMIN) + " admin"));
     for (int i = 0; i < size; i++) {
-      members.add("s%d=%s:%d:%d:%d".formatted(i, HOST, freePort(), freePort(), freePort()));
+      members.add(
+          "s%d=%s:%d:%d:%d"
+              .formatted(i, HOST, TestPorts.reserve(), TestPorts.reserve(), TestPorts.reserve()));
     }
   }
 
@@ -74,21 +76,6 @@ final class Rig implements AutoCloseable {
 
   static String user(String name, String token) {
     return name + " " + HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
-  }
-
-  private static int nextPort = ThreadLocalRandom.current().nextInt(7000, 9500);
-
-  /** Below the ports of local clusters and outgoing connections, which could take it first. */
-  static synchronized int freePort() throws IOException {
-    for (int tries = 1; ; tries++) {
-      try (ServerSocket socket = new ServerSocket(nextPort++, 1, InetAddress.ofLiteral(HOST))) {
-        return socket.getLocalPort();
-      } catch (IOException busy) {
-        if (tries == 100) {
-          throw busy;
-        }
-      }
-    }
   }
 
   Rig startAll() throws Exception {

@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.storage.Tls;
+import dev.mayfly.testports.TestPorts;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
@@ -108,7 +109,7 @@ class ThreeMembersTest {
       }
 
       ApiClient admin = rig.api(rig.leader()).as(Rig.ADMIN);
-      int port = Rig.freePort();
+      int port = TestPorts.reserve();
       var unknown = Map.of("name", "s9", "host", "localhost", "port", port);
       assertThat(admin.refused("POST", "/v1/members/replace", unknown).message()).contains("s9");
       var moved = Map.of("name", "s2", "host", "localhost", "port", port);

@@ -4,9 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.S3Store;
+import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,12 +30,7 @@ final class Minio {
   S3Store startAll(int nodes) throws IOException {
     Fixtures.require("minio");
     while (endpoints.size() < nodes) {
-      try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-        URI uri = URI.create("http://127.0.0.1:" + free.getLocalPort());
-        if (!endpoints.contains(uri)) {
-          endpoints.add(uri);
-        }
-      }
+      endpoints.add(URI.create("http://127.0.0.1:" + TestPorts.reserve()));
     }
     for (int node = 0; node < nodes; node++) {
       start(node);

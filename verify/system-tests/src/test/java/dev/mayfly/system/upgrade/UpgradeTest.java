@@ -3,6 +3,7 @@ package dev.mayfly.system.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.dataflow.Job;
+import dev.mayfly.cluster.Ports;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Folders;
@@ -11,15 +12,12 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.IntStream;
@@ -32,7 +30,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Opens what commit 1a8a18c wrote. {@code scripts/upgrade-fixture} makes and describes it. */
 class UpgradeTest {
-  private static final int PORTS = 32;
   private static final String EXAMPLES = "dev.mayfly.examples.";
 
   /** The fixture's jobs must not age out of the history. */
@@ -41,7 +38,7 @@ class UpgradeTest {
   @TempDir Path folder;
 
   /** The last port of the block, which keeps other tests' clusters off it. */
-  @AutoClose ServerSocket claim;
+  @AutoClose Ports.Claim claim;
 
   @BeforeEach
   void unpack() throws Exception {
@@ -183,14 +180,8 @@ class UpgradeTest {
   private void moveToFreePorts() throws IOException {
     JsonNode topology = JsonMapper.shared().readTree(folder.resolve("finished/cluster.json"));
     int from = topology.at("/ports/base").asInt();
-    int to =
-        ThreadLocalRandom.current()
-            .ints(100, 10_240 / PORTS, 32_768 / PORTS)
-            .map(block -> block * PORTS)
-            .filter(base -> IntStream.range(base, base + PORTS).allMatch(UpgradeTest::isFree))
-            .findFirst()
-            .orElseThrow();
-    claim = new ServerSocket(to + PORTS - 1, 1, InetAddress.getLoopbackAddress());
+    claim = Ports.claim();
+    int to = claim.ports().base();
     Pattern port = Pattern.compile("(127\\.0\\.0\\.1\\\\?:|\"base\" : )(\\d+)");
     for (Path file : Folders.tree(folder)) {
       if (file.toString().endsWith(".properties") || file.endsWith("cluster.json")) {
@@ -199,14 +190,6 @@ class UpgradeTest {
             port.matcher(Files.readString(file))
                 .replaceAll(found -> "$1" + (Integer.parseInt(found.group(2)) - from + to)));
       }
-    }
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException taken) {
-      return false;
     }
   }
 }

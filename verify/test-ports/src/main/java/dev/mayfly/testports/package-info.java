@@ -1,0 +1,2 @@
+/** Ports for the tests of other modules. It uses only the JDK. */
+package dev.mayfly.testports;
