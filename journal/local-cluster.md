@@ -19,7 +19,8 @@ folder in their command line.
 A restarted scheduler must get its old address back. Ports from the system's ephemeral range may be
 given to any outgoing connection meanwhile, so they come from below it. They are taken as an aligned
 block of 32 that must be wholly free, so that one live node keeps other clusters off the ports of
-its dead neighbours.
+its dead neighbours. A block must also have seen no connection in the last minute, so that a cluster that
+stops whole and starts again keeps it. [Finding a free port](finding-a-free-port.md) says how that is tested.
 
 ## MinIO
 
