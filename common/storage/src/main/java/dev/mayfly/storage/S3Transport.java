@@ -19,9 +19,9 @@ final class S3Transport {
   private static final int MOST_COPIES = 3;
 
   final UplinkEstimate link = new UplinkEstimate();
+  final Patience patience;
 
   private final StorageSettings settings;
-  private final Patience patience;
   private final SigV4 signer;
   private final EndpointDialer dialer;
   private final List<Endpoint> endpoints = new ArrayList<>();

@@ -72,19 +72,15 @@ final class S3Upload extends ObjectStore.Upload {
     if (buffered > 0 || part.length != partBytes()) {
       write(part);
     } else {
-      checkOpen();
-      ended = true;
       sendPart(part, part.length);
-      ended = false;
     }
   }
 
   /** A plain PUT can be delivered twice, but an upload's id is spent by its first completion. */
   @Override
   public void stage() throws IOException {
-    checkOpen();
-    ended = true;
     sendPart(buffer, buffered);
+    ended = true;
     buffer = new byte[0];
     staged = true;
   }
@@ -144,9 +140,7 @@ final class S3Upload extends ObjectStore.Upload {
       long size = Math.max(2L * buffered, (long) buffered + wanted);
       buffer = Arrays.copyOf(buffer, (int) Math.min(partBytes(), size));
     } else {
-      ended = true;
       sendPart(buffer, buffered);
-      ended = false;
     }
   }
 
@@ -156,6 +150,8 @@ final class S3Upload extends ObjectStore.Upload {
 
   /** Sends the next part, and leaves nothing buffered. */
   private void sendPart(byte[] bytes, int length) throws IOException {
+    checkOpen();
+    ended = true;
     if (parts == MAX_PARTS) {
       throw new IOException(
           key + " is larger than " + sentBytes + " bytes, the most for an object");
@@ -186,6 +182,7 @@ final class S3Upload extends ObjectStore.Upload {
     partList.append("</Part>");
     sentBytes += length;
     buffered = 0;
+    ended = false;
   }
 
   private String complete(String id) throws IOException {
@@ -193,7 +190,7 @@ final class S3Upload extends ObjectStore.Upload {
     complete.xml("CompleteMultipartUpload", partList).workMillis =
         sentBytes / COMPLETION_BYTES_PER_MILLI;
     if (!completesAtomically) {
-      complete.workMillis += (long) COMPLETION_STALLS * transport.newRetries().stallMillis();
+      complete.workMillis += COMPLETION_STALLS * transport.patience.stall().toMillis();
     }
     try {
       return Xml.text(transport.call(complete).text(), "ETag");

@@ -1,5 +1,7 @@
 package dev.mayfly.protocol;
 
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.Slice;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.zip.CRC32C;
@@ -13,6 +15,14 @@ public final class Hashes {
     CRC32C crc = new CRC32C();
     crc.update(bytes);
     return crc.getValue();
+  }
+
+  /** Describes bytes that are to be stored. The caller adds where they lie. */
+  public static Slice.Builder sliceOf(byte[] bytes) {
+    return Slice.newBuilder()
+        .setLength(bytes.length)
+        .setCrc32C((int) crc32c(bytes))
+        .setSha256(ByteString.copyFrom(sha256().digest(bytes)));
   }
 
   /** Returns a fresh digest. */

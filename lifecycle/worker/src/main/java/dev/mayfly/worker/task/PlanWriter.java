@@ -88,12 +88,9 @@ final class PlanWriter {
     }
     pack.write(bytes);
     packed += bytes.length;
-    return Slice.newBuilder()
+    return Hashes.sliceOf(bytes)
         .setName(pack.key().substring(jobFolder.length()))
         .setOffset(packed - bytes.length)
-        .setLength(bytes.length)
-        .setCrc32C((int) Hashes.crc32c(bytes))
-        .setSha256(ByteString.copyFrom(Hashes.sha256().digest(bytes)))
         .build();
   }
 }

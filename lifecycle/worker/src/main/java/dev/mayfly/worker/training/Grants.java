@@ -39,15 +39,9 @@ public final class Grants {
 
   /** Stores bytes in the job's folder. */
   public Blob stored(byte[] bytes) throws IOException {
-    byte[] hash = Hashes.sha256().digest(bytes);
-    String name = Layout.uploadName(HexFormat.of().formatHex(hash));
-    store.put(Layout.jobFolder(job) + name, bytes);
-    Slice.Builder slice =
-        Slice.newBuilder()
-            .setName(name)
-            .setLength(bytes.length)
-            .setCrc32C((int) Hashes.crc32c(bytes))
-            .setSha256(ByteString.copyFrom(hash));
+    Slice.Builder slice = Hashes.sliceOf(bytes);
+    slice.setName(Layout.uploadName(HexFormat.of().formatHex(slice.getSha256().toByteArray())));
+    store.put(Layout.jobFolder(job) + slice.getName(), bytes);
     return Blob.newBuilder().setStored(slice).build();
   }
 }

@@ -118,13 +118,9 @@ public final class StageOpener {
     if (bytes.size() <= mostInline(stage.job())) {
       return new Listing(Blob.newBuilder().setInline(bytes).build(), null);
     }
-    byte[] hash = Hashes.sha256().digest(bytes.toByteArray());
-    Slice.Builder slice =
-        Slice.newBuilder()
-            .setName(Layout.listName(stage.index(), HexFormat.of().formatHex(hash)))
-            .setLength(bytes.size())
-            .setCrc32C((int) Hashes.crc32c(bytes.toByteArray()))
-            .setSha256(ByteString.copyFrom(hash));
+    Slice.Builder slice = Hashes.sliceOf(bytes.toByteArray());
+    slice.setName(
+        Layout.listName(stage.index(), HexFormat.of().formatHex(slice.getSha256().toByteArray())));
     return new Listing(Blob.newBuilder().setStored(slice).build(), bytes);
   }
 
