@@ -76,9 +76,3 @@ not recur.
 The floor's calls reached the platform within 0.1 s, and the scheduler's after 0.8 to 1.0 s (the median of
 100, two runs), because the AWS SDK ran cold on two threads. On eight it took 0.3 to 0.4 s. This
 matters most where hosts have cores to spare and the floor is short, which was not measured.
-
-## Open: costs on two cores
-
-With the suite on two cores of a busy machine, `CostTest` failed once: the jobs were charged 23% more than the
-platform's meter, against a limit of 15%. The leader counts a worker from its call, so the likely cause is the
-wait for one of the host's two places to start in, which the platform does not bill. That was not confirmed.

@@ -26,6 +26,23 @@ Invocations matched exactly. The excess was 50 to 80 ms a call, which we take to
 sandbox and back. A job's figure at its end lacks its workers' last idle second, since it is not yet
 known whether another job will use them.
 
+### The platform's queue
+
+The leader at first counted a worker from its own call. Once hosts limited how many processes start at
+once, `CostTest` failed on two cores, 23% over the meter. With six busy loops on those cores it was
+28% over, 23.4 s against 18.3 s, and the platform's records showed 4.0 s of the 5.1 s between the calls
+and the starts of their processes. Lambda does not bill that wait either.
+
+| Option | |
+|---|---|
+| Count from the dial | Leaves out the JVM's start, which is billed: 6.2 s of those 18.3 s |
+| Correct the figure with the call's log tail | Comes when the worker ends, up to ten minutes after a cost limit has acted on the wrong one |
+| The worker reports its age | Leaves out the time for which its greeting waits, which is longest in a storm |
+| The worker reports its start by the wall clock, and the leader keeps that between the call and the dial | Chosen. A wrong clock can do no worse than the first option or the old way. It also replaced a guess about duplicates |
+
+A cold worker takes its start from `/proc`. `ProcessHandle` adds ticks to a boot time in whole seconds.
+Under the same six busy loops the figure was then 2.7% over, 20.9 s against 20.3 s, with 2.0 s in the queue.
+
 ## Time left
 
 The first estimate scaled the running stage's pace by later stages' weights, capped at ten times as

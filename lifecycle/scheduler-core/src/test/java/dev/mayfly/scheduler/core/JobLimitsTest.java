@@ -16,6 +16,8 @@ import dev.mayfly.scheduler.core.Event.InvocationResult;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobLimitsTest {
   private final Rig rig = new Rig(2);
@@ -103,6 +105,20 @@ class JobLimitsTest {
     assertThat(rig.status(first).cost().gbSeconds()).isEqualTo(2 * (1 + 3));
     assertThat(rig.status(first).cost().invocations()).isOne();
     assertThat(rig.status(second).cost().workerSeconds()).isEqualTo(3.2);
+  }
+
+  @ParameterizedTest(name = "a worker that says it started {0} s ago has cost {1} s")
+  @CsvSource({"2, 2", "3600, 10", "-3600, 0"})
+  void timeInThePlatformsQueueIsFreeAndAWrongClockChargesNoMoreThanTheCall(int age, int billed) {
+    String job = rig.submit(ANA, stage(1));
+    rig.passSeconds(10);
+    ScriptedWorker worker = new ScriptedWorker(rig, "host", rig.invocations.removeFirst());
+    worker.startedAtMs = rig.now.minusSeconds(age).toEpochMilli();
+    rig.workers.add(worker);
+    worker.dial(false);
+    worker.finish();
+
+    assertThat(rig.status(job).cost().workerSeconds()).isEqualTo(billed);
   }
 
   @Test

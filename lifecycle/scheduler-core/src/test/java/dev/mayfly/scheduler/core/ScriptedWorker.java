@@ -32,6 +32,7 @@ final class ScriptedWorker {
   long positionsPerBeat;
   long bytesPerBeat = 1;
   long timeLeftMs = 500_000;
+  long startedAtMs;
 
   private final Rig rig;
   private final String host;
@@ -49,6 +50,7 @@ final class ScriptedWorker {
     connection = rig.nextNumber();
     Hello.Builder hello =
         Hello.newBuilder().setHost(host).setMemoryMb(2048).setTimeLeftMs(timeLeftMs);
+    hello.setStartedAtMs(startedAtMs);
     if (grant != null && OwnCode.isIn(grant.getJar())) {
       hello.setDedicatedTo(grant.getLease().getJob());
     }

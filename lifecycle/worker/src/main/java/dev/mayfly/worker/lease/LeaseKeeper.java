@@ -82,6 +82,7 @@ public final class LeaseKeeper {
               .setSecret(identity.secret())
               .setHost(identity.host())
               .setMemoryMb(identity.memoryMb())
+              .setStartedAtMs(identity.startedAtMs())
               .setDedicatedTo(dedicatedTo)
               .setTimeLeftMs(timeLeft(now).toMillis());
       if (lease != null) {

@@ -14,6 +14,7 @@ import dev.mayfly.worker.task.Sandbox;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -32,6 +33,9 @@ public final class Worker implements AutoCloseable {
 
   /** The job whose own code has run in this process, or empty. */
   private String dedicatedTo = "";
+
+  /** When the process was started, until its first invocation has been charged with that. */
+  private long coldSinceMs = Long.MAX_VALUE;
 
   /** Sets up a worker from the variables that docs/worker.md lists. */
   public Worker(Map<String, String> environment, ObjectStore store, Console console)
@@ -60,8 +64,20 @@ public final class Worker implements AutoCloseable {
             new S3Store(
                 StorageSettings.fromEnvironment(environment), Patience.DEFAULT.repeatingLate()),
             console);
+    worker.coldSinceMs = processStartMs();
     console.takeOverSystemStreams();
     return worker;
+  }
+
+  /** The JDK's own figure can be a second early, since it rounds the time of the machine's boot. */
+  private static long processStartMs() throws IOException {
+    long nowMs = System.currentTimeMillis();
+    double uptimeSeconds =
+        Double.parseDouble(Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0]);
+    String stat = Files.readString(Path.of("/proc/self/stat"));
+    // The 20th field after the program's name, in hundredths of a second since the boot.
+    long ticks = Long.parseLong(stat.substring(stat.lastIndexOf(')') + 2).split(" ", 21)[19]);
+    return nowMs - Math.round(uptimeSeconds * 1000) + ticks * 10;
   }
 
   /**
@@ -71,9 +87,11 @@ public final class Worker implements AutoCloseable {
    */
   public InvocationEnd serve(Invocation invocation, Duration lifetime) throws InterruptedException {
     long began = System.nanoTime();
+    long startedAtMs = Math.min(coldSinceMs, System.currentTimeMillis());
+    coldSinceMs = Long.MAX_VALUE;
     byte[] secret = new byte[WorkerIds.SECRET_BYTES];
     secrets.nextBytes(secret);
-    Identity identity = new Identity(invocation, ByteString.copyFrom(secret), host, memoryMb);
+    Identity identity = new Identity(invocation, ByteString.copyFrom(secret), host, memoryMb, startedAtMs);
     Session.Equipment equipment = new Session.Equipment(route, sandbox, taskThread, console);
     Session session =
         new Session(

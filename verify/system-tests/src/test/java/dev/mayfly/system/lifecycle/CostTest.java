@@ -41,7 +41,7 @@ class CostTest {
             Meter meter = cluster.platform().meter();
             return meter.running() == 0 && gbSeconds(cluster) > 0.98 * meter.gbSeconds();
           });
-      // The scheduler also counts the time that a call takes to reach a sandbox and to return.
+      // The scheduler also counts the time that a call's answer takes to return.
       assertThat(gbSeconds(cluster))
           .isCloseTo(cluster.platform().meter().gbSeconds(), withinPercentage(15));
     }

@@ -34,10 +34,8 @@ final class Billing {
     /** Up to here it has been billed, or is being counted by a lease. */
     long billedUntilMs;
 
-    /** How long it took to dial in, or -1 until it has. */
-    long startMs = -1;
-
     int unbilledInvocations;
+    boolean dialled;
     boolean leased;
     boolean connected;
     boolean ended;
@@ -97,7 +95,7 @@ final class Billing {
 
   private void dialled(Event.Dialled dial) {
     memoryMb = dial.hello().getMemoryMb();
-    Run run = byWorker.computeIfAbsent(dial.worker(), _ -> runThatDialled(dial.invocation()));
+    Run run = byWorker.computeIfAbsent(dial.worker(), _ -> runThatDialled(dial));
     run.connected = true;
     run.ended = false;
     run.leased = context.state.leaseOf(dial.worker()) != null;
@@ -105,17 +103,21 @@ final class Billing {
   }
 
   /**
-   * An earlier leader's worker is billed from now, and a duplicate as if it started like its twin.
+   * The platform does not bill the time for which it keeps a call waiting, so a run counts from the
+   * start that its worker names. However wrong that worker's clock is, the start lies between the
+   * call and now. An earlier leader's worker is billed from now.
    */
-  private Run runThatDialled(long invocation) {
-    List<Run> runs = byInvocation.computeIfAbsent(invocation, _ -> new ArrayList<>());
+  private Run runThatDialled(Event.Dialled dial) {
+    List<Run> runs = byInvocation.computeIfAbsent(dial.invocation(), _ -> new ArrayList<>());
     if (runs.isEmpty()) {
       runs.add(new Run(context.wallMs(), latestJob, 0));
-    } else if (runs.getLast().startMs >= 0) {
-      runs.add(new Run(context.wallMs() - runs.getLast().startMs, latestJob, 1));
+    } else if (runs.getLast().dialled) {
+      runs.add(new Run(runs.getLast().invokedAtMs, latestJob, 1));
     }
     Run run = runs.getLast();
-    run.startMs = Math.max(0, context.wallMs() - run.invokedAtMs);
+    run.dialled = true;
+    long startedAtMs = Math.min(dial.hello().getStartedAtMs(), context.wallMs());
+    run.billedUntilMs = Math.max(run.billedUntilMs, startedAtMs);
     return run;
   }
 
