@@ -91,7 +91,8 @@ public final class Worker implements AutoCloseable {
     coldSinceMs = Long.MAX_VALUE;
     byte[] secret = new byte[WorkerIds.SECRET_BYTES];
     secrets.nextBytes(secret);
-    Identity identity = new Identity(invocation, ByteString.copyFrom(secret), host, memoryMb, startedAtMs);
+    Identity identity =
+        new Identity(invocation, ByteString.copyFrom(secret), host, memoryMb, startedAtMs);
     Session.Equipment equipment = new Session.Equipment(route, sandbox, taskThread, console);
     Session session =
         new Session(
