@@ -11,6 +11,8 @@ import dev.mayfly.scheduler.api.JobState;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Only a job's own failures may end it. */
 class FailureOwnerTest {
@@ -64,6 +66,33 @@ class FailureOwnerTest {
     String job = rig.submit(ANA, stage(50));
     failEverythingOn("host", Failure.Cause.INPUT_DENIED, 3);
     assertThat(rig.status(job).failure().message()).contains("it broke");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "900, 31"})
+  void runningOutOfTimeEndsAJobAfterThreeLivesOfItsOwnTime(int excusedPermille, int lives) {
+    String job = rig.submit(ANA, stage(1));
+    for (int life = 0; life < lives; life++) {
+      assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING);
+      rig.nextAttempt("host")
+          .fail(
+              Failure.newBuilder()
+                  .setCause(Failure.Cause.OUT_OF_TIME)
+                  .setExcusedPermille(excusedPermille));
+    }
+    assertThat(rig.status(job).state()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void theTimeForWhichAHostStarvesATaskIsNotTimeStuck() {
+    String job = rig.submit(ANA, stage(1));
+    ScriptedWorker worker = rig.dial();
+    worker.stuck = true;
+    worker.starvedMs = 200_000;
+    rig.passSeconds(790);
+    assertThat(rig.endings(job)).doesNotContain("STUCK");
+    rig.passSeconds(20);
+    assertThat(rig.endings(job)).contains("STUCK");
   }
 
   @Test

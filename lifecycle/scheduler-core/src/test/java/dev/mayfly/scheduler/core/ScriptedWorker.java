@@ -26,6 +26,7 @@ final class ScriptedWorker {
   boolean working;
   boolean silent;
   boolean stuck;
+  long starvedMs;
   boolean awaitsStorage;
   boolean savesPaused;
   long position;
@@ -105,6 +106,7 @@ final class ScriptedWorker {
           .setPhase(Heartbeat.Phase.RUNNING)
           .setPosition(position)
           .setProgress(progress)
+          .setStarvedMs(starvedMs)
           .setAwaitsStorage(awaitsStorage);
     }
     send(FromWorker.newBuilder().setHeartbeat(heartbeat));
@@ -149,15 +151,17 @@ final class ScriptedWorker {
   }
 
   void fail(Failure.Cause cause, String lostKey) {
+    fail(Failure.newBuilder().setCause(cause).setLostKey(lostKey));
+  }
+
+  void fail(Failure.Builder failure) {
     working = false;
     send(
         FromWorker.newBuilder()
             .setFailure(
-                Failure.newBuilder()
+                failure
                     .setLease(grant.getLease())
-                    .setCause(cause)
                     .setMessage("it broke")
-                    .setLostKey(lostKey)
                     .setTimeLeftMs(timeLeftMs)));
   }
 

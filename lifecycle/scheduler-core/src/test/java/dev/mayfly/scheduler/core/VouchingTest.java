@@ -137,6 +137,21 @@ class VouchingTest {
   }
 
   @Test
+  void anOldBucketThatHasGoneAgainBeforeTheLookFailsNoJob() {
+    Failure.Builder gone =
+        Failure.newBuilder().setCause(Failure.Cause.BAD_INPUT).setInputGone(true);
+    String lucky = rig.submit(ANA, stage(1));
+    rig.dial().fail(gone);
+    rig.nextAttempt("host").finish();
+    assertThat(rig.status(lucky).state()).isEqualTo(JobState.SUCCEEDED);
+
+    String robbed = rig.submit(ANA, stage(1));
+    rig.nextAttempt("host").fail(gone);
+    rig.nextAttempt("host").fail(gone);
+    assertThat(rig.status(robbed).state()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
   void badInputFailsItsJobOnceTheBucketIsKnownToBeCurrent() {
     String job = rig.submit(ANA, stage(1));
     rig.storageFails = work -> work instanceof Effect.ListMarkers;

@@ -38,6 +38,7 @@ final class HeldLease {
   private final Grant grant;
   private final Lifetime lifetime;
   private final CheckpointPacer pacer;
+  private final TimeAccount account;
   private final LeaderLink link;
   private final Consumer<Action> actions;
   private final Duration grantedAt;
@@ -81,6 +82,7 @@ final class HeldLease {
     this.actions = actions;
     pacer = new CheckpointPacer(grant, lifetime.cap(), random);
     turn = new WriteTurn(grant.getLease().getToken(), link, actions);
+    account = new TimeAccount(now);
     grantedAt = now;
     committedAt = now;
     savesPaused = grant.getBackup();
@@ -142,6 +144,7 @@ final class HeldLease {
   void progressed(Heartbeat.Phase newPhase, long newPosition, long newProgress) {
     if (newProgress != progress) {
       stalledChecks = 0;
+      account.progressed();
     }
     phase = newPhase;
     position = newPosition;
@@ -152,12 +155,17 @@ final class HeldLease {
     stalledKey = key;
   }
 
+  void hindered(Hindrance soFar, Duration now) {
+    account.hindered(soFar, now);
+  }
+
   Heartbeat.Builder describe() {
     return Heartbeat.newBuilder()
         .setToken(token())
         .setPhase(stage.compareTo(Stage.RELEASING) >= 0 ? Heartbeat.Phase.SAVING : phase)
         .setPosition(position)
         .setProgress(progress)
+        .setStarvedMs(account.starved().toMillis())
         .setAwaitsStorage(stalledKey != null);
   }
 
@@ -165,6 +173,7 @@ final class HeldLease {
     if (stage == Stage.RESTORING) {
       stage = Stage.STEPPING;
       restoredAt = now;
+      account.restored(now);
       pacer.timedRestore(now.minus(grantedAt));
       saveAt = pacer.restored(now, handOffAt());
     }
@@ -203,6 +212,7 @@ final class HeldLease {
     if (kind != Commit.Kind.PERIODIC) {
       stage = Stage.CLOSING;
     } else if (stage == Stage.STEPPING) {
+      account.saved(now);
       saveAt = pacer.measured(saved, askedAt, now);
     }
     CheckpointId id = CheckpointId.newBuilder().setToken(token()).setSequence(++sequence).build();
@@ -294,8 +304,7 @@ final class HeldLease {
     } else if (DurationMath.reached(now, periodicAt())) {
       periodicUnderWay = true;
       saveWanted = false;
-      askedAt = now;
-      actions.accept(new Action.Save(token(), false));
+      askToSave(false, now);
     } else if (stage == Stage.RESTORING && DurationMath.reached(now, checkAt)) {
       checkAt = now.plus(CHECK_PERIOD);
       if (phase == Heartbeat.Phase.FETCHING && ++stalledChecks >= STALLED_CHECKS) {
@@ -347,9 +356,7 @@ final class HeldLease {
     }
   }
 
-  /**
-   * A task has few tries to fit into a lifetime, and storage that stands still must not use them.
-   */
+  /** A task has few tries to fit into a lifetime, and slow storage or hosts must not use them. */
   private void runOutOfTime(String problem, Duration now) {
     if (stalledKey != null) {
       retire(
@@ -357,14 +364,20 @@ final class HeldLease {
     } else if (turn.wasHeldUp()) {
       retire(Failure.Cause.STORAGE, "storage had more writers than it could take: " + problem, now);
     } else {
-      retire(Failure.Cause.OUT_OF_TIME, problem, now);
+      retire();
+      fail(account.outOfTime(problem, now).setPosition(position).build(), now);
     }
   }
 
   private void release(Duration now) {
     stage = Stage.RELEASING;
+    askToSave(true, now);
+  }
+
+  private void askToSave(boolean last, Duration now) {
     askedAt = now;
-    actions.accept(new Action.Save(token(), true));
+    account.askedToSave();
+    actions.accept(new Action.Save(token(), last));
   }
 
   private void enqueue(FromWorker message, Duration now) {

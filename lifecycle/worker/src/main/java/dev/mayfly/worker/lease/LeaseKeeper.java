@@ -148,6 +148,11 @@ public final class LeaseKeeper {
     ifHeld(token, held -> held.stalledOn(key));
   }
 
+  /** All the time that an attempt has lost so far. Report it before its progress. */
+  public void hindered(long token, Hindrance soFar, Duration now) {
+    ifHeld(token, held -> held.hindered(soFar, now));
+  }
+
   /** An attempt is about to take its first step. */
   public void restored(long token, Duration now) {
     ifHeld(token, held -> held.restored(now));

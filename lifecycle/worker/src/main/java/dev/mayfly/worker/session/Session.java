@@ -5,6 +5,7 @@ import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.worker.lease.Action;
 import dev.mayfly.worker.lease.Action.Reason;
+import dev.mayfly.worker.lease.Hindrance;
 import dev.mayfly.worker.lease.Identity;
 import dev.mayfly.worker.lease.LeaseKeeper;
 import dev.mayfly.worker.lease.Saved;
@@ -46,6 +47,8 @@ final class Session implements ControlConnection.Listener, AttemptListener {
   private @Nullable AttemptRunner run;
   private Action.@Nullable End end;
   private Duration wakeAt = Duration.ZERO;
+  private Duration toldAt = Duration.ZERO;
+  private Starvation starvation = new Starvation(Duration.ZERO);
   private long tasks;
 
   Session(
@@ -106,8 +109,13 @@ final class Session implements ControlConnection.Listener, AttemptListener {
       return;
     }
     try {
+      Duration now = now();
+      Duration late = now.minus(wakeAt.compareTo(toldAt) > 0 ? wakeAt : toldAt);
+      toldAt = now;
       if (run != null) {
         Attempt attempt = run.attempt();
+        Hindrance lost = new Hindrance(attempt.storageDelay(), starvation.until(now, late));
+        keeper.hindered(run.token(), lost, now);
         keeper.progressed(run.token(), attempt.phase(), attempt.position(), attempt.progress());
         keeper.stalledOn(run.token(), attempt.stalledKey());
       }
@@ -148,6 +156,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
       String task = lease.getJob() + " " + lease.getStage() + " " + lease.getTask();
       equipment.console().announce("attempt-start " + task + " " + lease.getToken());
       tasks++;
+      starvation = new Starvation(now());
       equipment.sandbox().setLifetime(lifetime);
       run = new AttemptRunner(equipment.sandbox(), grant, workerId, equipment.console(), this);
       equipment.taskThread().start(run);

@@ -14,7 +14,7 @@ final class Activity {
   private static final Duration STALL = Duration.ofMillis(250);
 
   /** A slow link may take this long to drain a socket's buffer, while nothing more is sent. */
-  private static final Duration SENDING_STALL = Duration.ofSeconds(4);
+  static final Duration SENDING_STALL = Duration.ofSeconds(4);
 
   private record Wait(String key, long sinceNanos, boolean sending) {}
 
@@ -23,22 +23,35 @@ final class Activity {
   private final AtomicLong reads = new AtomicLong();
   private final AtomicLong writes = new AtomicLong();
   private final Map<Thread, Wait> awaited = new ConcurrentHashMap<>();
+  private final StorageDelay delay;
   private volatile boolean ended;
   private long lastSentBytes;
   private long sentAtNanos = System.nanoTime();
 
+  Activity(StorageDelay delay) {
+    this.delay = delay;
+  }
+
   /** This thread waits for storage to answer about a key, until it calls {@link #answered}. */
   void awaits(String key) {
-    awaited.put(Thread.currentThread(), new Wait(key, System.nanoTime(), false));
+    begin(new Wait(key, System.nanoTime(), false));
   }
 
   /** As {@link #awaits}, for a large write, which is not waiting while bytes leave. */
   void sends(String key) {
-    awaited.put(Thread.currentThread(), new Wait(key, System.nanoTime(), true));
+    begin(new Wait(key, System.nanoTime(), true));
+  }
+
+  private void begin(Wait wait) {
+    if (awaited.put(Thread.currentThread(), wait) == null) {
+      delay.waitBegan(wait.sinceNanos());
+    }
   }
 
   void answered() {
-    awaited.remove(Thread.currentThread());
+    if (awaited.remove(Thread.currentThread()) != null) {
+      delay.waitEnded(System.nanoTime());
+    }
   }
 
   /** Takes the count of all bytes that have been sent to storage. */
@@ -68,11 +81,18 @@ final class Activity {
     progress.addAndGet(bytes);
   }
 
+  void received(long bytes) {
+    moved(bytes);
+    delay.moved(bytes);
+  }
+
   void read() {
+    delay.requested();
     reads.incrementAndGet();
   }
 
   void wrote() {
+    delay.requested();
     writes.incrementAndGet();
   }
 

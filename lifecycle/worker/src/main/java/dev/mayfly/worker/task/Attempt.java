@@ -41,7 +41,8 @@ public final class Attempt implements AutoCloseable {
   private final Sandbox sandbox;
   private final Grant grant;
   private final String jobFolder;
-  private final Activity activity = new Activity();
+  private final StorageDelay delay;
+  private final Activity activity;
   private final UnsentFindings findings = new UnsentFindings();
   private final Reads reads;
   private final Writes writes;
@@ -57,6 +58,8 @@ public final class Attempt implements AutoCloseable {
   public Attempt(Sandbox sandbox, Grant grant, String workerId, WriteTurns turns) {
     this.sandbox = sandbox;
     this.grant = grant;
+    delay = new StorageDelay(grant.getFastestBytesPerSecond(), sandbox.store().sentBytes());
+    activity = new Activity(delay);
     jobFolder = Layout.jobFolder(grant.getLease().getJob());
     reads = new Reads(sandbox.store(), jobFolder, activity);
     String folder = jobFolder + Layout.attemptFolder(grant.getLease().getToken(), workerId);
@@ -247,6 +250,11 @@ public final class Attempt implements AutoCloseable {
   /** The key of an object for which storage is keeping it waiting, if any. */
   public @Nullable String stalledKey() {
     return activity.stalledKey(sandbox.store().sentBytes());
+  }
+
+  /** The time that it has lost so far to storage that was slower than it can be. */
+  public Duration storageDelay() {
+    return delay.until(System.nanoTime(), sandbox.store().sentBytes());
   }
 
   /** Makes every later step, read and write fail. */

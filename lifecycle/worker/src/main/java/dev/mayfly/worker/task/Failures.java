@@ -6,6 +6,8 @@ import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.Failure.Cause;
 import dev.mayfly.protocol.Limits;
+import dev.mayfly.storage.NoSuchObjectException;
+import dev.mayfly.storage.ObjectChangedException;
 import java.io.InvalidClassException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -46,6 +48,8 @@ public final class Failures {
           if (link instanceof LostObjectException lost) {
             failure.setLostKey(lost.key());
           }
+          failure.setInputGone(
+              cause == Cause.BAD_INPUT && chain.stream().anyMatch(Failures::isGone));
           return failure.setCause(cause).setMessage(cut(messageOf(link)));
         }
       }
@@ -56,6 +60,10 @@ public final class Failures {
     }
     String message = thrown instanceof JobCodeException ? messageOf(thrown) : thrown.toString();
     return failure.setCause(Cause.JOB_CODE).setMessage(cut(message));
+  }
+
+  private static boolean isGone(Throwable thrown) {
+    return thrown instanceof NoSuchObjectException || thrown instanceof ObjectChangedException;
   }
 
   private static Cause causeOf(Throwable thrown) {

@@ -186,7 +186,7 @@ final class Reads {
       }
       int count = remaining == 0 ? 0 : fill(buffer, offset, (int) Math.min(length, remaining));
       check.update(buffer, offset, count);
-      activity.moved(count);
+      activity.received(count);
       remaining -= count;
       if (remaining == 0) {
         close();

@@ -148,6 +148,7 @@ class AttemptTest {
     Failure failure = failure(grants.of(reads, 0, 1));
     assertThat(failure.getCause()).isEqualTo(Cause.BAD_INPUT);
     assertThat(failure.getMessage()).contains("logs/a.csv has changed");
+    assertThat(failure.getInputGone()).isTrue();
   }
 
   @ParameterizedTest

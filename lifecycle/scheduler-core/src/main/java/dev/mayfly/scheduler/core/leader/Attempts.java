@@ -71,6 +71,7 @@ final class Attempts {
             .setIntermediate(!task.stage().equals(task.job().stages().getLast()))
             .setBackup(attempt.lease.isBackup())
             .setHasSlack(waiting(task.stage()) >= context.settings.slots())
+            .setFastestBytesPerSecond(workforce.writes.fastestBytesPerSecond())
             .setWhole(!task.canBeCut())
             .setMeanTimeToLossMs(workforce.budgets.meanTimeToLossMs());
     if (task.head() != null) {

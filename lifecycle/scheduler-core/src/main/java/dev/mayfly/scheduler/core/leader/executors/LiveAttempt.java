@@ -27,6 +27,7 @@ public final class LiveAttempt {
   private long enteredAtMs;
   private Heartbeat.Phase phase = Heartbeat.Phase.FETCHING;
   private boolean awaitsStorage;
+  private long starvedMs;
   private long writingSinceMs = Long.MAX_VALUE;
   private long worstWriteMs;
   private long savedAtMs;
@@ -75,6 +76,7 @@ public final class LiveAttempt {
     worstWriteMs = Math.max(worstWriteMs, nowMs - writingSinceMs);
     phase = heartbeat.getPhase();
     awaitsStorage = heartbeat.getAwaitsStorage();
+    starvedMs = heartbeat.getStarvedMs();
     headway.observe(heartbeat, nowMs, usual);
     if (awaitsLog() || heldUp) {
       headway.excuse(nowMs);
@@ -92,6 +94,11 @@ public final class LiveAttempt {
   /** For how long its own code, and not storage, has kept it from doing anything. */
   public long blockedMs() {
     return awaitsStorage ? 0 : headway.stillMs();
+  }
+
+  /** The part of {@link #blockedMs} in which its host would have let it run. */
+  public long stuckMs() {
+    return blockedMs() - starvedMs;
   }
 
   public void noteSilence(long silenceMs) {

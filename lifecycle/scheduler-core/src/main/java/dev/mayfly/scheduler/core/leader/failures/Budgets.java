@@ -40,8 +40,12 @@ public final class Budgets {
     int charge =
         switch (failure.getCause()) {
           case RETURNED -> 0;
-          case BAD_INPUT -> ONE_TRY;
-          case OUT_OF_TIME -> attempt.hadFreshWorker ? THREE_TRIES : 0;
+          // An old bucket may have come and gone unseen. The second try begins after a look.
+          case BAD_INPUT -> failure.getInputGone() ? TWO_TRIES : ONE_TRY;
+          case OUT_OF_TIME ->
+              attempt.hadFreshWorker
+                  ? THREE_TRIES * (1000 - Math.clamp(failure.getExcusedPermille(), 0, 1000)) / 1000
+                  : 0;
           case LOST_OBJECT -> TWENTY_TRIES;
           case OUT_OF_MEMORY -> blame(lease, THREE_TRIES);
           case JOB_CODE, UNRECOGNIZED -> pausing(lease, failure, blame(lease, THREE_TRIES));

@@ -71,7 +71,7 @@ public final class Expiry {
     } else if (graceIsOver(proxy)) {
       budgets.judged(
           proxy, Ending.DISCONNECTED, "the worker's connection closed and it did not redial");
-    } else if (attempt.blockedMs() > context.settings.stuckAfter().toMillis()) {
+    } else if (attempt.stuckMs() > context.settings.stuckAfter().toMillis()) {
       budgets.judged(
           proxy, Ending.STUCK, "the task made no progress for " + seconds(attempt.blockedMs()));
     }

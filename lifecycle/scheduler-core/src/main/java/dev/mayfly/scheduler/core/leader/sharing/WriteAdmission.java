@@ -55,6 +55,11 @@ public final class WriteAdmission {
     }
   }
 
+  /** The speed of the fastest turn so far, which shows what links and the store can do. */
+  public long fastestBytesPerSecond() {
+    return (long) limit.fastest();
+  }
+
   /** Gives away the turns of workers that have gone quiet, and may be gone. */
   public void tick() {
     writers.values().removeIf(proxy -> !proxy.responsive());

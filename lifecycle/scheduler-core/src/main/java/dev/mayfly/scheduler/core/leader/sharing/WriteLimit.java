@@ -18,6 +18,10 @@ final class WriteLimit {
     return (int) writers;
   }
 
+  double fastest() {
+    return fastest;
+  }
+
   /**
    * Takes in the speed of a turn that was one of {@code crowd}. Over a round of turns, the limit
    * moves to the number among whom the same bytes a second would give each the aimed speed.

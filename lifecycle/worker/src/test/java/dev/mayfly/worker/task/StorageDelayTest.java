@@ -1,0 +1,43 @@
+package dev.mayfly.worker.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StorageDelayTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final long MB = 1_000_000;
+
+  @ParameterizedTest
+  @CsvSource({"40, 40, 0", "40, 20, 0", "40, 2, 9", "2, 2, 0", "0, 1, 0", "0, 0, 10"})
+  void bytesAreJudgedByTheBestSpeedOfTheCluster(long bestMb, long mb, long lostSeconds) {
+    StorageDelay reading = new StorageDelay(bestMb * MB, 0);
+    StorageDelay writing = new StorageDelay(bestMb * MB, 0);
+    reading.waitBegan(0);
+    writing.waitBegan(0);
+    reading.moved(10 * mb * MB);
+    assertThat(reading.until(10 * SECOND, 0)).hasSeconds(lostSeconds);
+    assertThat(writing.until(10 * SECOND, 10 * mb * MB)).hasSeconds(lostSeconds);
+  }
+
+  @Test
+  void manyQuickRequestsAreTheJobsOwnTimeAndSlowAnswersAreNot() {
+    StorageDelay delay = new StorageDelay(0, 0);
+    for (long at = 0; at < 10 * SECOND; at += SECOND / 20) {
+      delay.requested();
+      delay.waitBegan(at);
+      delay.waitEnded(at + SECOND / 20);
+    }
+    assertThat(delay.until(60 * SECOND, 0)).isZero();
+
+    delay.waitBegan(60 * SECOND);
+    delay.waitBegan(61 * SECOND);
+    delay.waitEnded(75 * SECOND);
+    delay.waitEnded(76 * SECOND);
+    assertThat(delay.until(90 * SECOND, 0))
+        .isEqualTo(Duration.ofSeconds(16).minus(Activity.SENDING_STALL));
+  }
+}
