@@ -44,12 +44,18 @@ public final class FakeFunction {
       case "forge" -> String.valueOf(post("someone-else/response", "forged"));
       case "big" -> "x".repeat(number);
       case "work" -> work(number);
-      case "dawdle" -> dawdle(number);
+      case "obey" -> obey(number);
+      case "dial" -> hang();
+      case "fetch" -> {
+        System.out.println("mayfly attempt-start job 0 7 " + ++tokens);
+        yield hang();
+      }
       case "fill" -> {
         Files.write(Path.of(System.getenv("TMPDIR"), "big"), new byte[number << 20]);
         yield work(60_000);
       }
-      case "talk" -> talk(number);
+      case "talk" -> talk(number, Integer.MAX_VALUE);
+      case "redial" -> talk(number, 3);
       case "download" -> download(number);
       case "hog" -> {
         byte[] memory = new byte[number << 20];
@@ -65,10 +71,21 @@ public final class FakeFunction {
     };
   }
 
-  /** Works in steps of 10 ms, and returns how many milliseconds they really took. */
   private static String work(int millis) throws InterruptedException {
-    long start = System.nanoTime();
+    return finish(startAttempt(), millis);
+  }
+
+  /** Starts an attempt, and waits until the test's server says for how many steps to work. */
+  private static String obey(int port) throws IOException, InterruptedException {
     int token = startAttempt();
+    try (Socket test = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      return finish(token, 10 * test.getInputStream().read());
+    }
+  }
+
+  /** Works in steps of 10 ms, and returns how many milliseconds they really took. */
+  private static String finish(int token, int millis) throws InterruptedException {
+    long start = System.nanoTime();
     for (int done = 0; done < millis; done += 10) {
       Thread.sleep(10);
     }
@@ -76,22 +93,15 @@ public final class FakeFunction {
     return String.valueOf((System.nanoTime() - start) / 1_000_000);
   }
 
-  /** Takes this long to dial and as long to fetch, and then works for a moment. */
-  private static String dawdle(int millis) throws InterruptedException {
-    int token = ++tokens;
-    Thread.sleep(millis);
-    System.out.println("mayfly attempt-start job 0 7 " + token);
-    Thread.sleep(millis);
-    System.out.println("mayfly attempt-running " + token);
-    Thread.sleep(millis / 10);
-    System.out.println("mayfly attempt-end " + token + " done");
+  private static String hang() throws InterruptedException {
+    Thread.sleep(Long.MAX_VALUE);
     return "";
   }
 
   /** Pings an echo server, redialling after errors, until it answers 0. Returns the failures. */
-  private static String talk(int port) throws InterruptedException {
+  private static String talk(int port, int mostFailures) throws InterruptedException {
     int failures = 0;
-    while (true) {
+    while (failures < mostFailures) {
       try (Socket socket = dial("MAYFLY_DIAL_PROXY", port)) {
         startAttempt();
         while (true) {
@@ -106,6 +116,7 @@ public final class FakeFunction {
         Thread.sleep(20);
       }
     }
+    return String.valueOf(failures);
   }
 
   private static String download(int port) throws IOException {

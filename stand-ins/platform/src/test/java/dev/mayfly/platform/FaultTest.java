@@ -10,7 +10,6 @@ import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.admin.InvocationView;
 import dev.mayfly.platform.profile.FaultKind;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
@@ -26,6 +25,7 @@ import software.amazon.awssdk.services.lambda.model.ServiceException;
 /** Each kind of fault, by its effect on a real worker. */
 final class FaultTest extends SharedRig {
   private static final Duration A_WHILE = Duration.ofMillis(600);
+  private static final Duration THROUGHOUT = Duration.ofMinutes(5);
 
   @Test
   void aKillHitsAWorkerMidTaskAndIsLogged() throws Exception {
@@ -49,25 +49,59 @@ final class FaultTest extends SharedRig {
   }
 
   @Test
-  void aFrozenWorkerStopsAndThenCarriesOn() throws Exception {
+  void aFrozenWorkerStops() throws Exception {
     var _ = rig.invokeInBackground("work 60000");
-    long pid =
-        inject(Injection.any(FaultKind.FREEZE).lasting(Duration.ofSeconds(1))).victim().pid();
+
+    long pid = inject(Injection.any(FaultKind.FREEZE).lasting(THROUGHOUT)).victim().pid();
+
     await("the freeze", () -> Rig.state(pid) == 'T');
-    await("the thaw", () -> Rig.state(pid) == 'S');
+  }
+
+  @Test
+  void aFrozenWorkerCarriesOnOnlyWhenItsTimeIsUp() throws Exception {
+    try (ServerSocket server = listen()) {
+      CompletableFuture<InvokeResponse> call =
+          rig.invokeInBackground("obey " + server.getLocalPort());
+      try (Socket worker = server.accept()) {
+        long frozenAt = System.nanoTime();
+        inject(Injection.any(FaultKind.FREEZE).lasting(A_WHILE));
+        worker.getOutputStream().write(1);
+        answer(call.get());
+        assertThat(Duration.ofNanos(System.nanoTime() - frozenAt)).isGreaterThanOrEqualTo(A_WHILE);
+      }
+    }
   }
 
   @Test
   void aSlowedWorkerCrawlsAndItsSandboxRecovers() throws Exception {
     rig.admin.changeProfile(Map.of("slowSpeed", 0.2));
-    CompletableFuture<InvokeResponse> call = rig.invokeInBackground("work 700");
-    FiredFault fired = inject(Injection.any(FaultKind.SLOW).lasting(Duration.ofMinutes(5)));
-    assertThat(Long.parseLong(answer(call.get()))).isGreaterThan(1200);
-    assertThat(rig.answerTo("pid")).isEqualTo(String.valueOf(fired.victim().pid()));
+    try (ServerSocket server = listen()) {
+      CompletableFuture<InvokeResponse> call =
+          rig.invokeInBackground("obey " + server.getLocalPort());
+      try (Socket worker = server.accept()) {
+        FiredFault fired = inject(Injection.any(FaultKind.SLOW).lasting(THROUGHOUT));
+        worker.getOutputStream().write(70);
+        assertThat(Long.parseLong(answer(call.get()))).as("70 steps of 10 ms").isGreaterThan(1200);
+        assertThat(rig.answerTo("pid")).isEqualTo(String.valueOf(fired.victim().pid()));
+      }
+    }
   }
 
   @Test
-  void aResetBreaksBothEndsAndRefusesRedialsWhileItLasts() throws Exception {
+  void aResetRefusesRedialsWhileItLasts() throws Exception {
+    rig.admin.changeProfile(Map.of("relay", true));
+    try (ServerSocket server = listen()) {
+      CompletableFuture<InvokeResponse> call =
+          rig.invokeInBackground("redial " + server.getLocalPort());
+      try (Socket _ = server.accept()) {
+        inject(Injection.any(FaultKind.CUT_RESET).lasting(THROUGHOUT));
+        assertThat(answer(call.get())).as("failures").isEqualTo("3");
+      }
+    }
+  }
+
+  @Test
+  void aResetBreaksBothEndsUntilItsTimeIsUp() throws Exception {
     rig.admin.changeProfile(Map.of("relay", true));
     try (ServerSocket server = listen()) {
       CompletableFuture<InvokeResponse> call =
@@ -82,7 +116,7 @@ final class FaultTest extends SharedRig {
       try (Socket second = server.accept()) {
         assertThat(Duration.ofNanos(System.nanoTime() - cutAt)).isGreaterThanOrEqualTo(A_WHILE);
         second.getOutputStream().write(0);
-        assertThat(Integer.parseInt(answer(call.get()))).isGreaterThan(1);
+        assertThat(Integer.parseInt(answer(call.get()))).isPositive();
       }
     }
   }
@@ -181,11 +215,13 @@ final class FaultTest extends SharedRig {
   @Test
   void oneDealtFaultInFiveHitsAFetchOrADial() throws Exception {
     long before = rig.admin.faults().total();
-    rig.admin.changeProfile(
-        Map.of("faults", Map.of("freeze", 100), "faultDuration", "1ms", "faultWindow", "1ms"));
+    rig.admin.changeProfile(Map.of("faults", Map.of("kill", 100), "faultWindow", "1ms"));
+    // Each run stays in one phase until it is hit, so no fault can come too late.
     for (int i = 1; i <= 10; i++) {
-      rig.answerTo(i % 5 == 0 ? "dawdle 1000" : "work 200");
+      String command = i == 5 ? "fetch" : i == 10 ? "dial" : "work 60000";
+      assertThat(Rig.error(rig.invoke(command))).contains("signal: killed");
     }
+
     List<FiredFault> fired = rig.admin.faults().fired().stream().skip(before).toList();
     assertThat(fired)
         .extracting(
@@ -198,11 +234,5 @@ final class FaultTest extends SharedRig {
     List<FiredFault> fired = rig.admin.inject(injection);
     assertThat(fired).hasSize(1);
     return fired.getFirst();
-  }
-
-  private static ServerSocket listen() throws IOException {
-    ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
-    server.setSoTimeout(30_000);
-    return server;
   }
 }

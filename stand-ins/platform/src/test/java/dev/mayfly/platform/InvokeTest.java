@@ -14,12 +14,15 @@ import dev.mayfly.platform.admin.InvocationView.Origin;
 import dev.mayfly.platform.admin.Meter;
 import dev.mayfly.platform.admin.PlatformClient;
 import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import software.amazon.awssdk.core.SdkBytes;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.services.lambda.LambdaClient;
 import software.amazon.awssdk.services.lambda.model.InvalidRequestContentException;
 import software.amazon.awssdk.services.lambda.model.LambdaException;
@@ -153,18 +156,17 @@ final class InvokeTest extends SharedRig {
 
   @Test
   void aRunOutlivesItsCaller() throws Exception {
-    rig.answerTo("pid");
-    SdkBytes payload = SdkBytes.fromUtf8String("\"work 1500\"");
-    assertThatThrownBy(
-            () ->
-                rig.lambda()
-                    .invoke(
-                        call ->
-                            call.functionName("worker")
-                                .payload(payload)
-                                .overrideConfiguration(
-                                    limits -> limits.apiCallTimeout(Duration.ofMillis(700)))))
-        .hasMessageContaining("timeout");
+    try (ServerSocket server = listen()) {
+      var call = new FutureTask<>(() -> rig.invoke("obey " + server.getLocalPort()));
+      Thread caller = Thread.startVirtualThread(call);
+      try (Socket worker = server.accept()) {
+        // This closes a virtual thread's socket.
+        caller.interrupt();
+        assertThatThrownBy(call::get).hasCauseInstanceOf(SdkClientException.class);
+        worker.getOutputStream().write(80);
+      }
+    }
+
     await("the end", () -> rig.admin.meter().running() == 0);
     InvocationView run = rig.admin.invocations().getLast();
     assertThat(run.ending()).isEqualTo(Ending.RESPONDED);

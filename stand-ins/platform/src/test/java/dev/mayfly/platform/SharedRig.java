@@ -4,6 +4,9 @@ import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.admin.Meter;
 import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.platform.profile.Profile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -37,6 +40,13 @@ abstract class SharedRig {
           return meter.running() == 0 && meter.queued() == 0;
         });
     rig.admin.setProfile(Profile.DEFAULT);
+  }
+
+  /** A server for a worker to connect to. */
+  static ServerSocket listen() throws IOException {
+    ServerSocket server = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+    server.setSoTimeout(30_000);
+    return server;
   }
 
   @AfterAll
