@@ -34,19 +34,56 @@ final class Bits {
 
   /** Unpacks values of up to 32 bits into {@code out[from, to)}. */
   static void unpack(byte[] bytes, long firstBit, int width, int[] out, int from, int to) {
-    long mask = (1L << width) - 1;
-    long bit = firstBit;
+    int done;
+    if (8 * width <= IN_ONE_LOAD) {
+      done = unpackEights(bytes, firstBit, width, out, from, to);
+    } else if (4 * width <= IN_ONE_LOAD) {
+      done = unpackFours(bytes, firstBit, width, out, from, to);
+    } else if (2 * width <= IN_ONE_LOAD) {
+      done = unpackTwos(bytes, firstBit, width, out, from, to);
+    } else {
+      done = from;
+    }
+    for (; done < to; done++) {
+      out[done] = (int) unpack(bytes, firstBit + (long) (done - from) * width, width);
+    }
+  }
+
+  private static int unpackEights(byte[] bytes, long first, int width, int[] out, int from, int to) {
     int index = from;
-    for (; 4 * width <= IN_ONE_LOAD && index + 4 <= to; index += 4, bit += 4L * width) {
-      long four = at(bytes, bit);
-      out[index] = (int) (four & mask);
-      out[index + 1] = (int) ((four >>> width) & mask);
-      out[index + 2] = (int) ((four >>> (2 * width)) & mask);
-      out[index + 3] = (int) ((four >>> (3 * width)) & mask);
+    for (long bit = first; index < to - 7; index += 8, bit += 8L * width) {
+      putFour(putFour(at(bytes, bit), width, out, index), width, out, index + 4);
     }
-    for (; index < to; index++, bit += width) {
-      out[index] = (int) (at(bytes, bit) & mask);
+    return index;
+  }
+
+  private static int unpackFours(byte[] bytes, long first, int width, int[] out, int from, int to) {
+    int index = from;
+    for (long bit = first; index < to - 3; index += 4, bit += 4L * width) {
+      putFour(at(bytes, bit), width, out, index);
     }
+    return index;
+  }
+
+  private static int unpackTwos(byte[] bytes, long first, int width, int[] out, int from, int to) {
+    int index = from;
+    for (long bit = first; index < to - 1; index += 2, bit += 2L * width) {
+      putTwo(at(bytes, bit), width, out, index);
+    }
+    return index;
+  }
+
+  /** Stores the lowest values of a word, and returns the rest of it. */
+  private static long putFour(long word, int width, int[] out, int index) {
+    return putTwo(putTwo(word, width, out, index), width, out, index + 2);
+  }
+
+  private static long putTwo(long word, int width, int[] out, int index) {
+    int mask = (1 << width) - 1;
+    long second = word >>> width;
+    out[index] = (int) word & mask;
+    out[index + 1] = (int) second & mask;
+    return second >>> width;
   }
 
   static long varint(ByteBuffer in) {

@@ -48,7 +48,6 @@ final class ColumnReader implements FieldReader {
   private Dictionary dictionary;
   private CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
   private byte[] page = {};
-  private int[] flags = {};
   private int longestEntry;
   private long row;
   private long chunkRows;
@@ -154,11 +153,8 @@ final class ColumnReader implements FieldReader {
       values.fill(count, out);
       return;
     }
-    if (flags.length < count) {
-      flags = new int[count];
-    }
-    definitions.read(flags, count);
-    appendDefined(count, flags, out);
+    nulls.read(definitions, count);
+    appendDefined(count, out);
   }
 
   /** The number in its group of the next entry. */
@@ -180,26 +176,27 @@ final class ColumnReader implements FieldReader {
     if (repetitions != null) {
       repetitions.read(repetitionLevels, count);
     }
-    appendDefined(count, definitionLevels, out);
+    nulls.take(definitionLevels, count);
+    appendDefined(count, out);
   }
 
   /** Decodes the values in one go, and then spreads them among the nulls. */
-  private void appendDefined(int count, int[] levels, Vector out) {
-    int present = nulls.countValues(levels, count);
+  private void appendDefined(int count, Vector out) {
+    int present = nulls.countValues();
     try {
       if (present > 0) {
         values.fill(present, out);
       }
     } catch (BadValueException e) {
       // The size of the output tells which row is at fault.
-      int good = nulls.entryOf(out.size(), levels);
+      int good = nulls.entryOf(out.size());
       while (out.size() < good) {
         out.appendNull();
       }
       throw e;
     }
     if (present < count) {
-      nulls.spread(out, levels, count);
+      nulls.spread(out);
     }
   }
 
@@ -259,7 +256,7 @@ final class ColumnReader implements FieldReader {
       page = buffers.take(size + PageCodecs.SPARE_BYTES);
     }
     stored.get(page, 0, plain);
-    PageCodecs.decompress(used, stored, page, plain, size - plain);
+    PageCodecs.decompress(used, stored, page, plain, size - plain, decoders.hasFixedWidth());
     return ByteBuffer.wrap(page, 0, size).order(ByteOrder.LITTLE_ENDIAN);
   }
 

@@ -2,91 +2,143 @@ package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.value.Dictionary;
+import java.util.Arrays;
 
 /**
- * Spreads a page's values among its nulls, which it does not store. An entry is null if its level
- * is under the column's. No loop has a branch on that, since it is often unpredictable.
+ * Spreads a batch's values among its nulls, which a page does not store. An entry is null if its
+ * level is under the column's. No loop has a branch on that, since it is often unpredictable.
  */
 final class Nulls {
-  private static final boolean[] FLAGS = {false, true};
-
   private final int defined;
-  private int[] picks = {};
+
+  /** A bit for each entry, which is set if it has a value. Those after the last are clear. */
+  private long[] present = {};
+
+  private int count;
+  private int words;
+  private int[] ints = {};
 
   Nulls(int defined) {
     this.defined = defined;
   }
 
-  private int onesIfNull(int level) {
-    return (level - defined) >> 31;
+  /** Starts on the next entries of a page. */
+  void read(RunLengthDecoder levels, int entries) {
+    if (defined == 1) {
+      start(entries);
+      levels.readBits(present, entries);
+    } else {
+      levels.read(ints(entries), entries);
+      take(ints, entries);
+    }
   }
 
-  int countValues(int[] levels, int count) {
-    int nulls = 0;
-    for (int entry = 0; entry < count; entry++) {
-      nulls -= onesIfNull(levels[entry]);
+  /** Starts on entries whose levels are known. */
+  void take(int[] levels, int entries) {
+    start(entries);
+    for (int word = 0; word < words; word++) {
+      long bits = 0;
+      for (int entry = Math.min(count, (word + 1) * Long.SIZE); entry > word * Long.SIZE; ) {
+        bits = 2 * bits + ((defined - 1 - levels[--entry]) >>> 31);
+      }
+      present[word] = bits;
     }
-    return count - nulls;
+  }
+
+  private void start(int entries) {
+    count = entries;
+    words = Math.ceilDiv(entries, Long.SIZE);
+    present = present.length < words ? new long[words] : present;
+    Arrays.fill(present, 0, words, 0);
+  }
+
+  int countValues() {
+    int values = 0;
+    for (int word = 0; word < words; word++) {
+      values += Long.bitCount(present[word]);
+    }
+    return values;
+  }
+
+  private int oneIfValue(int entry) {
+    return (int) (present[entry >>> 6] >>> entry) & 1;
   }
 
   /** Returns the entry that holds a value, given how many values come before it. */
-  int entryOf(int value, int[] levels) {
+  int entryOf(int value) {
     int entry = 0;
-    for (int before = value; levels[entry] < defined || before-- > 0; ) {
+    for (int before = value; oneIfValue(entry) == 0 || before-- > 0; ) {
       entry++;
     }
     return entry;
   }
 
-  /** Turns a vector of the values into one of all {@code count} entries. */
-  void spread(Vector vector, int[] levels, int count) {
+  /** Turns a vector of the values into one of all the entries. */
+  void spread(Vector vector) {
     int values = vector.size();
     if (vector.source() instanceof Dictionary dictionary) {
-      spreadPicks(vector, dictionary, levels, count);
+      spreadPicks(vector, dictionary);
       return;
     }
     vector.resize(count);
+    boolean[] flags = vector.nullFlags();
     long[] highs = vector.highs();
     if (highs != null) {
-      spread(highs, values, levels, count);
+      spread(highs, values, flags);
     }
     if (vector.isText()) {
-      spreadOffsets(vector.offsets(), values, levels, count);
+      spreadOffsets(vector.offsets(), values, flags);
     } else {
-      spread(vector.longs(), values, levels, count);
-    }
-    boolean[] flags = vector.nullFlags();
-    for (int entry = 0; entry < count; entry++) {
-      flags[entry] = FLAGS[onesIfNull(levels[entry]) & 1];
+      spread(vector.longs(), values, flags);
     }
   }
 
-  private void spread(long[] longs, int values, int[] levels, int count) {
-    for (int entry = count - 1, next = values; entry >= 0; entry--) {
-      int ifValue = ~onesIfNull(levels[entry]);
-      next += ifValue;
-      longs[entry] = longs[next] & ifValue;
+  /** Goes backwards, so that no value is overwritten before it has moved. */
+  private void spread(long[] longs, int values, boolean[] flags) {
+    for (int word = words - 1, next = values; word >= 0; word--) {
+      int first = word * Long.SIZE;
+      for (long bits = Long.reverse(present[word]); bits != 0; bits &= bits - 1) {
+        longs[first + Long.SIZE - 1 - Long.numberOfTrailingZeros(bits)] = longs[--next];
+      }
+      for (long bits = absent(word); bits != 0; bits &= bits - 1) {
+        int entry = first + Long.numberOfTrailingZeros(bits);
+        longs[entry] = 0;
+        flags[entry] = true;
+      }
     }
   }
 
-  private void spreadOffsets(int[] offsets, int values, int[] levels, int count) {
+  private long absent(int word) {
+    return ~present[word] & (word == words - 1 ? -1L >>> -count : -1L);
+  }
+
+  private void spreadOffsets(int[] offsets, int values, boolean[] flags) {
     for (int entry = count - 1, next = values; entry >= 0; entry--) {
       offsets[entry + 1] = offsets[next];
-      next += ~onesIfNull(levels[entry]);
+      next -= oneIfValue(entry);
+    }
+    for (int word = 0; word < words; word++) {
+      for (long bits = absent(word); bits != 0; bits &= bits - 1) {
+        flags[word * Long.SIZE + Long.numberOfTrailingZeros(bits)] = true;
+      }
     }
   }
 
   /** A dictionary of text ends in a null. */
-  private void spreadPicks(Vector vector, Dictionary dictionary, int[] levels, int count) {
-    picks = picks.length < count ? new int[count] : picks;
+  private void spreadPicks(Vector vector, Dictionary dictionary) {
+    int[] picks = ints(count);
     int[] ofValues = vector.picks();
-    int last = vector.size() - 1;
-    int ofNull = dictionary.entries().size() - 1;
-    for (int entry = 0, next = 0; entry < count; entry++) {
-      int ifNull = onesIfNull(levels[entry]);
-      picks[entry] = (ofValues[Math.min(next, last)] & ~ifNull) | (ofNull & ifNull);
-      next += 1 + ifNull;
+    Arrays.fill(picks, 0, count, dictionary.entries().size() - 1);
+    for (int word = 0, next = 0; word < words; word++) {
+      for (long bits = present[word]; bits != 0; bits &= bits - 1) {
+        picks[word * Long.SIZE + Long.numberOfTrailingZeros(bits)] = ofValues[next++];
+      }
     }
     vector.pick(dictionary, picks, count);
+  }
+
+  private int[] ints(int size) {
+    ints = ints.length < size ? new int[size] : ints;
+    return ints;
   }
 }

@@ -19,7 +19,7 @@ final class PageCodecs {
   private PageCodecs() {}
 
   /** Fills {@code out[at, at + length)} from all that remains in a heap buffer. */
-  static void decompress(CompressionCodec codec, ByteBuffer in, byte[] out, int at, int length)
+  static void decompress(CompressionCodec codec, ByteBuffer in, byte[] out, int at, int length, boolean numbers)
       throws IOException {
     if (length == 0) {
       return;
@@ -36,7 +36,7 @@ final class PageCodecs {
               yield count;
             }
             case SNAPPY -> {
-              Unsnappy.decompress(in, out, at, length);
+              Unsnappy.decompress(in, out, at, length, numbers);
               yield length;
             }
             case LZ4_RAW -> new Lz4Decompressor().decompress(bytes, from, count, out, at, length);

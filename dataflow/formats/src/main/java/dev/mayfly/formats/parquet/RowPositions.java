@@ -73,8 +73,11 @@ final class RowPositions {
 
   /** Returns {@code value * times / per}, rounded down. */
   private static long scale(long value, long times, long per) {
-    return value == 0
-        ? 0
+    if (value == 0) {
+      return 0;
+    }
+    return Math.multiplyHigh(value, times) == 0 && value * times >= 0
+        ? value * times / per
         : BigInteger.valueOf(value)
             .multiply(BigInteger.valueOf(times))
             .divide(BigInteger.valueOf(per))

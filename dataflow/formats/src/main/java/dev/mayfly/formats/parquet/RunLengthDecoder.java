@@ -43,6 +43,21 @@ final class RunLengthDecoder {
     }
   }
 
+  /** Reads values that are one bit wide into words that are clear, the first in the lowest bit. */
+  void readBits(long[] out, int count) {
+    byte[] bytes = Bits.array(in);
+    for (int done = 0; done < count; ) {
+      startRunIfNeeded();
+      int room = Math.min(Bits.IN_ONE_LOAD, Long.SIZE - done % Long.SIZE);
+      int taken = (int) Math.min(left, Math.min(room, count - done));
+      long bits = packed ? Bits.at(bytes, bit) : -repeated;
+      out[done / Long.SIZE] |= (bits & ((1L << taken) - 1)) << done;
+      bit += taken;
+      left -= taken;
+      done += taken;
+    }
+  }
+
   private void startRunIfNeeded() {
     while (left == 0) {
       long header = Bits.varint(in) & 0xffffffffL;
@@ -52,7 +67,7 @@ final class RunLengthDecoder {
         // Some writers leave out the padding of a page's last group of eight.
         long length = Math.min(left * width, in.remaining());
         bit = 8L * Bits.skip(in, length);
-        left = width == 0 ? left * 8 : length * 8 / width;
+        left = length == left * width ? left * 8 : length * 8 / width;
       } else {
         repeated = (int) Bits.unpack(Bits.array(in), 8L * Bits.skip(in, (width + 7) / 8), width);
       }

@@ -37,6 +37,10 @@ final class ValueDecoders {
         };
   }
 
+  boolean hasFixedWidth() {
+    return fixedWidth > 0;
+  }
+
   Decoder open(Encoding encoding, ByteBuffer in, Dictionary dictionary) throws IOException {
     if (!in.hasRemaining()) {
       return (_, _) -> {

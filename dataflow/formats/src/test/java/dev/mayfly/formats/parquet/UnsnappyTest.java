@@ -7,6 +7,7 @@ import io.airlift.compress.snappy.SnappyCompressor;
 import io.airlift.compress.snappy.SnappyDecompressor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -14,9 +15,15 @@ import org.junit.jupiter.api.Test;
 /** Snappy is decoded as aircompressor decodes it. */
 class UnsnappyTest {
   private static byte[] decode(byte[] stored, int length) {
+    byte[] asText = decode(stored, length, false);
+    assertThat(Arrays.equals(decode(stored, length, true), asText)).isTrue();
+    return asText;
+  }
+
+  private static byte[] decode(byte[] stored, int length, boolean numbers) {
     byte[] out = new byte[3 + length + Unsnappy.OVERRUN];
     try {
-      Unsnappy.decompress(ByteBuffer.wrap(stored), out, 3, length);
+      Unsnappy.decompress(ByteBuffer.wrap(stored), out, 3, length, numbers);
       return Arrays.copyOfRange(out, 3, 3 + length);
     } catch (IOException e) {
       return null;
@@ -37,8 +44,9 @@ class UnsnappyTest {
   void literalsAndCopiesOfEveryLengthAndDistanceWithAndWithoutDamage() {
     Random random = new Random(1);
     int refused = 0;
-    for (int trial = 0; trial < 1000; trial++) {
-      byte[] plain = repetitive(random, 200 + random.nextInt(1 << random.nextInt(18)));
+    for (int trial = 0; trial < 2000; trial++) {
+      int size = 200 + random.nextInt(1 << random.nextInt(18));
+      byte[] plain = trial % 2 == 0 ? repetitive(random, size) : numbers(random, size);
       byte[] stored = new byte[2 * plain.length + 32];
       int length =
           new SnappyCompressor().compress(plain, 0, plain.length, stored, 0, stored.length);
@@ -52,6 +60,18 @@ class UnsnappyTest {
           .isTrue();
     }
     assertThat(refused).isGreaterThan(100);
+  }
+
+  /** Longs that differ in their lowest bytes, with a few strays, after a page's levels. */
+  private static byte[] numbers(Random random, int size) {
+    ByteBuffer page = ByteBuffer.allocate(size).order(ByteOrder.LITTLE_ENDIAN);
+    long base = random.nextLong() >> random.nextInt(64);
+    long spread = 1L << random.nextInt(4, 36);
+    int strays = 1 << random.nextInt(1, 12);
+    for (page.position(random.nextInt(9)); page.remaining() >= Long.BYTES; ) {
+      page.putLong(random.nextInt(strays) == 0 ? random.nextLong() : base + random.nextLong(spread));
+    }
+    return page.array();
   }
 
   private static byte[] repetitive(Random random, int size) {
