@@ -49,7 +49,8 @@ final class Bits {
     }
   }
 
-  private static int unpackEights(byte[] bytes, long first, int width, int[] out, int from, int to) {
+  private static int unpackEights(
+      byte[] bytes, long first, int width, int[] out, int from, int to) {
     int index = from;
     for (long bit = first; index < to - 7; index += 8, bit += 8L * width) {
       putFour(putFour(at(bytes, bit), width, out, index), width, out, index + 4);

@@ -19,7 +19,8 @@ final class PageCodecs {
   private PageCodecs() {}
 
   /** Fills {@code out[at, at + length)} from all that remains in a heap buffer. */
-  static void decompress(CompressionCodec codec, ByteBuffer in, byte[] out, int at, int length, boolean numbers)
+  static void decompress(
+      CompressionCodec codec, ByteBuffer in, byte[] out, int at, int length, boolean numbers)
       throws IOException {
     if (length == 0) {
       return;

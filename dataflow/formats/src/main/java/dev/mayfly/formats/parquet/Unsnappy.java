@@ -11,8 +11,8 @@ import java.util.stream.IntStream;
  *
  * <p>An element's tag says where the next one starts, so the time goes in waiting for one tag after
  * another. Most of a column is a literal of up to four bytes, or none, and then a copy. Such a pair
- * fits in one word of input, and the inner loop takes it in one step with no branch on its form.
- * In a page of numbers most pairs make exactly one number, and those have a shorter loop.
+ * fits in one word of input, and the inner loop takes it in one step with no branch on its form. In
+ * a page of numbers most pairs make exactly one number, and those have a shorter loop.
  */
 public final class Unsnappy {
   /** Elements are copied in whole words, which may run this far past the end of the output. */

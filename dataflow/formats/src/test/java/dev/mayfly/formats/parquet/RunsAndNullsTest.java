@@ -46,10 +46,14 @@ class RunsAndNullsTest {
       double share = new double[] {0.02, 0.5, 0.98}[trial % 3];
       List<Integer> levels = new ArrayList<>();
       RunLengthDecoder runs =
-          runs(defined, () -> random.nextDouble() < share ? defined : random.nextInt(defined), levels);
+          runs(
+              defined,
+              () -> random.nextDouble() < share ? defined : random.nextInt(defined),
+              levels);
       Nulls nulls = new Nulls(defined);
       Vector vector =
-          new Vector(List.of(Type.BIGINT, Type.decimal(38, 0), Type.VARCHAR, Type.VARCHAR).get(trial % 4));
+          new Vector(
+              List.of(Type.BIGINT, Type.decimal(38, 0), Type.VARCHAR, Type.VARCHAR).get(trial % 4));
       for (int done = 0, count; done < VALUES; done += count) {
         count = batchSize(done);
         nulls.read(runs, count);

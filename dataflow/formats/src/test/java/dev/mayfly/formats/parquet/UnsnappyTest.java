@@ -69,7 +69,8 @@ class UnsnappyTest {
     long spread = 1L << random.nextInt(4, 36);
     int strays = 1 << random.nextInt(1, 12);
     for (page.position(random.nextInt(9)); page.remaining() >= Long.BYTES; ) {
-      page.putLong(random.nextInt(strays) == 0 ? random.nextLong() : base + random.nextLong(spread));
+      page.putLong(
+          random.nextInt(strays) == 0 ? random.nextLong() : base + random.nextLong(spread));
     }
     return page.array();
   }

@@ -3,6 +3,7 @@ package dev.mayfly.operators.aggregate;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.value.Words;
 import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Selection;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ final class Extreme implements Accumulator {
   private final Type type;
   private final int direction;
   private Vector values;
+  private long[] scratch = {};
   private long compactAt = SLACK_BYTES;
 
   /** Each group's row of {@link #values} plus one, or zero if it has none. */
@@ -49,13 +51,14 @@ final class Extreme implements Accumulator {
   public void add(int[] groups, int rows, Vector given) {
     int from = 0;
     int to = rows;
-    if (Accumulator.isOneGroup(groups, rows) && isOrderedAsLongs(given)) {
+    if (Accumulator.isOneGroup(groups, rows) && given.highs() == null) {
       from = bestRow(given, rows);
       to = from + 1;
     }
     for (int row = from; row < to; row++) {
       int group = groups[row];
-      if (!given.isNull(row) && (places[group] == 0 || improves(given, row, places[group] - 1))) {
+      if (!given.isNull(row)
+          && (places[group] == 0 || beats(given, row, values, places[group] - 1))) {
         values.appendFrom(given, row);
         places[group] = values.size();
       }
@@ -65,32 +68,57 @@ final class Extreme implements Accumulator {
     }
   }
 
-  private boolean isOrderedAsLongs(Vector given) {
-    return !given.isText() && type.kind() != Type.Kind.DOUBLE && given.highs() == null;
-  }
-
   /** The row with the extreme value, which is null only if they all are. */
   private int bestRow(Vector given, int rows) {
-    long[] longs = given.longs();
+    long[] ranks = ranks(given, rows);
     // Inverting the bits reverses the order.
     long flip = direction >> 31;
     int best = 0;
     while (best + 1 < rows && given.isNull(best)) {
       best++;
     }
-    long most = longs[best] ^ flip;
+    long most = ranks[best] ^ flip;
     boolean[] nulls = given.nulls();
+    boolean text = given.isText();
     for (int row = best + 1; row < rows; row++) {
-      if ((longs[row] ^ flip) > most && (nulls == null || !nulls[row])) {
+      long rank = ranks[row] ^ flip;
+      // A null would often have the best rank, and a branch on that can't be predicted.
+      long ifNull = nulls == null ? 0 : -(nulls[row] ? 1 : 0);
+      rank = (rank & ~ifNull) | (Long.MIN_VALUE & ifNull);
+      if (rank > most
+          || (text && rank == most && !given.isNull(row) && beats(given, row, given, best))) {
         best = row;
-        most = longs[row] ^ flip;
+        most = rank;
       }
     }
     return best;
   }
 
-  private boolean improves(Vector given, int row, int place) {
-    return direction * Integer.signum(Comparing.compareStrictly(given, row, values, place)) > 0;
+  /** Numbers in the order of the values. Strings with the same first eight bytes tie. */
+  private long[] ranks(Vector given, int rows) {
+    if (!given.isText() && type.kind() != Type.Kind.DOUBLE) {
+      return given.longs();
+    }
+    scratch = scratch.length < rows ? new long[rows] : scratch;
+    if (given.isText()) {
+      byte[] bytes = given.bytes();
+      int[] offsets = given.offsets();
+      for (int row = 0; row < rows; row++) {
+        int length = Math.min(Long.BYTES, offsets[row + 1] - offsets[row]);
+        scratch[row] = Long.reverseBytes(Words.first(bytes, offsets[row], length)) + Long.MIN_VALUE;
+      }
+    } else {
+      for (int row = 0; row < rows; row++) {
+        long bits = Double.doubleToLongBits(given.getDouble(row));
+        scratch[row] = bits ^ (bits >> 63 >>> 1);
+      }
+    }
+    return scratch;
+  }
+
+  private boolean beats(Vector left, int leftRow, Vector right, int rightRow) {
+    return direction * Integer.signum(Comparing.compareStrictly(left, leftRow, right, rightRow))
+        > 0;
   }
 
   private void compact() {

@@ -16,6 +16,7 @@ final class Arithmetic implements ScalarFunction {
   private final int leftShift;
   private final int rightShift;
   private final boolean longsMayDo;
+  private final Divisor divisor = new Divisor();
 
   Arithmetic(Expr.Arithmetic expr) {
     operator = expr.operator();
@@ -35,7 +36,7 @@ final class Arithmetic implements ScalarFunction {
   @Override
   public void apply(Vector[] arguments, int rows, Vector result) {
     if (arguments[0].type().kind() == Type.Kind.DOUBLE) {
-      ScalarFunction.strict(this::ofDoubles).apply(arguments, rows, result);
+      ofDoubles(arguments, rows, result);
     } else if (type.kind() == Type.Kind.DOUBLE) {
       ScalarFunction.strict(this::quotient).apply(arguments, rows, result);
     } else if (!ofLongs(arguments, rows, result)) {
@@ -90,13 +91,21 @@ final class Arithmetic implements ScalarFunction {
     }
   }
 
-  private static void divide(long[] left, long[] right, int rows, long[] out) {
+  private void divide(long[] left, long[] right, int rows, long[] out) {
+    if (divisor.takes(right, rows)) {
+      divisor.divide(left, rows, out);
+      return;
+    }
     for (int row = 0; row < rows; row++) {
       out[row] = Math.divideExact(left[row], right[row]);
     }
   }
 
-  private static void modulo(long[] left, long[] right, int rows, long[] out) {
+  private void modulo(long[] left, long[] right, int rows, long[] out) {
+    if (divisor.takes(right, rows)) {
+      divisor.modulo(left, rows, out);
+      return;
+    }
     for (int row = 0; row < rows; row++) {
       out[row] = left[row] % right[row];
     }
@@ -119,27 +128,45 @@ final class Arithmetic implements ScalarFunction {
   }
 
   private void quotient(Vector[] arguments, int row, Vector result) {
-    BigDecimal divisor = arguments[1].getDecimal(row);
-    refuseDivisor(divisor.signum() == 0);
-    result.appendDouble(Numbers.quotient(arguments[0].getDecimal(row), divisor));
+    BigDecimal right = arguments[1].getDecimal(row);
+    refuseDivisor(right.signum() == 0);
+    result.appendDouble(Numbers.quotient(arguments[0].getDecimal(row), right));
   }
 
-  private void ofDoubles(Vector[] arguments, int row, Vector result) {
-    double left = arguments[0].getDouble(row);
-    double right = arguments[1].getDouble(row);
-    refuseDivisor(right == 0);
-    result.appendDouble(
-        switch (operator) {
-          case ADD -> left + right;
-          case SUBTRACT -> left - right;
-          case MULTIPLY -> left * right;
-          case DIVIDE -> left / right;
-          case MODULO -> left % right;
-        });
+  private void ofDoubles(Vector[] arguments, int rows, Vector result) {
+    result.resize(rows);
+    long[] left = arguments[0].longs();
+    long[] right = arguments[1].longs();
+    long[] out = result.longs();
+    Expr.Operator chosen = operator;
+    for (int row = 0; row < rows; row++) {
+      out[row] =
+          Double.doubleToLongBits(
+              apply(
+                  chosen, Double.longBitsToDouble(left[row]), Double.longBitsToDouble(right[row])));
+    }
+    ScalarFunction.propagateNulls(arguments, rows, result);
+    for (int row = 0; divides() && row < rows; row++) {
+      refuseDivisor(right[row] << 1 == 0 && !result.isNull(row));
+    }
+  }
+
+  private static double apply(Expr.Operator operator, double left, double right) {
+    return switch (operator) {
+      case ADD -> left + right;
+      case SUBTRACT -> left - right;
+      case MULTIPLY -> left * right;
+      case DIVIDE -> left / right;
+      case MODULO -> left % right;
+    };
+  }
+
+  private boolean divides() {
+    return operator == Expr.Operator.DIVIDE || operator == Expr.Operator.MODULO;
   }
 
   private void refuseDivisor(boolean zero) {
-    if (zero && (operator == Expr.Operator.DIVIDE || operator == Expr.Operator.MODULO)) {
+    if (zero && divides()) {
       throw new ArithmeticException(BY_ZERO);
     }
   }

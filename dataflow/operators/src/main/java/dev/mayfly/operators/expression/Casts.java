@@ -14,7 +14,7 @@ import java.util.Map;
 
 /** Conversions between types. */
 public final class Casts {
-  private static final long MICROS_PER_DAY = 86_400_000_000L;
+  static final long MICROS_PER_DAY = 86_400_000_000L;
 
   /** Far beyond any type's range, and small enough that rounding such a number is quick. */
   private static final int MAX_EXPONENT = 1000;
@@ -23,7 +23,15 @@ public final class Casts {
 
   /** Returns the code for a cast, or throws {@link IllegalArgumentException} if there is none. */
   public static ScalarFunction bind(Type from, Type to) {
-    return ScalarFunction.strict(ofRow(from, to));
+    ScalarFunction byRow = ScalarFunction.strict(ofRow(from, to));
+    return (arguments, rows, result) -> {
+      if (LongCasts.apply(arguments[0], rows, result)) {
+        ScalarFunction.propagateNulls(arguments, rows, result);
+      } else {
+        result.clear();
+        byRow.apply(arguments, rows, result);
+      }
+    };
   }
 
   /** Like {@link #bind}, for one value that is not null. */

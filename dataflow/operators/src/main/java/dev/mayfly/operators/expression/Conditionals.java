@@ -72,11 +72,17 @@ final class Conditionals {
     private final Selection others = new Selection();
     private final Vector result;
 
+    /** The values of one branch and then of the other, and each row's place among them. */
+    private final Vector both;
+
+    private int[] places = {};
+
     Case(Expr.Case choice) {
       condition = Evaluator.of(choice.condition());
       then = new Branch(choice.then());
       otherwise = new Branch(choice.otherwise());
       result = new Vector(choice.type());
+      both = new Vector(choice.type());
     }
 
     @Override
@@ -86,16 +92,21 @@ final class Conditionals {
       others.selectWhere(choices, 0, input.size());
       Vector first = then.evaluate(input, chosen);
       Vector second = otherwise.evaluate(input, others);
+      both.clear();
+      both.appendRange(first, 0, chosen.size());
+      both.appendRange(second, 0, others.size());
+      places = places.length < input.size() ? new int[input.size()] : places;
+      place(chosen, 0);
+      place(others, chosen.size());
       result.clear();
-      int taken = 0;
-      for (int row = 0; row < input.size(); row++) {
-        if (choices[row] != 0) {
-          result.appendFrom(first, taken++);
-        } else {
-          result.appendFrom(second, row - taken);
-        }
-      }
+      result.appendRows(both, places, 0, input.size());
       return result;
+    }
+
+    private void place(Selection rows, int first) {
+      for (int index = 0; index < rows.size(); index++) {
+        places[rows.rows()[index]] = first + index;
+      }
     }
   }
 }

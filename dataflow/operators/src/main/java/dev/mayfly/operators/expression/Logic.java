@@ -7,17 +7,17 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.operators.expression.Conditionals.Branch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * AND and OR. An operand is evaluated only on the rows that are still open, unless it can't fail
- * and costs less than copying those rows would.
+ * and costs less than copying those rows would. Such cheap operands go first, wherever they stand.
  *
  * <p>Each row has two bits, which say that no operand has decided it and that none was null. An
  * operand can only clear them.
  */
 final class Logic implements Evaluator {
-  private static final long DECIDED = 0;
   private static final long UNKNOWN = 1;
   private static final long KNOWN = 3;
 
@@ -39,6 +39,7 @@ final class Logic implements Evaluator {
     for (Expr operand : logic.operands()) {
       operands.add(new Operand(new Branch(operand), isCheap(operand)));
     }
+    operands.sort(Comparator.comparing(operand -> !operand.cheap()));
     decisive = logic.connective() == Expr.Connective.OR ? 1 : 0;
   }
 
@@ -67,7 +68,7 @@ final class Logic implements Evaluator {
           states[row] &= each[row];
         }
       } else if (left > 0) {
-        open.selectUnless(states, DECIDED, rows);
+        open.selectWhere(states, 1, rows);
         long[] each = judge(operand.branch().evaluate(input, open), left);
         for (int index = 0; index < left; index++) {
           states[open.rows()[index]] &= each[index];

@@ -43,6 +43,14 @@ public final class Numbers {
         : dividend.divide(divisor, MathContext.DECIMAL128).doubleValue();
   }
 
+  /** The largest unscaled value that both an exact type and a long can hold. */
+  static long largest(Type type) {
+    if (type.kind() == Type.Kind.INTEGER) {
+      return Integer.MAX_VALUE;
+    }
+    return fits(Long.MAX_VALUE, type) ? Long.MAX_VALUE : Decimals.powerOfTen(type.precision()) - 1;
+  }
+
   /** Whether an unscaled value is within an exact type's range. */
   public static boolean fits(long unscaled, Type type) {
     if (type.kind() == Type.Kind.INTEGER) {

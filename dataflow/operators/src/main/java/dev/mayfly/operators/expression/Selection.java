@@ -35,30 +35,20 @@ public final class Selection {
     }
   }
 
-  /** Selects the rows that hold a value. A null condition holds 0, as a false one does. */
-  public void selectWhere(long[] values, long wanted, int count) {
-    select(values, wanted, 1, count);
-  }
-
-  /** Selects the rows that hold any other value than this. */
-  void selectUnless(long[] values, long unwanted, int count) {
-    select(values, unwanted, 0, count);
-  }
-
-  private void select(long[] values, long value, int oneIfEqual, int count) {
+  /**
+   * Selects the rows whose lowest bit is the wanted one. A null condition holds 0, as a false one
+   * does. There is no branch, since the outcome is often a coin's toss.
+   */
+  public void selectWhere(long[] values, int wanted, int count) {
     clear(count);
+    int[] chosen = rows;
+    int flip = wanted ^ 1;
     int found = 0;
     for (int row = 0; row < count; row++) {
-      rows[found] = row;
-      found += oneIfEqual ^ differs(values[row], value);
+      chosen[found] = row;
+      found += ((int) values[row] & 1) ^ flip;
     }
     size = found;
-  }
-
-  /** Gives 0 or 1 with no branch, since the outcome is often a coin's toss. */
-  private static int differs(long left, long right) {
-    long bits = left ^ right;
-    return (int) ((bits | -bits) >>> 63);
   }
 
   /**

@@ -77,8 +77,10 @@ public final class SnappyComparison {
         "aircompressor 3", (in, out, n) -> library.decompress(in, 0, in.length, out, 0, n));
     decoders.put(
         "by element", (in, out, n) -> ElementSnappy.decompress(ByteBuffer.wrap(in), out, 0, n));
-    decoders.put("as text", (in, out, n) -> Unsnappy.decompress(ByteBuffer.wrap(in), out, 0, n, false));
-    decoders.put("as numbers", (in, out, n) -> Unsnappy.decompress(ByteBuffer.wrap(in), out, 0, n, true));
+    decoders.put(
+        "as text", (in, out, n) -> Unsnappy.decompress(ByteBuffer.wrap(in), out, 0, n, false));
+    decoders.put(
+        "as numbers", (in, out, n) -> Unsnappy.decompress(ByteBuffer.wrap(in), out, 0, n, true));
     return decoders;
   }
 
