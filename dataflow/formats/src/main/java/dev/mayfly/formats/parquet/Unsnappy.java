@@ -55,7 +55,7 @@ public final class Unsnappy {
 
   /** By a copy's tag: the bits that it gives to those eight bytes. */
   private static final long[] COPIED_BITS =
-      Arrays.stream(COPIES).mapToLong(form -> -1L << -Byte.SIZE * (form & 0xff)).toArray();
+      Arrays.stream(COPIES).mapToLong(form -> -1L << (-Byte.SIZE * (form & 0xff))).toArray();
 
   private final boolean numbers;
   private final byte[] input;

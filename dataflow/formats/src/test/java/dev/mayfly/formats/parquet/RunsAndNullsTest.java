@@ -114,11 +114,11 @@ class RunsAndNullsTest {
     while (written.size() < VALUES) {
       boolean packed = random.nextBoolean();
       int length = 1 + random.nextInt(packed ? 20 : 150);
-      Bits.putVarint(page, length << 1 | (packed ? 1 : 0));
+      Bits.putVarint(page, (length << 1) | (packed ? 1 : 0));
       int[] stored = IntStream.generate(draw).limit(packed ? 8L * length : 1).toArray();
       BitSet bits = new BitSet();
       for (int bit = 0; bit < stored.length * width; bit++) {
-        bits.set(bit, (stored[bit / width] >>> (bit % width) & 1) == 1);
+        bits.set(bit, ((stored[bit / width] >>> (bit % width)) & 1) == 1);
       }
       page.put(Arrays.copyOf(bits.toByteArray(), Math.ceilDiv(stored.length * width, 8)));
       for (int index = 0; index < (packed ? stored.length : length); index++) {

@@ -147,7 +147,7 @@ final class Arithmetic implements ScalarFunction {
     }
     ScalarFunction.propagateNulls(arguments, rows, result);
     for (int row = 0; divides() && row < rows; row++) {
-      refuseDivisor(right[row] << 1 == 0 && !result.isNull(row));
+      refuseDivisor((right[row] << 1) == 0 && !result.isNull(row));
     }
   }
 
