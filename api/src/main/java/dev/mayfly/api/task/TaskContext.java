@@ -88,6 +88,23 @@ public interface TaskContext {
   <T> T shared(String name, Callable<T> loader) throws Exception;
 
   /**
+   * Says that this task has nearly all of its input, so that the link is about to idle. If another
+   * task of the stage waits, the worker may then open that one's input on another thread. Only the
+   * first call counts, and only the thread that steps the task may make it.
+   *
+   * @param name stands for what the opener does, within the stage's code
+   */
+  default void openAhead(String name, InputOpener opener) {}
+
+  /**
+   * Takes over the input that was {@link #openAhead opened ahead} under this name for exactly this
+   * task and range, if it was. The task then has no saved state.
+   */
+  default <T extends AutoCloseable> Optional<T> openedAhead(String name, Class<T> type) {
+    return Optional.empty();
+  }
+
+  /**
    * Tells the job something about its input. It counts once the next checkpoint or the task's
    * result is committed. Only the thread that steps the task may call this.
    */

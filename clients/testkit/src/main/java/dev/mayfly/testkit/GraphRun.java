@@ -9,6 +9,7 @@ import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ListedSegment;
+import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SegmentList;
 import dev.mayfly.proto.StageSpec;
@@ -30,6 +31,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a graph: the scheduler's part, played for one task at a time. */
 final class GraphRun {
@@ -57,6 +59,10 @@ final class GraphRun {
   private final Set<String> unpublished = new HashSet<>();
 
   private final JobFindings findings = new JobFindings();
+
+  /** The next planned task. As a hint it is wrong whenever a resume or a piece comes first. */
+  private @Nullable NextTask next;
+
   private long token;
   private int faultGap;
   private int checkpoints;
@@ -123,8 +129,19 @@ final class GraphRun {
       TaskSpec task = stage.getTasks(origin);
       grant.setLease(grant.getLease().toBuilder().setTask(origin)).setOrigin(origin);
       grant.setStart(task.getStart()).setEnd(task.getEnd()).setPayload(task.getPayload());
+      next = origin + 1 < stage.getTasksCount() ? hint(stage, origin + 1) : null;
       runWithSplits(grant.build(), stage.getMinSplit());
     }
+  }
+
+  private static NextTask hint(StageSpec stage, int origin) {
+    TaskSpec task = stage.getTasks(origin);
+    return NextTask.newBuilder()
+        .setPayload(task.getPayload())
+        .setOrigin(origin)
+        .setStart(task.getStart())
+        .setEnd(task.getEnd())
+        .build();
   }
 
   /** Runs a planned task and its children in order of position, as segment lists have them. */
@@ -159,6 +176,9 @@ final class GraphRun {
       try {
         attempt.restore();
         finished = work(attempt, task);
+        if (next != null) {
+          attempt.openAhead(next);
+        }
       } catch (Exception | LinkageError e) {
         throw new TaskFailedException(task.getLease(), attempt.explain(e), e);
       }

@@ -13,6 +13,7 @@ import dev.mayfly.formats.text.TextFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ final class Prefetcher implements AutoCloseable {
   /** Parquet files whose footers are queued. They come straight after the ready ones. */
   private final Deque<ParquetReader> footers = new ArrayDeque<>();
 
+  /** That of the last text file to be opened. */
+  private @Nullable TextSource text;
+
   private int opened;
   private int footersHeld;
 
@@ -69,12 +73,29 @@ final class Prefetcher implements AutoCloseable {
     if (ready.isEmpty()) {
       prepare();
     }
-    Opener opener = ready.removeFirst();
-    // A text that starts midway must first find out what to queue.
-    if (ranges.get(opened++).isAtStart()) {
-      lookAhead();
+    if (text != null) {
+      text.dropExpected();
     }
+    Opener opener = ready.removeFirst();
+    opened++;
+    queue.setEarly(false);
+    lookAhead();
     return opener.open();
+  }
+
+  /** Starts the first reads, for a task that has yet to be granted. */
+  void startEarly() {
+    queue.setEarly(true);
+    try {
+      lookAhead();
+    } catch (RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  boolean isNearlyFetched() {
+    return opened + ready.size() == ranges.size() && queue.isNearlyFetched();
   }
 
   /** Queues further files if the window has room for them. */
@@ -90,8 +111,12 @@ final class Prefetcher implements AutoCloseable {
     int index = opened + ready.size();
     FileRange range = ranges.get(index);
     if (!isParquet(range)) {
-      FileRange queued = range.readFrom(new TextSource(range));
-      ready.addLast(() -> Readers.openText(queued, format, findings));
+      TextSource queued = new TextSource(range);
+      ready.addLast(
+          () -> {
+            text = queued;
+            return Readers.openText(range.readFrom(queued), format, findings);
+          });
       return;
     }
     queueFooters(index);
@@ -131,33 +156,38 @@ final class Prefetcher implements AutoCloseable {
     queue.close();
   }
 
-  /**
-   * Answers a text reader's first long read from the queue, and puts its later long ones in front.
-   */
+  /** Answers a text reader's first reads from the queue, and puts its later long ones in front. */
   private final class TextSource implements FileSource {
-    private final Range expectedRange;
-    private @Nullable InputStream expected;
+    private record Expected(Range range, InputStream bytes) {}
+
+    private final List<Expected> expected = new ArrayList<>(2);
 
     TextSource(FileRange range) {
-      TextFile text = new TextFile(range, format.options());
-      // A resumed reader goes to the file's head first, and its rows can be on their way meanwhile.
-      boolean resumes = range.cursor() != FileRange.UNKNOWN;
-      expectedRange = new Range(resumes ? text.resumeAt() : 0, text.readEnd(range.to()));
-      if (range.isAtStart() || (resumes && expectedRange.length() > SHORT_READ)) {
-        expected = queue.stream(range.file(), expectedRange, false);
+      for (Range first : new TextFile(range, format.options()).firstReads()) {
+        expected.add(new Expected(first, queue.stream(range.file(), first, false)));
       }
     }
 
     @Override
     public InputStream read(InputFile file, long offset, long length) throws IOException {
-      InputStream first = expected;
-      if (first != null && offset == expectedRange.start() && length == expectedRange.length()) {
-        expected = null;
-        return first;
+      for (int i = 0; i < expected.size(); i++) {
+        Range range = expected.get(i).range();
+        if (offset == range.start() && length == range.length()) {
+          return expected.remove(i).bytes();
+        }
       }
-      return length <= SHORT_READ
-          ? source.read(file, offset, length)
-          : queue.stream(file, new Range(offset, offset + length), true);
+      if (length <= SHORT_READ) {
+        return source.read(file, offset, length);
+      }
+      dropExpected();
+      return queue.stream(file, new Range(offset, offset + length), true);
+    }
+
+    /** A wrong guess must not hold up the queue. */
+    void dropExpected() throws IOException {
+      while (!expected.isEmpty()) {
+        expected.removeLast().bytes().close();
+      }
     }
   }
 }

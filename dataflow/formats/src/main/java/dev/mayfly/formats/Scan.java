@@ -140,6 +140,16 @@ public final class Scan implements Closeable {
     }
   }
 
+  /** Starts a bounded first part of the reads, for a task that has yet to be granted. */
+  public void startEarly() {
+    readers.startEarly();
+  }
+
+  /** Whether it is time to ask for the next task's input, if the link is not to idle. */
+  public boolean isNearlyFetched() {
+    return readers.isNearlyFetched();
+  }
+
   // The position reaches the end only when nothing is left.
   private void advance(long reached) {
     position = Math.max(position, Math.min(reached, end - 1));

@@ -11,6 +11,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,10 +20,13 @@ public final class TaskJobReaders implements TableReader.Factory {
   @Override
   public TableReader create(String location, Schema columns, Map<String, String> options) {
     int[] all = IntStream.range(0, columns.size()).toArray();
-    return new Reader(new TableFormat(location, columns, all, TableOptions.parse(options)));
+    TableFormat format = new TableFormat(location, columns, all, TableOptions.parse(options));
+    return new Reader(
+        format, List.of(location, columns.columns(), new TreeMap<>(options)).toString());
   }
 
-  private record Reader(TableFormat format) implements TableReader {
+  /** A stage's code may hold several readers, and {@code name} tells their scans apart. */
+  private record Reader(TableFormat format, String name) implements TableReader {
     @Override
     public List<TaskGraph.Task> tasks(Catalog catalog, long bytesPerTask) throws IOException {
       TableOptions options = format.options();
@@ -33,16 +37,31 @@ public final class TaskJobReaders implements TableReader.Factory {
 
     @Override
     public Rows open(TaskContext context) throws IOException {
+      Scan early = context.openedAhead(name, Scan.class).orElse(null);
       DataInput saved = context.savedState().orElse(null);
-      return new ScannedRows(format.open(context, saved), context);
+      return new ScannedRows(this, early != null ? early : format.open(context, saved), context);
+    }
+
+    void openAhead(TaskContext context) {
+      context.openAhead(
+          name,
+          next -> {
+            Scan scan = format.open(next, null);
+            scan.startEarly();
+            return scan;
+          });
     }
   }
 
-  private record ScannedRows(Scan scan, TaskContext context) implements TableReader.Rows {
+  private record ScannedRows(Reader reader, Scan scan, TaskContext context)
+      implements TableReader.Rows {
     @Override
     public @Nullable Batch next() throws IOException {
       Batch batch = scan.next(Batch.ROWS);
       scan.takeFindings().forEach(context::report);
+      if (scan.isNearlyFetched()) {
+        reader.openAhead(context);
+      }
       return batch;
     }
 

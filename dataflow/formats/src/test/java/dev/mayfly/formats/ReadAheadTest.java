@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -35,6 +36,7 @@ class ReadAheadTest {
   private final InputFile file = new InputFile("f", bytes.length, "etag");
   private final List<Range> requests = new CopyOnWriteArrayList<>();
   private final AtomicLong fetched = new AtomicLong();
+  private final Semaphore arrivals = new Semaphore(0);
 
   private InputStream read(InputFile unused, long offset, long length) {
     requests.add(new Range(offset, offset + length));
@@ -43,6 +45,7 @@ class ReadAheadTest {
       public synchronized int read(byte[] into, int at, int wanted) {
         int count = super.read(into, at, Math.min(wanted, 100_000));
         fetched.addAndGet(count);
+        arrivals.release(Math.max(0, count));
         return count;
       }
     };
@@ -141,6 +144,44 @@ class ReadAheadTest {
     Scan scan = table.format().open(source, task.payload(), 0, task.end(), null);
     assertThat(MemoryTable.drain(scan).equals(rows)).isTrue();
     assertThat(requests).hasSize(expected);
+  }
+
+  /** No row is asked for, so a scan that waited for its first step would hang. */
+  @ParameterizedTest
+  @CsvSource({"CSV, 0, 1", "CSV, 1000000, 2", "PARQUET, 0, 2"})
+  void aScanThatStartsEarlyAsksForAllItNeedsAndNothingTwice(String kind, long start, int expected)
+      throws Exception {
+    MemoryTable table = new MemoryTable("a BIGINT, b BIGINT");
+    List<Row> rows = new Random(1).longs(150_000).mapToObj(n -> Row.of(n, ~n)).toList();
+    table.with(
+        "1." + kind,
+        MemoryTable.write(OutputFormat.valueOf(kind), table.format().declared(), rows));
+    Semaphore asked = new Semaphore(0);
+    FileSource source =
+        (each, offset, length) -> {
+          asked.release();
+          return table.read(each, offset, length);
+        };
+    byte[] payload = table.files().whole().payload();
+    Scan scan = table.format().open(source, payload, start, table.size(), null);
+    assertThat(scan.isNearlyFetched()).isFalse();
+    scan.startEarly();
+    asked.acquire(expected);
+    assertThat(MemoryTable.drain(scan).equals(table.rows(start, table.size()))).isTrue();
+    assertThat(scan.isNearlyFetched()).isTrue();
+    assertThat(asked.availablePermits()).isZero();
+  }
+
+  @Test
+  void anEarlyQueueFetchesOnlyItsNarrowWindow() throws Exception {
+    try (ReadAhead queue = new ReadAhead(this::read, 1, 64 * MB)) {
+      queue.setEarly(true);
+      InputStream in = queue.stream(file, new Range(0, bytes.length), false);
+      assertThat(in.readNBytes(MB)).hasSize(MB);
+      arrivals.acquire(17 * MB);
+      assertThat(queue.isNearlyFetched()).isFalse();
+      assertThat(fetched.get()).isEqualTo(17 * MB);
+    }
   }
 
   @Test

@@ -40,6 +40,14 @@ public final class ReadAhead implements AutoCloseable {
 
   private static final long LEAST_LEAD = 2 << 20;
 
+  /** The window of a scan that may never be read. It spans the last write and commit of a task. */
+  private static final long EARLY_WINDOW = 16 << 20;
+
+  /**
+   * What a function's link carries while a new request waits for its first byte, and a bit more.
+   */
+  public static final long LAST_BYTES = 4 << 20;
+
   /** {@code [start, end)} of a file. */
   public record Range(long start, long end) {
     public long length() {
@@ -59,6 +67,7 @@ public final class ReadAhead implements AutoCloseable {
   private long inFlight;
   private long delivered;
   private int running;
+  private boolean early;
   private boolean closed;
 
   /** For one of a scan's {@code readers}, with a window that suits this process's heap. */
@@ -85,9 +94,24 @@ public final class ReadAhead implements AutoCloseable {
     return gaps.bytesPerRequest;
   }
 
+  /** Says whether the reader's task has yet to be granted. Until then, the window is narrow. */
+  public synchronized void setEarly(boolean early) {
+    this.early = early;
+    grantMore();
+  }
+
+  private long limit() {
+    return early ? Math.min(window, EARLY_WINDOW) : window;
+  }
+
+  /** Whether so little is still to arrive that the link would idle before a new request's bytes. */
+  public synchronized boolean isNearlyFetched() {
+    return ungranted + inFlight <= LAST_BYTES;
+  }
+
   /** Whether the queue is too short to fill the window, should the reader be held up. */
   public synchronized boolean wantsMore() {
-    return held + ungranted < window && waiting.size() < window / LEAST_CHARGE;
+    return held + ungranted < limit() && waiting.size() < window / LEAST_CHARGE;
   }
 
   /**
@@ -142,10 +166,10 @@ public final class ReadAhead implements AutoCloseable {
       Part part = waiting.getFirst();
       if (part.isGranted() || part.request.ended) {
         waiting.removeFirst();
-      } else if (held >= window
+      } else if (held >= limit()
           || inFlight >= MOST_IN_FLIGHT
           || (!part.request.started && running >= MOST_REQUESTS)
-          || part.leadsBy(Math.max(LEAST_LEAD, delivered / PAST_PER_LEAD))) {
+          || (!early && part.leadsBy(Math.max(LEAST_LEAD, delivered / PAST_PER_LEAD)))) {
         return;
       } else {
         grant(part.request);

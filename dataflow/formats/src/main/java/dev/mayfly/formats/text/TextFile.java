@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.JobCodeException;
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.ahead.ReadAhead.Range;
 import dev.mayfly.formats.compressed.Decompressor;
 import dev.mayfly.formats.compressed.Mark;
 import dev.mayfly.formats.file.FileKind;
@@ -18,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.time.Duration;
+import java.util.List;
 import org.apache.commons.io.input.ReaderInputStream;
 
 /** A text file as UTF-8. Offsets count those bytes, after any decompression and transcoding. */
@@ -69,13 +71,26 @@ public final class TextFile {
     return range.lifetime();
   }
 
-  /** Where reading starts again, for a range that has a saved cursor. */
-  public long resumeAt() {
-    return seekable() ? range.cursor() : range.bookmark().mark().stored();
+  /** The reads with which a reader of the range will probably begin, in their order. */
+  public List<Range> firstReads() {
+    if (range.isAtStart()) {
+      return List.of(new Range(0, readEnd(range.to())));
+    }
+    boolean resumes = range.cursor() != FileRange.UNKNOWN;
+    long rows = resumes ? range.cursor() : range.from() - 1;
+    if (seekable() ? rows >= range.to() : !resumes) {
+      return List.of();
+    }
+    long start = seekable() ? rows : range.bookmark().mark().stored();
+    return List.of(new Range(0, headEnd()), new Range(start, readEnd(range.to())));
+  }
+
+  private long headEnd() {
+    return Math.min(range.file().size(), seekable() ? OVERLAP : COMPRESSED_HEAD);
   }
 
   /** Where the first request of a window ends, if its records are expected to end here. */
-  public long readEnd(long expectedEnd) {
+  private long readEnd(long expectedEnd) {
     long size = range.file().size();
     return seekable() ? Math.min(size, expectedEnd + OVERLAP) : size;
   }
@@ -87,8 +102,7 @@ public final class TextFile {
 
   /** Opens a window for the file's head only. */
   TextWindow openHead() {
-    long end = Math.min(range.file().size(), seekable() ? OVERLAP : COMPRESSED_HEAD);
-    return open(Mark.START, end, countsLines);
+    return open(Mark.START, headEnd(), countsLines);
   }
 
   /** Opens a window as near before a saved cursor as the file allows. */

@@ -94,6 +94,11 @@ public final class ExchangeSource implements Source {
   }
 
   @Override
+  public boolean isNearlyFetched() {
+    return fetcher.isNearlyFetched();
+  }
+
+  @Override
   public long position() {
     return position;
   }

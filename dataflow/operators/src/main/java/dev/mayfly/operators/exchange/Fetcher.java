@@ -3,6 +3,7 @@ package dev.mayfly.operators.exchange;
 import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.formats.ahead.ReadAhead;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.Blocks;
@@ -23,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches reads, several at a time and within a share of memory, and delivers blocks in order. */
@@ -67,6 +69,7 @@ public final class Fetcher implements Closeable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
   private final Deque<Future<byte[]>> fetches = new ArrayDeque<>();
   private final Chunks chunks = new Chunks();
+  private final AtomicLong unfetched = new AtomicLong();
   private long bytesInFlight;
   private Cursor delivered;
   private Cursor requested;
@@ -88,6 +91,10 @@ public final class Fetcher implements Closeable {
     return delivered.index() >= reads.size();
   }
 
+  boolean isNearlyFetched() {
+    return requested.index() >= reads.size() && unfetched.get() <= ReadAhead.LAST_BYTES;
+  }
+
   /** Returns the next block, or null if none came within a slice of time. Not for use once done. */
   public byte @Nullable [] poll() throws IOException {
     if (!chunks.fill(Operator.SLICE.toNanos())) {
@@ -107,6 +114,7 @@ public final class Fetcher implements Closeable {
       Read read = reads.get(requested.index());
       long start = read.offset() + requested.offset();
       int length = (int) Math.min(chunkBytes, read.length() - requested.offset());
+      unfetched.addAndGet(length);
       fetches.add(threads.submit(() -> fetch(read.object(), start, length)));
       bytesInFlight += length;
       requested = requested.after(length, read);
@@ -121,6 +129,7 @@ public final class Fetcher implements Closeable {
         throw new LostObjectException(object.key(), "is too short");
       }
     }
+    unfetched.addAndGet(-length);
     return bytes;
   }
 

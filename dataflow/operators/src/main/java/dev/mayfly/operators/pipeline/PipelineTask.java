@@ -1,6 +1,7 @@
 package dev.mayfly.operators.pipeline;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.task.InputOpener;
 import dev.mayfly.api.task.ResumableTask;
 import dev.mayfly.api.task.Snapshot;
 import dev.mayfly.api.task.TaskContext;
@@ -22,11 +23,16 @@ public final class PipelineTask implements ResumableTask {
   /** A growing array briefly takes two and a half times its contents. */
   private static final int GROWTH_ALLOWANCE = 3;
 
+  private static final String SOURCE = "source";
+
   private final Source.Spec sourceSpec;
   private final Operator.Spec[] operatorSpecs;
   private final Sink.Spec sinkSpec;
 
   private transient @Nullable Running running;
+
+  /** Null once the worker has been told that it may open the next task's source. */
+  private transient @Nullable Setup toOpenAhead;
 
   private record Running(Source source, List<Operator> chain, Sink sink, long start, long end) {}
 
@@ -54,7 +60,8 @@ public final class PipelineTask implements ResumableTask {
     }
     long shared = context.memoryBudget() - Math.min(reserved, mostReserved(context.memoryBudget()));
     Setup setup = new Setup(context, saved, shared / shares / GROWTH_ALLOWANCE);
-    Source source = sourceSpec.open(setup);
+    Optional<Source> early = context.openedAhead(SOURCE, Source.class);
+    Source source = early.isPresent() ? early.get() : sourceSpec.open(setup);
     List<Operator> chain = new ArrayList<>(List.of(source));
     try {
       for (Operator.Spec spec : operatorSpecs) {
@@ -66,6 +73,24 @@ public final class PipelineTask implements ResumableTask {
         source.close();
       }
     }
+    toOpenAhead = setup;
+    openAheadIfDue(source);
+  }
+
+  private void openAheadIfDue(Source source) {
+    if (toOpenAhead != null && source.isNearlyFetched()) {
+      toOpenAhead.context().openAhead(SOURCE, new NextSource(sourceSpec, toOpenAhead.memory()));
+      toOpenAhead = null;
+    }
+  }
+
+  private record NextSource(Source.Spec spec, long memory) implements InputOpener {
+    @Override
+    public Source open(TaskContext next) throws Exception {
+      Source source = spec.open(new Setup(next, null, memory));
+      source.startEarly();
+      return source;
+    }
   }
 
   @Override
@@ -75,6 +100,7 @@ public final class PipelineTask implements ResumableTask {
       return true;
     }
     Batch batch = parts.chain().getLast().next(Batch.ROWS);
+    openAheadIfDue(parts.source());
     if (batch == null) {
       return !parts.sink().finish();
     }

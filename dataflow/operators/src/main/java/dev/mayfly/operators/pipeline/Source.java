@@ -7,6 +7,14 @@ public interface Source extends Operator {
   /** All input before this position has been delivered, or is claimed by the saved state. */
   long position();
 
+  /** Starts a bounded first part of the reads, for a task that has yet to be granted. */
+  default void startEarly() {}
+
+  /** Whether it is time to ask for the next task's input, if the link is not to idle. */
+  default boolean isNearlyFetched() {
+    return false;
+  }
+
   /** What the planner ships for a source. */
   interface Spec extends Serializable {
     Source open(Setup setup) throws Exception;

@@ -37,6 +37,16 @@ public final class TableSource implements Source {
   }
 
   @Override
+  public void startEarly() {
+    scan.startEarly();
+  }
+
+  @Override
+  public boolean isNearlyFetched() {
+    return scan.isNearlyFetched();
+  }
+
+  @Override
   public long position() {
     return scan.position();
   }

@@ -5,6 +5,7 @@ public enum Metric {
   DIAL_BACKS("result", false, "Workers that dialled in: first, redial or refused"),
   INVOCATIONS("result", false, "Function invocations, when sent and by how they ended"),
   GRANTS("start", false, "Leases granted: fresh, resumed from a checkpoint, or backup"),
+  HINTS("result", false, "Hints of the next task: sent, and granted to the same worker"),
   COMMITS("kind", false, "Checkpoints and results that the log took"),
   LEASES_ENDED("ending", false, "Leases by how they ended"),
   FENCED_MESSAGES("kind", false, "Messages refused because their lease had ended"),

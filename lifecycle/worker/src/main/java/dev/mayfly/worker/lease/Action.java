@@ -2,6 +2,7 @@ package dev.mayfly.worker.lease;
 
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.NextTask;
 
 /** What a {@link LeaseKeeper} asks of its driver, which must not call back while it is asked. */
 public sealed interface Action {
@@ -28,6 +29,9 @@ public sealed interface Action {
 
   /** Let the attempt's first queued write begin, and report {@code writeEnded} after it. */
   record Write(long token) implements Action {}
+
+  /** Open the input of the task that will probably follow the running attempt. It is no lease. */
+  record OpenAhead(NextTask task) implements Action {}
 
   /** The attempt is over: stop it if it still runs. Comes once for each {@link Start}. */
   record Stop(long token, How how) implements Action {}

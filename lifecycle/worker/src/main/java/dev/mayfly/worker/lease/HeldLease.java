@@ -7,6 +7,7 @@ import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.NextTask;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -176,6 +177,12 @@ final class HeldLease {
       account.restored(now);
       pacer.timedRestore(now.minus(grantedAt));
       saveAt = pacer.restored(now, handOffAt());
+    }
+  }
+
+  void hinted(NextTask next) {
+    if (owesStop && !retiring) {
+      actions.accept(new Action.OpenAhead(next));
     }
   }
 

@@ -6,8 +6,10 @@ import dev.mayfly.proto.Goodbye;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.Hello;
+import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.PauseSaves;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.proto.WantNext;
 import dev.mayfly.protocol.Frames;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.worker.lease.Action.How;
@@ -128,6 +130,10 @@ public final class LeaseKeeper {
       case YIELD -> ifHeld(message.getYield().getToken(), held -> held.giveBack(now));
       case SAVE_NOW -> ifHeld(message.getSaveNow().getToken(), HeldLease::saveNow);
       case WRITE_NOW -> ifHeld(message.getWriteNow().getToken(), held -> held.turn.granted(now));
+      case NEXT_TASK -> {
+        NextTask next = message.getNextTask();
+        ifHeld(next.getToken(), held -> held.hinted(next));
+      }
       case PAUSE_SAVES -> {
         PauseSaves pause = message.getPauseSaves();
         ifHeld(pause.getToken(), held -> held.pauseSaves(pause.getPaused(), now));
@@ -156,6 +162,12 @@ public final class LeaseKeeper {
   /** An attempt is about to take its first step. */
   public void restored(long token, Duration now) {
     ifHeld(token, held -> held.restored(now));
+  }
+
+  /** An attempt has nearly all its input, so the leader may say which task will follow. */
+  public void wantsNext(long token) {
+    WantNext.Builder want = WantNext.newBuilder().setToken(token);
+    ifHeld(token, _ -> link.send(FromWorker.newBuilder().setWantNext(want).build()));
   }
 
   /** An attempt has one more large write, which waits for {@link Action.Write}. */

@@ -7,6 +7,9 @@ import dev.mayfly.worker.lease.Saved;
 public interface AttemptListener {
   void restored(long token);
 
+  /** The attempt has nearly all its input, and could open that of another task. */
+  void wantsNext(long token);
+
   /** A large write waits for {@link AttemptRunner#allowWrite}. */
   void writeQueued(long token, long bytes);
 

@@ -23,6 +23,7 @@ public final class AttemptRunner {
   private final AtomicBoolean saveAsked = new AtomicBoolean();
   private volatile boolean lastSaveAsked;
   private volatile boolean abandoned;
+  private boolean askedForNext;
 
   /**
    * Completes once the latest periodic checkpoint is reported, so that reports keep their order.
@@ -91,7 +92,7 @@ public final class AttemptRunner {
   }
 
   private Sequel stepUntilDone() throws Exception {
-    while (attempt.step()) {
+    while (step()) {
       HeapReserve.check();
       if (lastSaveAsked) {
         return Sequel.STOPS;
@@ -112,6 +113,20 @@ public final class AttemptRunner {
       }
     }
     return Sequel.FINISHES;
+  }
+
+  private boolean step() throws Exception {
+    askForNextIfDue();
+    boolean more = attempt.step();
+    askForNextIfDue();
+    return more;
+  }
+
+  private void askForNextIfDue() {
+    if (!askedForNext && attempt.canOpenAhead()) {
+      askedForNext = true;
+      reports.wantsNext(token);
+    }
   }
 
   private void finish(Sequel sequel) throws Exception {

@@ -168,6 +168,10 @@ final class Session implements ControlConnection.Listener, AttemptListener {
       if (run != null) {
         run.allowWrite();
       }
+    } else if (action instanceof Action.OpenAhead(var next)) {
+      if (run != null) {
+        run.attempt().openAhead(next);
+      }
     } else if (action instanceof Action.Stop(long token, Action.How how)) {
       if (run != null) {
         equipment.taskThread().stop(run);
@@ -176,6 +180,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
       String word = how.name().toLowerCase(Locale.ROOT);
       equipment.console().announce("attempt-end " + token + " " + word);
     } else if (action instanceof Action.End ending) {
+      equipment.sandbox().forgetNextInput();
       end = ending;
       notifyAll();
     }
@@ -205,6 +210,11 @@ final class Session implements ControlConnection.Listener, AttemptListener {
             keeper.restored(token, now);
           }
         });
+  }
+
+  @Override
+  public void wantsNext(long token) {
+    tell(_ -> keeper.wantsNext(token));
   }
 
   @Override

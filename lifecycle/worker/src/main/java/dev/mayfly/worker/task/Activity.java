@@ -91,6 +91,11 @@ final class Activity {
     reads.incrementAndGet();
   }
 
+  /** Takes on the bill for reads that were made for a task that did not come. */
+  void payFor(Activity wasted) {
+    reads.addAndGet(wasted.reads.getAndSet(0));
+  }
+
   void wrote() {
     delay.requested();
     writes.incrementAndGet();

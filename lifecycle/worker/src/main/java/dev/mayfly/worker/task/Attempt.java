@@ -11,8 +11,8 @@ import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat.Phase;
+import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.ObjectRef;
-import dev.mayfly.proto.Slice;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.worker.lease.Saved;
@@ -43,7 +43,8 @@ public final class Attempt implements AutoCloseable {
   private final String jobFolder;
   private final StorageDelay delay;
   private final Activity activity;
-  private final UnsentFindings findings = new UnsentFindings();
+  private final UnsentFindings findings;
+  private final InputRelay relay;
   private final Reads reads;
   private final Writes writes;
 
@@ -58,10 +59,19 @@ public final class Attempt implements AutoCloseable {
   public Attempt(Sandbox sandbox, Grant grant, String workerId, WriteTurns turns) {
     this.sandbox = sandbox;
     this.grant = grant;
-    delay = new StorageDelay(grant.getFastestBytesPerSecond(), sandbox.store().sentBytes());
-    activity = new Activity(delay);
+    NextInput hinted = sandbox.takeNextInput();
+    NextInput own = hinted != null && hinted.isFor(grant) ? hinted : null;
+    Intake intake = own == null ? new Intake(sandbox, grant) : own.intake;
+    delay = intake.delay;
+    activity = intake.activity;
+    reads = intake.reads;
+    findings = intake.findings;
+    relay = new InputRelay(own);
+    if (own == null && hinted != null) {
+      hinted.discard();
+      activity.payFor(hinted.intake.activity);
+    }
     jobFolder = Layout.jobFolder(grant.getLease().getJob());
-    reads = new Reads(sandbox.store(), jobFolder, activity);
     String folder = jobFolder + Layout.attemptFolder(grant.getLease().getToken(), workerId);
     writes = new Writes(sandbox, folder, !grant.getIntermediate(), activity, turns);
     position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
@@ -69,6 +79,7 @@ public final class Attempt implements AutoCloseable {
 
   /** Fetches the task and restores it. Makes the job's loader this thread's context loader. */
   public void restore() throws Exception {
+    relay.awaitInherited();
     WarmStage stage = sandbox.stage(grant);
     CompletableFuture<byte[]> code = fetch(grant.getCode());
     CompletableFuture<byte[]> payload = fetch(grant.getPayload());
@@ -102,6 +113,7 @@ public final class Attempt implements AutoCloseable {
             writes,
             notes,
             findings,
+            relay,
             sandbox.taskMemory(),
             sandbox.lifetime()));
     if (!Reads.isVerified(state)) {
@@ -113,23 +125,34 @@ public final class Attempt implements AutoCloseable {
     if (!blob.hasStored()) {
       return CompletableFuture.completedFuture(blob.getInline().toByteArray());
     }
-    Slice slice = blob.getStored();
-    byte[] cached = sandbox.blobs().get(slice);
+    byte[] cached = sandbox.blobs().get(blob.getStored());
     if (cached != null) {
       return CompletableFuture.completedFuture(cached);
     }
     return CompletableFuture.supplyAsync(
         () -> {
-          try (InputStream in = reads.open(blob)) {
-            byte[] bytes = new byte[Math.toIntExact(slice.getLength())];
-            new DataInputStream(in).readFully(bytes);
-            sandbox.blobs().put(slice, bytes);
-            return bytes;
+          try {
+            return sandbox.blobs().load(blob, reads);
           } catch (IOException e) {
             throw new CompletionException(e);
           }
         },
         sandbox.transfers());
+  }
+
+  /** Whether the task has nearly all its input, and has said how to open another task's. */
+  public boolean canOpenAhead() {
+    return relay.offer() != null;
+  }
+
+  /** Starts to read for a task that may follow this one. Any thread may call it; none waits. */
+  public void openAhead(NextTask next) {
+    InputRelay.Offer offer = relay.offer();
+    if (offer != null) {
+      Grant.Builder expected = grant.toBuilder().clearHead().setPayload(next.getPayload());
+      expected.setOrigin(next.getOrigin()).setStart(next.getStart()).setEnd(next.getEnd());
+      sandbox.expect(new NextInput(sandbox, expected.build(), offer));
+    }
   }
 
   /** Takes one step. Returns false if it was the last. */
@@ -280,6 +303,7 @@ public final class Attempt implements AutoCloseable {
   public void close() {
     closeTask();
     abandon();
+    relay.closeIfUntaken();
     reads.close();
     writes.close();
   }

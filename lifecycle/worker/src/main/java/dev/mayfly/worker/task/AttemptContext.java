@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.InputOpener;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.Segment;
 import dev.mayfly.api.task.StoredObject;
@@ -18,17 +19,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 
-/** An attempt as its task sees it. */
+/** An attempt as its task sees it. With no {@code writes}, the task has only been hinted at. */
 record AttemptContext(
     Grant grant,
     byte[] payload,
     Optional<DataInputStream> savedState,
     WarmStage stage,
     Reads reads,
-    Writes writes,
+    @Nullable Writes writes,
     Map<String, ByteString> notes,
     UnsentFindings findings,
+    InputRelay relay,
     long memoryBudget,
     Duration lifetime)
     implements TaskContext {
@@ -70,13 +73,15 @@ record AttemptContext(
 
   @Override
   public InputStream read(StoredObject object, long offset, long length) throws IOException {
-    writes.awaitDurable(object);
+    if (writes != null) {
+      writes.awaitDurable(object);
+    }
     return reads.open(object, offset, length);
   }
 
   @Override
   public ObjectWriter createSegment(String extension) throws IOException {
-    return writes.createSegment(extension);
+    return granted().createSegment(extension);
   }
 
   @Override
@@ -95,7 +100,24 @@ record AttemptContext(
 
   @Override
   public ObjectWriter createState() throws IOException {
-    return writes.createState();
+    return granted().createState();
+  }
+
+  private Writes granted() {
+    if (writes == null) {
+      throw new IllegalStateException("an input that is opened ahead may only read");
+    }
+    return writes;
+  }
+
+  @Override
+  public void openAhead(String name, InputOpener opener) {
+    relay.offer(name, opener);
+  }
+
+  @Override
+  public <T extends AutoCloseable> Optional<T> openedAhead(String name, Class<T> type) {
+    return relay.take(name, type);
   }
 
   @Override

@@ -1,7 +1,11 @@
 package dev.mayfly.worker.task;
 
 import com.google.protobuf.ByteString;
+import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Slice;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +34,21 @@ final class BlobCache {
     return blobs.get(identity(slice));
   }
 
-  synchronized void put(Slice slice, byte[] bytes) {
+  /** Returns a stored blob, which it reads and keeps if need be. */
+  byte[] load(Blob blob, Reads reads) throws IOException {
+    byte[] cached = get(blob.getStored());
+    if (cached != null) {
+      return cached;
+    }
+    try (InputStream in = reads.open(blob)) {
+      byte[] bytes = new byte[Math.toIntExact(blob.getStored().getLength())];
+      new DataInputStream(in).readFully(bytes);
+      put(blob.getStored(), bytes);
+      return bytes;
+    }
+  }
+
+  private synchronized void put(Slice slice, byte[] bytes) {
     if (bytes.length <= capacity && blobs.putIfAbsent(identity(slice), bytes) == null) {
       size += bytes.length;
       while (size > capacity || blobs.size() > MOST_BLOBS) {

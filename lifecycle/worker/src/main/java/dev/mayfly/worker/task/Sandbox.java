@@ -23,6 +23,7 @@ public final class Sandbox implements AutoCloseable {
   private volatile ThreadPoolExecutor transfers = newTransfers();
   private volatile Duration lifetime = TaskContext.UNLIMITED;
   private @Nullable WarmStage stage;
+  private @Nullable NextInput next;
 
   /**
    * Creates an empty sandbox.
@@ -112,6 +113,26 @@ public final class Sandbox implements AutoCloseable {
     return stage;
   }
 
+  synchronized void expect(NextInput input) {
+    forgetNextInput();
+    next = input;
+  }
+
+  /** Takes away what was opened ahead, for whichever task it was. */
+  synchronized @Nullable NextInput takeNextInput() {
+    NextInput input = next;
+    next = null;
+    return input;
+  }
+
+  /** Stops reading for a task that will not come. */
+  public synchronized void forgetNextInput() {
+    NextInput input = takeNextInput();
+    if (input != null) {
+      input.discard();
+    }
+  }
+
   /** Frees the memory of shared values. */
   public synchronized void forgetStage() {
     stage = null;
@@ -119,6 +140,7 @@ public final class Sandbox implements AutoCloseable {
 
   @Override
   public void close() {
+    forgetNextInput();
     transfers.shutdownNow();
     classes.close();
   }

@@ -7,6 +7,7 @@ import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.HeartbeatAck;
 import dev.mayfly.proto.Hello;
+import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Welcome;
 import dev.mayfly.proto.WriteNow;
@@ -86,6 +87,7 @@ public final class LoopbackScheduler implements AutoCloseable {
     private final DataInputStream in;
     private final DataOutputStream out;
     private final Hello hello;
+    private @Nullable NextTask hint;
 
     private Peer(Socket socket) throws IOException {
       this.socket = socket;
@@ -105,8 +107,13 @@ public final class LoopbackScheduler implements AutoCloseable {
       out.flush();
     }
 
+    /** Sets the answer for when the worker next asks which task will follow. */
+    public void willHint(NextTask next) {
+      hint = next;
+    }
+
     /**
-     * Returns the next message, and answers it if it is a heartbeat or asks for a turn to write.
+     * Returns the next message, and answers it if it is a heartbeat or asks for a turn or a hint.
      */
     public FromWorker receive() throws IOException {
       FromWorker message = FromWorker.parseFrom(Frames.read(in));
@@ -117,16 +124,20 @@ public final class LoopbackScheduler implements AutoCloseable {
       } else if (message.hasWriting() && message.getWriting().getState() == Writing.State.WAITS) {
         long token = message.getWriting().getToken();
         send(ToWorker.newBuilder().setWriteNow(WriteNow.newBuilder().setToken(token)));
+      } else if (message.hasWantNext() && hint != null) {
+        long token = message.getWantNext().getToken();
+        send(ToWorker.newBuilder().setNextTask(hint.toBuilder().setToken(token)));
+        hint = null;
       }
       return message;
     }
 
-    /** Returns the next message that is neither a heartbeat nor about a turn to write. */
+    /** Returns the next message that is not a heartbeat, and not about a turn or a hint. */
     public FromWorker next() throws IOException {
       long deadline = System.nanoTime() + WAIT_LIMIT.toNanos();
       while (deadline - System.nanoTime() > 0) {
         FromWorker message = receive();
-        if (!message.hasHeartbeat() && !message.hasWriting()) {
+        if (!message.hasHeartbeat() && !message.hasWriting() && !message.hasWantNext()) {
           return message;
         }
       }

@@ -8,6 +8,7 @@ import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.ListedSegment;
+import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SaveNow;
 import dev.mayfly.proto.SegmentList;
@@ -117,6 +118,15 @@ public final class Training {
     peer.commit();
   }
 
+  private NextTask hint(TaskGraph.Task task, int origin) throws IOException {
+    return NextTask.newBuilder()
+        .setPayload(grants.stored(task.payload()))
+        .setOrigin(origin)
+        .setStart(task.start())
+        .setEnd(task.end())
+        .build();
+  }
+
   private void runGraph(Peer peer, TaskGraph graph) throws IOException {
     List<Blob> outputs = new ArrayList<>();
     for (TaskGraph.Stage stage : graph.stages()) {
@@ -126,6 +136,9 @@ public final class Training {
         Grant.Builder grant = grants.of(stage.code(), task.start(), task.end()).setOrigin(origin);
         grant.setLease(grant.getLease().toBuilder().setStage(stages));
         stage.inputs().forEach(input -> grant.addInputs(outputs.get(input)));
+        if (origin + 1 < stage.tasks().size()) {
+          peer.willHint(hint(stage.tasks().get(origin + 1), origin + 1));
+        }
         peer.grant(grant.setPayload(grants.stored(task.payload())));
         Commit commit;
         do {

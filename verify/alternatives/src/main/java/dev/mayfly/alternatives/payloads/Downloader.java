@@ -98,7 +98,7 @@ final class Downloader {
         ended = true;
         lines.values().forEach(Line::close);
       }
-      case Action.Save _, Action.Write _ -> {}
+      case Action.Save _, Action.Write _, Action.OpenAhead _ -> {}
     }
   }
 

@@ -119,6 +119,7 @@ final class ModelledWorker {
       case Action.Send(int number, FromWorker message) -> send(number, message);
       case Action.Close(int number) -> close(number);
       case Action.Start(Grant grant) -> reading = new Reading(grant);
+      case Action.OpenAhead _ -> {}
       case Action.Write _ -> Objects.requireNonNull(reading).beginWrite();
       case Action.Save save ->
           Objects.requireNonNull(reading).askedFor =

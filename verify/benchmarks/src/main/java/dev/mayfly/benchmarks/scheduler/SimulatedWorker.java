@@ -108,7 +108,7 @@ final class SimulatedWorker {
         }
         lease = null;
       }
-      case Action.Save _, Action.Write _ -> {}
+      case Action.Save _, Action.Write _, Action.OpenAhead _ -> {}
       case Action.End _ -> loop.execute(() -> connections.values().forEach(SimulatedWorker::close));
     }
   }

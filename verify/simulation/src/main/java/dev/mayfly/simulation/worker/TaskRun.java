@@ -130,6 +130,9 @@ final class TaskRun {
     }
     data.step((int) position++);
     reportProgress(Heartbeat.Phase.RUNNING);
+    if (position == end - 1) {
+      worker.tell((keeper, _) -> keeper.wantsNext(token));
+    }
     if (stopAsked) {
       save(Saved.Sequel.STOPS);
       return;

@@ -114,6 +114,7 @@ public final class Worker {
         run = new TaskRun(this, grant);
       }
       case Action.Save save -> Objects.requireNonNull(run).requestSave(save.last());
+      case Action.OpenAhead _ -> world.reach(Branch.NEXT_TASK_HINTED);
       case Action.Write _ -> Objects.requireNonNull(run).allowWrite();
       case Action.Stop _ -> Objects.requireNonNull(run).abandon();
       case Action.End end -> exit(Event.InvocationResult.RETURNED, end.toString());

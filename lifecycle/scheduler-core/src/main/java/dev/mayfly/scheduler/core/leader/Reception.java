@@ -7,6 +7,7 @@ import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Welcome;
 import dev.mayfly.proto.Writing;
@@ -20,9 +21,13 @@ import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.report.Timeline;
 import dev.mayfly.scheduler.core.state.Task;
+import java.time.Duration;
 
 /** Takes in what workers and the platform say. Nothing here decides whether a commit counts. */
 final class Reception {
+  /** Time to end the present task, and still be worth another. */
+  private static final Duration LEAST_LIFE_FOR_A_HINT = Duration.ofSeconds(3);
+
   private final LeaderContext context;
   private final Workforce workforce;
   private final Executors executors;
@@ -139,6 +144,7 @@ final class Reception {
       case COMMIT -> commit(proxy, message.getCommit());
       case FAILURE -> failure(proxy, message.getFailure());
       case WRITING -> writing(proxy, message.getWriting());
+      case WANT_NEXT -> hint(proxy, message.getWantNext().getToken());
       case GOODBYE -> proxy.enter(ExecutorProxy.State.GONE);
       case HELLO, MESSAGE_NOT_SET -> executors.hangUp(proxy);
     }
@@ -171,6 +177,29 @@ final class Reception {
     LiveAttempt attempt = proxy.attempt(writing.getToken());
     if (attempt != null) {
       workforce.writes.told(proxy, attempt, writing);
+    }
+  }
+
+  private void hint(ExecutorProxy proxy, long token) {
+    LiveAttempt attempt = proxy.attempt(token);
+    if (attempt == null
+        || attempt.state() != LiveAttempt.State.WORKING
+        || !proxy.hasTimeForTask()
+        || proxy.timeLeft().compareTo(LEAST_LIFE_FOR_A_HINT) < 0) {
+      return;
+    }
+    Task next = workforce.placement.hint(proxy, attempt.lease.task().stage());
+    if (next != null) {
+      context.count(Metric.HINTS, "sent");
+      proxy.send(
+          ToWorker.newBuilder()
+              .setNextTask(
+                  NextTask.newBuilder()
+                      .setToken(token)
+                      .setPayload(next.payload())
+                      .setOrigin(next.origin())
+                      .setStart(next.start())
+                      .setEnd(next.end())));
     }
   }
 

@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.JobQueue;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -132,11 +133,11 @@ public final class Placement {
     for (var own : idle.dedicated()) {
       JobQueue job = running(own.getKey());
       while (job != null && job.waiting() > 0 && job.held < job.share && canUse(own.getValue())) {
-        launch(queue.take(job), own.getValue());
+        launch(job, own.getValue());
       }
     }
     while (queue.waiting() > 0 && canUse(idle.shared())) {
-      launch(queue.take(), idle.shared());
+      launch(queue.next(), idle.shared());
     }
   }
 
@@ -149,12 +150,30 @@ public final class Placement {
     return !candidates.isEmpty() && queue.held() < context.settings.slots();
   }
 
-  private void launch(JobQueue.Waiting next, SequencedSet<Executor> candidates) {
+  /**
+   * Names the task that a worker will probably get after this one, if there is one. It is of the
+   * same stage, so the worker already has its code.
+   */
+  public @Nullable Task hint(Executor executor, Stage stage) {
+    JobQueue job = queue.of(stage.job());
+    if (job == null || job.held > job.share || hosts.bad(executor.host())) {
+      return null;
+    }
+    return job.hint(executor, stage, context.nowMs());
+  }
+
+  private void launch(JobQueue job, SequencedSet<Executor> candidates) {
+    Executor newest = candidates.getLast();
+    Task hinted = job.hintedTo(newest);
+    JobQueue.Waiting next = queue.take(job, newest);
     Task task = next.task();
     if (!(stages.placeable(task) || toBackUp.remove(task.lease())) || !hold(task)) {
       return;
     }
-    Executor executor = executorFor(task, candidates);
+    Executor executor = task.equals(hinted) ? newest : executorFor(task, candidates);
+    if (task.equals(hinted)) {
+      context.count(Metric.HINTS, "granted");
+    }
     executor.launch(task);
     update(executor);
     context.emit(

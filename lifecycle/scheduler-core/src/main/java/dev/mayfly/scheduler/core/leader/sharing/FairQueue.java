@@ -116,16 +116,16 @@ public final class FairQueue {
     }
   }
 
-  /** Removes the next task. There must be one. */
-  public JobQueue.Waiting take() {
-    return take(headStarts.firstWaiting().orElseGet(this::neediest));
+  /** The job whose turn it is. A task must be waiting. */
+  public JobQueue next() {
+    return headStarts.firstWaiting().orElseGet(this::neediest);
   }
 
-  /** Removes the next task of one job. There must be one. */
-  public JobQueue.Waiting take(JobQueue queue) {
+  /** Removes the task of one job that is best for this worker. There must be one. */
+  public JobQueue.Waiting take(JobQueue queue, Executor executor) {
     waitingAnalysts.remove(queue.analyst);
     countWaiting(queue.analyst, -1);
-    return queue.take();
+    return queue.take(executor, context.nowMs());
   }
 
   private JobQueue neediest() {

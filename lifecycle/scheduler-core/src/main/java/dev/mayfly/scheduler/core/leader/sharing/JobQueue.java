@@ -1,11 +1,16 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
+import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.PriorityQueue;
+import java.util.SequencedMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One running job's runnable tasks, and how many workers it holds. */
 public final class JobQueue {
@@ -22,6 +27,11 @@ public final class JobQueue {
           .thenComparing(Comparator.comparingDouble(Waiting::weight).reversed())
           .thenComparingInt(waiting -> waiting.task().index());
 
+  /** For how long other workers take later tasks before one that was hinted. */
+  private static final long HINT_MS = 2000;
+
+  private record Hint(Waiting waiting, long untilMs) {}
+
   public final Job job;
   public final FairQueue.Analyst analyst;
   public int held;
@@ -30,6 +40,10 @@ public final class JobQueue {
   public int share = Integer.MAX_VALUE;
 
   private final PriorityQueue<Waiting> queue = new PriorityQueue<>(ORDER);
+
+  /** The rest of the waiting tasks, the oldest hint first. */
+  private final SequencedMap<Executor, Hint> hints = new LinkedHashMap<>();
+
   private final Set<Task> queued = new HashSet<>();
 
   JobQueue(Job job, FairQueue.Analyst analyst) {
@@ -48,25 +62,67 @@ public final class JobQueue {
   }
 
   public int waiting() {
-    return queue.size();
+    return queued.size();
   }
 
   public boolean add(Task task, boolean retry, long wallMs) {
     return queued.add(task) && queue.add(new Waiting(task, retry, task.weightLeft(), wallMs));
   }
 
-  public Waiting take() {
-    Waiting next = queue.remove();
+  /**
+   * Sets the next task aside for a busy worker, which may start to read its input. The task still
+   * waits, and goes to any worker that would otherwise idle. A task that resumes is not hinted.
+   */
+  public @Nullable Task hint(Executor executor, Stage stage, long nowMs) {
+    dropHint(executor);
+    Waiting next = queue.peek();
+    if (next == null
+        || !next.task().stage().equals(stage)
+        || next.task().head() != null
+        || next.task().lease() != null) {
+      return null;
+    }
+    hints.put(executor, new Hint(queue.remove(), nowMs + HINT_MS));
+    return next.task();
+  }
+
+  public @Nullable Task hintedTo(Executor executor) {
+    Hint hint = hints.get(executor);
+    return hint == null ? null : hint.waiting().task();
+  }
+
+  private void dropHint(Executor executor) {
+    Hint hint = hints.remove(executor);
+    if (hint != null) {
+      queue.add(hint.waiting());
+    }
+  }
+
+  /** A worker gets its hinted task, unless that would pass an interrupted one. */
+  Waiting take(Executor executor, long nowMs) {
+    Hint own = hints.remove(executor);
+    while (!hints.isEmpty()
+        && ((own == null && queue.isEmpty()) || hints.firstEntry().getValue().untilMs() <= nowMs)) {
+      dropHint(hints.firstEntry().getKey());
+    }
+    Waiting next = own == null ? queue.remove() : own.waiting();
+    if (!next.retry() && !queue.isEmpty() && queue.element().retry()) {
+      queue.add(next);
+      next = queue.remove();
+    }
     queued.remove(next.task());
     return next;
   }
 
   public boolean remove(Task task) {
-    return queued.remove(task) && queue.removeIf(waiting -> waiting.task().equals(task));
+    return queued.remove(task)
+        && (queue.removeIf(waiting -> waiting.task().equals(task))
+            || hints.values().removeIf(hint -> hint.waiting().task().equals(task)));
   }
 
   void clear() {
     queue.clear();
+    hints.clear();
     queued.clear();
   }
 }

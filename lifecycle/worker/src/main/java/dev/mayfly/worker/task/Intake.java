@@ -1,0 +1,18 @@
+package dev.mayfly.worker.task;
+
+import dev.mayfly.proto.Grant;
+import dev.mayfly.protocol.Layout;
+
+/** What an attempt reads through. It may be in use before the grant, for {@link NextInput}. */
+final class Intake {
+  final StorageDelay delay;
+  final Activity activity;
+  final Reads reads;
+  final UnsentFindings findings = new UnsentFindings();
+
+  Intake(Sandbox sandbox, Grant grant) {
+    delay = new StorageDelay(grant.getFastestBytesPerSecond(), sandbox.store().sentBytes());
+    activity = new Activity(delay);
+    reads = new Reads(sandbox.store(), Layout.jobFolder(grant.getLease().getJob()), activity);
+  }
+}
