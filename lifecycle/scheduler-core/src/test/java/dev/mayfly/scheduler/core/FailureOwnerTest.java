@@ -88,11 +88,33 @@ class FailureOwnerTest {
     String job = rig.submit(ANA, stage(1));
     ScriptedWorker worker = rig.dial();
     worker.stuck = true;
+    rig.passSeconds(400);
     worker.starvedMs = 200_000;
-    rig.passSeconds(790);
+    rig.passSeconds(390);
     assertThat(rig.endings(job)).doesNotContain("STUCK");
     rig.passSeconds(20);
     assertThat(rig.endings(job)).contains("STUCK");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false, FAILED", "5000, false, RUNNING", "5000, true, FAILED"})
+  void twentyLostWorkersEndAJobUnlessTheirHostWasStarvingThem(
+      long starvedMs, boolean crashes, JobState state) {
+    String job = rig.submit(ANA, stage(1));
+    for (int life = 0; life < 20; life++) {
+      ScriptedWorker worker = rig.nextAttempt("host");
+      worker.starvedMs = starvedMs;
+      worker.beat();
+      worker.working = false;
+      if (crashes) {
+        worker.die();
+      } else {
+        worker.reset();
+      }
+      rig.passSeconds(2);
+    }
+    assertThat(rig.status(job).counts().lost()).isEqualTo(20);
+    assertThat(rig.status(job).state()).isEqualTo(state);
   }
 
   @Test

@@ -45,9 +45,9 @@ final class TimeAccount {
     moved = total;
   }
 
-  /** What the host has taken since the last progress. */
+  /** What the host has taken so far. */
   Duration starved() {
-    return total.lost().minus(moved.lost()).host();
+    return total.lost().host();
   }
 
   void restored(Duration now) {

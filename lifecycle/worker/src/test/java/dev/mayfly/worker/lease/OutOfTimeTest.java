@@ -78,13 +78,13 @@ class OutOfTimeTest {
   }
 
   @Test
-  void heartbeatsSayHowLongTheHostHasStarvedThisStep() {
+  void heartbeatsSayHowLongTheHostHasStarvedTheAttempt() {
     Rig rig = Rig.working(LIFE, 1);
     rig.keeper.hindered(1, new Hindrance(ZERO, ofSeconds(1)), rig.now);
     rig.keeper.progressed(1, Heartbeat.Phase.RUNNING, 0, 1);
     rig.keeper.hindered(1, new Hindrance(ZERO, ofSeconds(3)), rig.now);
     rig.pass(ofSeconds(4));
     assertThat(rig.sent(FromWorker::hasHeartbeat).getLast().getHeartbeat().getStarvedMs())
-        .isEqualTo(2000);
+        .isEqualTo(3000);
   }
 }

@@ -28,6 +28,7 @@ public final class LiveAttempt {
   private Heartbeat.Phase phase = Heartbeat.Phase.FETCHING;
   private boolean awaitsStorage;
   private long starvedMs;
+  private long starvedAtProgressMs;
   private long writingSinceMs = Long.MAX_VALUE;
   private long worstWriteMs;
   private long savedAtMs;
@@ -81,6 +82,7 @@ public final class LiveAttempt {
     if (awaitsLog() || heldUp) {
       headway.excuse(nowMs);
     }
+    starvedAtProgressMs = headway.stillMs() == 0 ? starvedMs : starvedAtProgressMs;
   }
 
   public Heartbeat.Phase phase() {
@@ -98,7 +100,12 @@ public final class LiveAttempt {
 
   /** The part of {@link #blockedMs} in which its host would have let it run. */
   public long stuckMs() {
-    return blockedMs() - starvedMs;
+    return blockedMs() - (starvedMs - starvedAtProgressMs);
+  }
+
+  /** For how long its host had kept it from a core, by its last heartbeat. */
+  public long starvedMs() {
+    return starvedMs;
   }
 
   public void noteSilence(long silenceMs) {

@@ -18,6 +18,12 @@ public final class Budgets {
   private static final int FOUR_TRIES = 250;
   private static final int TWENTY_TRIES = 50;
 
+  /** Not nothing, since a job's own tasks can be what overloads the host, for good. */
+  private static final int STARVED_LOSS = 4;
+
+  /** More than a cold start on a busy host loses. */
+  private static final long STARVED_MS = 3000;
+
   /** Failing again on the same host says less about a task than failing on another does. */
   private static final int SAME_HOST_DISCOUNT = 4;
 
@@ -75,13 +81,19 @@ public final class Budgets {
           case INVALID -> THREE_TRIES;
           case STUCK -> FOUR_TRIES;
           // A task can kill its worker, and only a long run of losses shows that it does.
-          default -> TWENTY_TRIES;
+          default -> isHostsDoing(proxy, attempt, ending) ? STARVED_LOSS : TWENTY_TRIES;
         };
 
     proxy.revoke(
         ending,
         Failure.newBuilder().setMessage(message).setPosition(attempt.headway.position()).build(),
         blame(attempt.lease, charge));
+  }
+
+  /** A starved worker misses heartbeats, redials and the end of its life, but does not crash. */
+  private static boolean isHostsDoing(ExecutorProxy proxy, LiveAttempt attempt, Ending ending) {
+    boolean crashed = ending == Ending.DIED && proxy.timeLeft().isPositive();
+    return !crashed && attempt.starvedMs() >= STARVED_MS;
   }
 
   private int blame(Lease lease, int charge) {
