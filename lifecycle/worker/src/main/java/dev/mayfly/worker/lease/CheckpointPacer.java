@@ -16,7 +16,7 @@ final class CheckpointPacer {
   private static final Duration ASSUMED_TIME_TO_LOSS = Duration.ofMinutes(30);
 
   /** About half of a Lambda sandbox's bandwidth. Used until a save has been timed. */
-  static final double ASSUMED_BYTES_PER_SECOND = 40e6;
+  private static final double ASSUMED_BYTES_PER_SECOND = 40e6;
 
   /**
    * A stage ends with its unluckiest task, which the mean loss in Young's formula ignores. So in
@@ -59,8 +59,15 @@ final class CheckpointPacer {
       bytes += kept.getSize();
     }
     // Kept objects are not written again.
-    saveTime = transferTime(grant.getHead().getState().getStored().getLength());
-    cost = saveTime.plus(DurationMath.scale(REQUEST_COST, 3));
+    long stateBytes = grant.getHead().getState().getStored().getLength();
+    saveTime = DurationMath.ofSeconds((double) stateBytes / expectedBytesPerSecond(grant));
+    cost = transferTime(stateBytes).plus(DurationMath.scale(REQUEST_COST, 3));
+  }
+
+  /** The speed to allow for in a hand-off, until the attempt has timed a write of its own. */
+  static double expectedBytesPerSecond(Grant grant) {
+    long fastest = grant.getFastestBytesPerSecond();
+    return Math.min(ASSUMED_BYTES_PER_SECOND, fastest > 0 ? (double) fastest : Double.MAX_VALUE);
   }
 
   private static Duration transferTime(long bytes) {

@@ -82,7 +82,7 @@ final class HeldLease {
     this.link = link;
     this.actions = actions;
     pacer = new CheckpointPacer(grant, lifetime.cap(), random);
-    turn = new WriteTurn(grant.getLease().getToken(), link, actions);
+    turn = new WriteTurn(grant, link, actions);
     account = new TimeAccount(now);
     grantedAt = now;
     committedAt = now;

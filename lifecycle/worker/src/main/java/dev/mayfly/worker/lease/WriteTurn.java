@@ -1,6 +1,7 @@
 package dev.mayfly.worker.lease;
 
 import dev.mayfly.proto.FromWorker;
+import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Writing;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -27,12 +28,13 @@ final class WriteTurn {
   private int ended;
   private long bytes;
   private long unsentBytes;
-  private double bytesPerSecond = CheckpointPacer.ASSUMED_BYTES_PER_SECOND;
+  private double bytesPerSecond;
   private Duration enteredAt = Duration.ZERO;
   private Duration waited = Duration.ZERO;
 
-  WriteTurn(long token, LeaderLink link, Consumer<Action> actions) {
-    this.token = token;
+  WriteTurn(Grant grant, LeaderLink link, Consumer<Action> actions) {
+    token = grant.getLease().getToken();
+    bytesPerSecond = CheckpointPacer.expectedBytesPerSecond(grant);
     this.link = link;
     this.actions = actions;
   }

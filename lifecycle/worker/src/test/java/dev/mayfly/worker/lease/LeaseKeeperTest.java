@@ -222,6 +222,17 @@ class LeaseKeeperTest {
     assertThat(rig.now).isGreaterThan(ofSeconds(11));
   }
 
+  @Test
+  void aHandOffAllowsForALinkThatTheLeaderKnowsToBeSlow() {
+    Rig rig = new Rig(ofSeconds(20), 1).welcome();
+    rig.grant(withState(9_000_000).setFastestBytesPerSecond(3_000_000), 1);
+    rig.pass(ofSeconds(3));
+    rig.keeper.restored(1, rig.now);
+    rig.pauseSaves(true);
+    rig.await(Save.class);
+    assertThat(rig.now).isLessThan(ofSeconds(20 - 2 * 3));
+  }
+
   private static Grant.Builder withState(long bytes) {
     Blob.Builder state = Blob.newBuilder().setStored(Slice.newBuilder().setLength(bytes));
     return Grant.newBuilder().setHead(Checkpoint.newBuilder().setState(state));
