@@ -69,8 +69,9 @@ final class DenseKeys {
     long[] values = column.longs();
     for (int row = 0; row < rows; row++) {
       long offset = values[row] - least;
-      long word =
-          Long.compareUnsigned(offset, range) > 0 ? 0 : words[(int) (offset >>> WORD_SHIFT)];
+      // No branch, since a hot key may lie just outside the range.
+      long inside = ~((offset | (range - offset)) >> 63);
+      long word = words[(int) ((offset & inside) >>> WORD_SHIFT)] & inside;
       int upToIt = (int) word << (31 - (int) (offset & 31));
       int number = (int) (word >>> Integer.SIZE) + Integer.bitCount(upToIt) - 1;
       // All ones, which is ABSENT, unless the value's own bit is set.

@@ -51,7 +51,7 @@ final class JoinTable {
   private final Batch unchainedKeys;
   private int chained;
 
-  /** For each key, its last row plus one. */
+  /** At each key's number plus one, its last row plus one. The first stands for an absent key. */
   private int[] heads = {};
 
   /** For each row, the previous one with the same key plus one. Null while every key is unique. */
@@ -111,7 +111,7 @@ final class JoinTable {
   boolean chain() {
     if (chained == 0) {
       dense = keyColumns.length == 1 ? DenseKeys.of(rows.column(keyColumns[0])) : null;
-      heads = new int[rows.size()];
+      heads = new int[rows.size() + 1];
     }
     int count = Math.min(rowsPerBatch(), rows.size() - chained);
     unchainedKeys.clear();
@@ -121,8 +121,8 @@ final class JoinTable {
             ? hashed.add(unchainedKeys, chaining.hashed)
             : chaining.find(dense, unchainedKeys);
     for (int index = 0; index < count; index++) {
-      int previous = heads[numbers[index]];
-      heads[numbers[index]] = chained + index + 1;
+      int previous = heads[numbers[index] + 1];
+      heads[numbers[index] + 1] = chained + index + 1;
       if (previous != 0) {
         links = links == null ? new int[rows.size()] : links;
         links[chained + index] = previous;
@@ -137,7 +137,7 @@ final class JoinTable {
     int[] found =
         dense == null ? hashed.find(probeKeys, lookup.hashed) : lookup.find(dense, probeKeys);
     for (int row = 0; row < probeKeys.size(); row++) {
-      found[row] = found[row] == KeyTable.ABSENT ? END : heads[found[row]] - 1;
+      found[row] = heads[found[row] + 1] - 1;
     }
     return found;
   }

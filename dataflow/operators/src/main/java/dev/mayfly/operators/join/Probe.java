@@ -32,6 +32,7 @@ final class Probe {
   private final Vector matched = new Vector(Type.BOOLEAN);
 
   private int @Nullable [] chains;
+  private long[] hits = {};
   private int row;
   private int link = UNSTARTED;
 
@@ -111,6 +112,10 @@ final class Probe {
     boolean oneMatchDecides = !spec.kind().yieldsRight();
     boolean everyPairMatches = spec.condition() == null;
     long[] flags = matched.longs();
+    if (table.hasUniqueKeys() && !oneMatchDecides && row == 0 && link == UNSTARTED && rows.size() <= limit) {
+      pairAll(chains, everyPairMatches ? 1 : 0);
+      return;
+    }
     for (; row < rows.size(); row++, link = UNSTARTED) {
       link = link == UNSTARTED ? chains[row] : link;
       for (;
@@ -124,6 +129,23 @@ final class Probe {
         flags[row] |= everyPairMatches ? 1 : 0;
       }
     }
+  }
+
+  /** The common case, with no branch: each row has one pair at most, and they all fit. */
+  private void pairAll(int[] found, int flag) {
+    long[] flags = matched.longs();
+    hits = hits.length < rows.size() ? new long[rows.size()] : hits;
+    for (int index = 0; index < rows.size(); index++) {
+      hits[index] = ~found[index] >>> 31;
+      flags[index] |= hits[index] & flag;
+    }
+    leftRows.selectWhere(hits, 1, rows.size());
+    int[] left = leftRows.rows();
+    for (int index = 0; index < leftRows.size(); index++) {
+      rightRows.add(found[left[index]]);
+    }
+    row = rows.size();
+    link = UNSTARTED;
   }
 
   private int[] findChains(JoinTable table) {

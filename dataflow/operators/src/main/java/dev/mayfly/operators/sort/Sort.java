@@ -150,10 +150,16 @@ public final class Sort implements Operator {
         }
       }
       unsorted.appendRows(batch, chosen.rows(), 0, chosen.size());
-      if (unsorted.size() >= MAX_RUN_ROWS || unsorted.usedBytes() > setup.memory() / 2) {
+      if (unsorted.size() >= runRows() || unsorted.usedBytes() > setup.memory() / 2) {
         writeRun();
       }
     }
+  }
+
+  /** Under a small limit the first runs are short, since each lets fewer rows into the next. */
+  private long runRows() {
+    long first = Math.max(Batch.ROWS, 2 * Math.min(spec.end(), MAX_RUN_ROWS));
+    return Math.min(MAX_RUN_ROWS, first * (1 + runs.size()));
   }
 
   private void writeRun() throws IOException {

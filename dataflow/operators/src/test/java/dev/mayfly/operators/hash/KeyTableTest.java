@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.value.Dictionary;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +45,44 @@ class KeyTableTest {
                         batch.column(0).get(key).equals(table.keys().column(0).get(numbers[key]))))
         .isTrue();
     assertThat(Arrays.equals(table.find(batch, new KeyTable.Lookup()), numbers)).isTrue();
+  }
+
+  /** The numbers drift, past the ends of a long too, while dictionaries and nulls come and go. */
+  @ParameterizedTest
+  @ValueSource(longs = {-50, 490_000, Long.MAX_VALUE - 300, Long.MIN_VALUE + 300})
+  void keysWithFewPossibleValuesKeepTheirOwnNumbers(long first) {
+    Random random = new Random(first);
+    List<Type> types = List.of(Type.BIGINT, Type.VARCHAR);
+    KeyTable table = new KeyTable(types);
+    KeyTable.Lookup lookup = new KeyTable.Lookup();
+    Map<Row, Integer> expected = new HashMap<>();
+    Dictionary dictionary = shuffledDictionary(random);
+    for (int turn = 0; turn < 200; turn++) {
+      dictionary = turn % 7 == 0 ? shuffledDictionary(random) : dictionary;
+      int[] picks = random.ints(300, 0, dictionary.entries().size()).toArray();
+      Batch batch = new Batch(types);
+      Row[] rows = new Row[picks.length];
+      for (int row = 0; row < rows.length; row++) {
+        long number = first + random.nextLong(-turn * turn - 1L, turn * turn + 1L);
+        Long key = turn % 11 == 5 && row % 2 == 0 ? null : Long.valueOf(number);
+        batch.column(0).append(key);
+        rows[row] = Row.of(key, dictionary.entries().get(picks[row]));
+      }
+      batch.column(1).pick(dictionary, picks, picks.length);
+      batch.setSize(picks.length);
+
+      int[] added = table.add(batch, lookup);
+
+      assertThat(IntStream.range(0, rows.length))
+          .allMatch(row -> added[row] == expected.computeIfAbsent(rows[row], _ -> added[row]));
+      assertThat(table.size()).isEqualTo(expected.size());
+    }
+  }
+
+  private static Dictionary shuffledDictionary(Random random) {
+    Vector entries = new Vector(Type.VARCHAR);
+    random.ints(3, 0, 5).forEach(entry -> entries.appendString("plan " + entry));
+    return new Dictionary(entries);
   }
 
   /** The first batch suggests a packing. Later keys fit it or not, and share its hashes or not. */
