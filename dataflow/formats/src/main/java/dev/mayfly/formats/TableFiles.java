@@ -27,7 +27,10 @@ public final class TableFiles {
   private static final long COST_OF_OPENING = 32 << 10;
 
   /** A piece that starts inside a row group fetches some bytes in vain, so it should be large. */
-  static final long NARROWEST_PARQUET_PIECE = 16 << 20;
+  private static final long NARROWEST_PARQUET_PIECE = 16 << 20;
+
+  /** A small table may still have this many, or a join would wait while one worker reads it. */
+  private static final int PIECES_OF_A_SMALL_TABLE = 8;
 
   private static final int COMPRESSED_TEXT_EXPANSION = 5;
   static final int PARQUET_EXPANSION = 3;
@@ -37,11 +40,15 @@ public final class TableFiles {
   private final List<InputFile> files;
   private final TableOptions options;
   private final int slots;
+  private final long narrowestParquet;
 
   private TableFiles(List<InputFile> files, TableOptions options, int slots) {
     this.slots = slots;
     this.files = List.copyOf(files);
     this.options = options;
+    long bytes = files.stream().mapToLong(InputFile::size).sum();
+    this.narrowestParquet =
+        Math.clamp(bytes / PIECES_OF_A_SMALL_TABLE, MIN_SPLIT, NARROWEST_PARQUET_PIECE);
   }
 
   /**
@@ -133,16 +140,14 @@ public final class TableFiles {
   }
 
   private List<Task> cut(List<InputFile> files, long count, long allTasks) {
-    return new TaskCutter(
-            files.stream().map(this::weighed).toList(), count, Math.clamp(allTasks, 1, slots))
-        .cut();
+    List<TaskCutter.Weighed> weighed = files.stream().map(this::weighed).toList();
+    return new TaskCutter(weighed, count, Math.clamp(allTasks, 1, slots), narrowestParquet).cut();
   }
 
   private TaskCutter.Weighed weighed(InputFile file) {
     FileKind kind = FileKind.of(file.key(), options);
     if (kind.syntax() == Syntax.PARQUET) {
-      return new TaskCutter.Weighed(
-          file, weight(file), NARROWEST_PARQUET_PIECE, Cuts.AT_ROW_GROUPS);
+      return new TaskCutter.Weighed(file, weight(file), narrowestParquet, Cuts.AT_ROW_GROUPS);
     }
     return TextFile.isSeekable(kind, options)
         ? new TaskCutter.Weighed(file, weight(file), 1, Cuts.ANYWHERE)

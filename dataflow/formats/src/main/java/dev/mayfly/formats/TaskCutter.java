@@ -57,14 +57,14 @@ final class TaskCutter {
   private FileList payload = new FileList(List.of(), Share.ALL, 1);
   private byte[] encoded = payload.encode();
 
-  TaskCutter(List<Weighed> files, long count, int readers) {
+  TaskCutter(List<Weighed> files, long count, int readers, long narrowestParquet) {
     this.files = files;
     this.readers = readers;
     tasksLeft = Math.max(1, count);
     weightLeft = files.stream().mapToDouble(Weighed::weight).sum();
     uncut = new WholeSpans(Math.clamp(UNCUT_IN_A_TABLE / tasksLeft, 1, UNCUT_IN_A_TASK));
     double bytes = weightLeft / (double) tasksLeft / TableFiles.PARQUET_EXPANSION;
-    reach = Math.max((long) bytes, TableFiles.NARROWEST_PARQUET_PIECE) / 2;
+    reach = Math.max((long) bytes, narrowestParquet) / 2;
   }
 
   /** Returns at least one task, and more than were asked for only if there are too many files. */

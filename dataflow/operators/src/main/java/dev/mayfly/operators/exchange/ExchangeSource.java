@@ -21,10 +21,16 @@ import org.jspecify.annotations.Nullable;
 public final class ExchangeSource implements Source {
   public static final long SPAN = 1L << 40;
 
+  /** Up to here, one task takes less time over an exchange than its readers' requests would. */
+  private static final long GATHERED_BYTES = 2 << 20;
+
   /**
    * Reads what the payload lists, and the payload's buckets of the stage's first {@code inputs}.
+   *
+   * @param gathers whether the first task takes all buckets if they turn out to be small. Every
+   *     task sees the same committed segments, so the others know to take none.
    */
-  public record Spec(List<Type> types, int inputs) implements Source.Spec {
+  public record Spec(List<Type> types, int inputs, boolean gathers) implements Source.Spec {
     @Override
     public Source open(Setup setup) throws IOException {
       return new ExchangeSource(this, setup);
@@ -46,7 +52,12 @@ public final class ExchangeSource implements Source {
     Share share = Share.decode(context.payload());
     List<Read> all = new ArrayList<>(share.reads());
     for (int input = 0; input < spec.inputs(); input++) {
-      all.addAll(Read.of(Contents.of(context, input), share.buckets()));
+      List<Contents> segments = Contents.of(context, input);
+      if (!spec.gathers() || segments.stream().mapToLong(Contents::heapBytes).sum() > GATHERED_BYTES) {
+        all.addAll(Read.of(segments, share.buckets()));
+      } else if (share.buckets().from() == 0) {
+        all.addAll(Read.of(segments, Buckets.ALL));
+      }
     }
     long total = 0;
     for (Read read : all) {

@@ -246,7 +246,7 @@ final class Exchanges {
   /** A flow whose payloads list their reads, so that no task has to fetch the whole list. */
   private Flow listed(Sent sent, Reading reading, String verb) {
     return new Flow(
-            new ExchangeSource.Spec(sent.types(), 0),
+            new ExchangeSource.Spec(sent.types(), 0, false),
             sent.types(),
             reading.ranges().size() * reading.groups(),
             () -> stages.measure(sent.stage()).tasks(reading.ranges(), reading.groups(), costs),
@@ -255,9 +255,9 @@ final class Exchanges {
         .named(verb + " (" + reading.measure() + ")");
   }
 
-  private static Flow fromLists(List<Sent> inputs, List<TaskGraph.Task> tasks, long producers) {
+  private Flow fromLists(List<Sent> inputs, List<TaskGraph.Task> tasks, long producers) {
     List<Type> types = inputs.getFirst().types();
-    Source.Spec source = new ExchangeSource.Spec(types, inputs.size());
+    Source.Spec source = new ExchangeSource.Spec(types, inputs.size(), !sizes.arePartitionsTuned());
     Flow flow = new Flow(source, types, tasks.size(), () -> tasks, ExchangeSource.SPAN / producers);
     inputs.forEach(input -> flow.read(input.stage()));
     return flow;

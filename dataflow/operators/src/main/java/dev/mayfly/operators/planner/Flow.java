@@ -150,10 +150,17 @@ final class Flow {
   TaskGraph.Stage toStage(Sink.Spec sink) {
     return new TaskGraph.Stage(
         String.join(", ", steps),
-        new PipelineTask(source, operators, sink),
+        new PipelineTask(finalSource(), operators, sink),
         inputs,
         readsAnExchange() && minSplit > 0 ? cutHot(tasks.get()) : tasks.get(),
         minSplit == 0 ? 0 : Math.max(minSplit, (long) (leastPart * ExchangeSource.SPAN)));
+  }
+
+  /** A join's other side is divided by the payloads' buckets, so the tasks must keep to them. */
+  private Source.Spec finalSource() {
+    return source instanceof ExchangeSource.Spec(var read, int own, _) && inputs.size() > own
+        ? new ExchangeSource.Spec(read, own, false)
+        : source;
   }
 
   private boolean readsAnExchange() {
