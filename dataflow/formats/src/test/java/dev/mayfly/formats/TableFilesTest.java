@@ -66,7 +66,13 @@ class TableFilesTest {
   void largeFilesAreSplitUnlessCompressed() {
     assertThat(of(100L << 30, "a.csv").tasks(1 << 30)).hasSize(100);
     assertThat(of(100L << 30, "a.csv.gz").tasks(1 << 30)).hasSize(1);
-    assertThat(of(8 << 20, "a.parquet").tasks(1 << 20)).hasSize(1);
+  }
+
+  @Test
+  void parquetIsCutIntoLargePiecesUnlessTheWholeTableIsSmall() {
+    assertThat(of(256 << 20, "a.parquet").tasks(1 << 20)).hasSize(16);
+    assertThat(of(8 << 20, "a.parquet").tasks(1 << 20)).hasSize(8);
+    assertThat(of(100 << 10, "a.parquet").tasks(1 << 10)).hasSize(1);
   }
 
   @Test

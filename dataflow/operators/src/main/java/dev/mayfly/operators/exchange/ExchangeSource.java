@@ -53,7 +53,8 @@ public final class ExchangeSource implements Source {
     List<Read> all = new ArrayList<>(share.reads());
     for (int input = 0; input < spec.inputs(); input++) {
       List<Contents> segments = Contents.of(context, input);
-      if (!spec.gathers() || segments.stream().mapToLong(Contents::heapBytes).sum() > GATHERED_BYTES) {
+      if (!spec.gathers()
+          || segments.stream().mapToLong(Contents::heapBytes).sum() > GATHERED_BYTES) {
         all.addAll(Read.of(segments, share.buckets()));
       } else if (share.buckets().from() == 0) {
         all.addAll(Read.of(segments, Buckets.ALL));

@@ -13,11 +13,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers keys' numbers in an array, while every key column has few possible values: the entries
- * of a small dictionary, or numbers that lie close together. Only a combination's first rows then
- * need to be hashed and compared.
+ * of a small dictionary, or numbers that lie close together. Only a combination's first row then
+ * needs to be hashed and compared.
  */
 final class Combinations {
   private static final int MOST = 1 << 16;
+
+  /** Marks a combination while its first row is looked up. */
+  private static final int ASKED = -2;
 
   /** A column's possible values: a dictionary's entries, or else the numbers from the least. */
   private record Axis(@Nullable Dictionary dictionary, long least, int size) {}
@@ -45,24 +48,33 @@ final class Combinations {
       Arrays.fill(numbers, 0, keys.size(), known[0]);
       return numbers;
     }
+    if (recall(keys.size())) {
+      return numbers;
+    }
     unknown.clear(keys.size());
     for (int row = 0; row < keys.size(); row++) {
-      numbers[row] = known[combinations[row]];
-      if (numbers[row] == KeyTable.ABSENT) {
+      if (known[combinations[row]] == KeyTable.ABSENT) {
+        known[combinations[row]] = ASKED;
         unknown.add(row);
       }
-    }
-    if (unknown.size() == 0) {
-      return numbers;
     }
     subset = subset == null ? keys.emptyCopy() : subset;
     int[] found = lookUp.apply(unknown.copy(keys, subset));
     for (int index = 0; index < unknown.size(); index++) {
-      int row = unknown.rows()[index];
-      numbers[row] = found[index];
-      known[combinations[row]] = found[index];
+      known[combinations[unknown.rows()[index]]] = found[index];
     }
+    recall(keys.size());
     return numbers;
+  }
+
+  /** Fills in each row's number, and returns whether none is absent. */
+  private boolean recall(int rows) {
+    int signs = 0;
+    for (int row = 0; row < rows; row++) {
+      numbers[row] = known[combinations[row]];
+      signs |= numbers[row];
+    }
+    return signs >= 0;
   }
 
   private boolean combine(Object owner, Batch keys) {

@@ -112,7 +112,11 @@ final class Probe {
     boolean oneMatchDecides = !spec.kind().yieldsRight();
     boolean everyPairMatches = spec.condition() == null;
     long[] flags = matched.longs();
-    if (table.hasUniqueKeys() && !oneMatchDecides && row == 0 && link == UNSTARTED && rows.size() <= limit) {
+    if (table.hasUniqueKeys()
+        && !oneMatchDecides
+        && row == 0
+        && link == UNSTARTED
+        && rows.size() <= limit) {
       pairAll(chains, everyPairMatches ? 1 : 0);
       return;
     }
@@ -136,7 +140,7 @@ final class Probe {
     long[] flags = matched.longs();
     hits = hits.length < rows.size() ? new long[rows.size()] : hits;
     for (int index = 0; index < rows.size(); index++) {
-      hits[index] = ~found[index] >>> 31;
+      hits[index] = ~(long) found[index] >>> 63;
       flags[index] |= hits[index] & flag;
     }
     leftRows.selectWhere(hits, 1, rows.size());

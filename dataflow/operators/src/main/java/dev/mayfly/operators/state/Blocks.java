@@ -5,6 +5,8 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.formats.value.Dictionary;
+import dev.mayfly.formats.value.Words;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -17,7 +19,7 @@ import java.util.zip.CRC32C;
  * checksum also covers the block's {@link Place}.
  */
 public final class Blocks {
-  private static final int VERSION = 4;
+  private static final int VERSION = 5;
   private static final int HEADER = 8;
   private static final int TRAILER = 8;
   private static final int BUCKET_BITS = 24;
@@ -26,6 +28,10 @@ public final class Blocks {
 
   /** The column is its few different texts, and each row's number among them. */
   private static final int IS_CODED = 4;
+
+  private static final int LEAST_SHARING_ROWS = 16;
+  private static final int LEAST_SHARED_BYTES = 6;
+  private static final int MOST_SHARED_BYTES = 255;
 
   private final Packer packer = new Packer();
   private final FewTexts fewTexts = new FewTexts();
@@ -77,14 +83,42 @@ public final class Blocks {
 
   private void encodeText(Vector vector, int rows) {
     int[] offsets = vector.offsets();
+    byte[] text = vector.bytes();
+    int shared = sharedStart(text, offsets, rows);
     long[] sizes = lengths(rows);
     for (int row = 0; row < rows; row++) {
-      sizes[row] = (long) offsets[row + 1] - offsets[row];
+      sizes[row] = (long) offsets[row + 1] - offsets[row] - shared;
     }
     pack(sizes, rows);
-    reserve(offsets[rows]);
-    System.arraycopy(vector.bytes(), 0, scratch, at, offsets[rows]);
-    at += offsets[rows];
+    reserve(1L + offsets[rows] + Vector.PADDING);
+    scratch[at++] = (byte) shared;
+    if (shared == 0) {
+      System.arraycopy(text, 0, scratch, at, offsets[rows]);
+      at += offsets[rows];
+      return;
+    }
+    System.arraycopy(text, 0, scratch, at, shared);
+    at += shared;
+    for (int row = 0; row < rows; row++) {
+      Words.copy(text, offsets[row] + shared, scratch, at, (int) sizes[row]);
+      at += (int) sizes[row];
+    }
+    // The reader copies whole words too.
+    Arrays.fill(scratch, at, at + Vector.PADDING, (byte) 0);
+    at += Vector.PADDING;
+  }
+
+  /** How many bytes all rows start with, as URLs and paths do, or zero if that saves little. */
+  private static int sharedStart(byte[] text, int[] offsets, int rows) {
+    int shared = rows < LEAST_SHARING_ROWS ? 0 : MOST_SHARED_BYTES;
+    for (int row = 0; row < rows && shared >= LEAST_SHARED_BYTES; row++) {
+      int start = offsets[row];
+      shared = Math.min(shared, offsets[row + 1] - start);
+      if (Words.difference(text, 0, text, start, shared) != 0) {
+        shared = Arrays.mismatch(text, 0, shared, text, start, start + shared);
+      }
+    }
+    return shared < LEAST_SHARED_BYTES ? 0 : shared;
   }
 
   private void pack(long[] values, int rows) {
@@ -139,25 +173,38 @@ public final class Blocks {
     vector.resize(rows);
     long[] sizes = lengths(rows);
     unpack(block, sizes, rows);
+    int shared = Byte.toUnsignedInt(block[at++]);
     int[] offsets = vector.offsets();
     for (int row = 0; row < rows; row++) {
-      offsets[row + 1] = offsets[row] + (int) sizes[row];
+      offsets[row + 1] = offsets[row] + shared + (int) sizes[row];
     }
     vector.reserveBytes(offsets[rows]);
-    System.arraycopy(block, at, vector.bytes(), 0, offsets[rows]);
-    at += offsets[rows];
+    byte[] text = vector.bytes();
+    if (shared == 0) {
+      System.arraycopy(block, at, text, 0, offsets[rows]);
+      at += offsets[rows];
+      return;
+    }
+    int start = at;
+    at += shared;
+    for (int row = 0; row < rows; row++) {
+      Words.copy(block, start, text, offsets[row], shared);
+      Words.copy(block, at, text, offsets[row] + shared, (int) sizes[row]);
+      at += (int) sizes[row];
+    }
+    at += Vector.PADDING;
   }
 
   private void decodeCoded(byte[] block, Vector vector, int rows) {
-    fewTexts.entries.clear();
-    decodeText(block, fewTexts.entries, Byte.toUnsignedInt(block[at++]));
+    Vector entries = new Vector(vector.type());
+    decodeText(block, entries, Byte.toUnsignedInt(block[at++]));
     long[] wide = lengths(rows);
     unpack(block, wide, rows);
     codes = codes.length < rows ? new int[rows] : codes;
     for (int row = 0; row < rows; row++) {
       codes[row] = (int) wide[row];
     }
-    vector.appendRows(fewTexts.entries, codes, 0, rows);
+    vector.pick(new Dictionary(entries), codes, rows);
   }
 
   /** The trailer is the slack that the packer needs. */

@@ -63,7 +63,7 @@ class KeyTableTest {
       Batch batch = new Batch(types);
       Row[] rows = new Row[picks.length];
       for (int row = 0; row < rows.length; row++) {
-        long number = first + random.nextLong(-turn * turn - 1L, turn * turn + 1L);
+        long number = first + random.nextLong(-1 - (long) turn * turn, 1 + (long) turn * turn);
         Long key = turn % 11 == 5 && row % 2 == 0 ? null : Long.valueOf(number);
         batch.column(0).append(key);
         rows[row] = Row.of(key, dictionary.entries().get(picks[row]));

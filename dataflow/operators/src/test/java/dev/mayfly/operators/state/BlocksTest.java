@@ -103,6 +103,29 @@ class BlocksTest {
   }
 
   @Test
+  void aStartThatAllTextsShareIsStoredOnce() {
+    Schema schema = Schema.parse("s VARCHAR");
+    Random random = new Random(1);
+    for (int length = 0; length < 300; length++) {
+      // The two letters differ in their second byte, so the shared start ends inside one.
+      String start = "a".repeat(length);
+      List<Row> rows =
+          IntStream.range(0, 200)
+              .mapToObj(row -> (row % 2 == 0 ? "é" : "è") + row + "b".repeat(random.nextInt(60)))
+              .map(rest -> Row.of(start + rest))
+              .toList();
+      Batch batch = new Batch(schema.types());
+      rows.forEach(batch::append);
+      byte[] block = new Blocks().encode(batch, 0);
+      Batch decoded = batch.emptyCopy();
+      new Blocks().decode(block, decoded);
+      assertThat(IntStream.range(0, decoded.size()).mapToObj(row -> decoded.row(schema, row)))
+          .isEqualTo(rows);
+      assertThat(block.length).isLessThan(200 * (45 + Math.max(0, length - 255)));
+    }
+  }
+
+  @Test
   void everyFlippedBitLosesTheObject() throws IOException {
     for (int bit = 0; bit < 8 * block().length; bit++) {
       byte[] damaged = stored(block(), HERE);
