@@ -1,6 +1,7 @@
 package dev.mayfly.operators.row;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.expression.Selection;
@@ -41,7 +42,20 @@ public final class Filter implements Operator {
     if (output == null) {
       output = batch.emptyCopy();
     }
-    return kept.copy(batch, output);
+    for (int column = 0; column < batch.width(); column++) {
+      keep(batch.column(column), output.column(column));
+    }
+    output.setSize(kept.size());
+    return output;
+  }
+
+  /** Text is copied only once it is asked for, since the condition is often its only use. */
+  private void keep(Vector given, Vector out) {
+    if (given.isText() && given.source() == null) {
+      out.pick((into, rows, count) -> into.appendRows(given, rows, 0, count), kept.rows(), kept.size());
+    } else {
+      out.pickRows(given, kept.rows(), kept.size());
+    }
   }
 
   @Override
