@@ -42,15 +42,19 @@ public final class DuckDbComparison {
   private DuckDbComparison() {}
 
   public static void main(String[] arguments) throws Exception {
-    Properties settings = new Properties();
-    settings.putAll(
-        Map.of("threads", "1", "async_threads", "0", "autoinstall_known_extensions", "false"));
-    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:", settings);
+    try (Connection connection = connect();
         Statement duck = connection.createStatement()) {
       for (ScanCase each : cases(arguments, duck)) {
         compare(each, duck);
       }
     }
+  }
+
+  static Connection connect() throws SQLException {
+    Properties settings = new Properties();
+    settings.putAll(
+        Map.of("threads", "1", "async_threads", "0", "autoinstall_known_extensions", "false"));
+    return DriverManager.getConnection("jdbc:duckdb:", settings);
   }
 
   private static List<ScanCase> cases(String[] arguments, Statement duck) throws SQLException {
@@ -68,11 +72,9 @@ public final class DuckDbComparison {
 
   private static void compare(ScanCase scan, Statement duck) throws Exception {
     JobTester tester = new JobTester().withSlots(1).put("t/", scan.file());
-    String sql =
-        "CREATE EXTERNAL TABLE t (%s) LOCATION 't'; %s".formatted(scan.columns(), scan.query());
-    Output job = new Output(Sql.compile(sql), "csv");
+    Output job = new Output(Sql.compile(scan.forMayfly()), "csv");
     Callable<String> ours = () -> tester.run(job).lines().getLast();
-    Callable<String> theirs = () -> answer(duck, scan.forDuckDb());
+    Callable<String> theirs = () -> answer(duck, scan.forDuckDb(1));
     String expected = theirs.call();
     for (long start = cpuNanos(); cpuNanos() - start < WARM_UP_SECONDS * 1e9; ) {
       var _ = millis(ours, expected);
@@ -94,7 +96,7 @@ public final class DuckDbComparison {
     return "%.0f ms (%.0f-%.0f)".formatted(sorted[ROUNDS / 2], sorted[0], sorted[ROUNDS - 1]);
   }
 
-  private static double millis(Callable<String> query, String expected) throws Exception {
+  static double millis(Callable<String> query, String expected) throws Exception {
     long start = cpuNanos();
     for (int runs = 1; ; runs++) {
       String answer = query.call();
@@ -108,11 +110,11 @@ public final class DuckDbComparison {
     }
   }
 
-  private static long cpuNanos() {
+  static long cpuNanos() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 
-  private static String answer(Statement duck, String query) throws SQLException {
+  static String answer(Statement duck, String query) throws SQLException {
     try (ResultSet result = duck.executeQuery(query)) {
       StringJoiner row = new StringJoiner(",");
       while (result.next()) {

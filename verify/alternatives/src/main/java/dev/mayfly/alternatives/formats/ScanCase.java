@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +41,8 @@ record ScanCase(String name, Path file, String columns, String query) {
       Map.of(
           "sums",
           "SELECT sum(ts % 1000), sum(account_id), sum(bytes) FROM t",
+          "one-sum",
+          "SELECT sum(bytes) FROM t",
           "number-keys",
           grouped("account_id, ts / 86400000"),
           "few-strings",
@@ -75,14 +78,19 @@ record ScanCase(String name, Path file, String columns, String query) {
     return cases;
   }
 
+  String forMayfly() {
+    return "CREATE EXTERNAL TABLE t (%s) LOCATION 't'; %s".formatted(columns, query);
+  }
+
   /** The query as DuckDB runs it best: with the columns declared, and a struct read as one. */
-  String forDuckDb() {
+  String forDuckDb(int copies) {
+    List<String> files = Collections.nCopies(copies, "'" + file + "'");
     boolean parquet = file.toString().endsWith(".parquet");
     String source =
         parquet
-            ? "read_parquet('%s')".formatted(file)
-            : "read_json('%s', format = 'newline_delimited', columns = {%s})"
-                .formatted(file, columns.replaceAll("(\\w+) (\\w+(\\(.*?\\))?)", "'$1': '$2'"));
+            ? "read_parquet(%s)".formatted(files)
+            : "read_json(%s, format = 'newline_delimited', columns = {%s})"
+                .formatted(files, columns.replaceAll("(\\w+) (\\w+(\\(.*?\\))?)", "'$1': '$2'"));
     String text = query.replace(" / ", " // ");
     return "WITH t AS (FROM %s) %s"
         .formatted(
