@@ -26,6 +26,11 @@ public final class Vector {
   public interface Source {
     /** Appends the rows {@code rows[0..count)}. */
     void appendTo(Vector out, int[] rows, int count);
+
+    /** Returns false only if none of the rows {@code rows[0..count)} is null. */
+    default boolean mayHaveNulls(int[] rows, int count) {
+      return true;
+    }
   }
 
   /** The spare bytes after a VARCHAR vector's text, so that any value can be read in words. */
@@ -77,7 +82,10 @@ public final class Vector {
 
   /** Which rows are null. If this is null, none is. */
   public boolean @Nullable [] nulls() {
-    copyPicks();
+    Source source = picks.source();
+    if (source != null && source.mayHaveNulls(picks.rows(), size)) {
+      picks.copyInto(this);
+    }
     return nulls;
   }
 

@@ -10,9 +10,9 @@ import java.util.stream.IntStream;
  * Decodes Snappy's raw format, which is a series of literals and of copies of earlier output.
  *
  * <p>An element's tag says where the next one starts, so the time goes in waiting for one tag after
- * another. Most of a column is a literal of up to four bytes, or none, and then a copy. Such a pair
- * fits in one word of input, and the inner loop takes it in one step with no branch on its form. In
- * a page of numbers most pairs make exactly one number, and those have a shorter loop.
+ * another. Most of a column is a literal of up to six bytes, or none, and then a copy. Both tags of
+ * such a pair lie in one word of input, and the inner loop takes it in one step with no branch on
+ * its form. In a page of numbers most pairs make exactly one number, and those have a shorter loop.
  */
 public final class Unsnappy {
   /** Elements are copied in whole words, which may run this far past the end of the output. */
@@ -29,8 +29,8 @@ public final class Unsnappy {
   /** Longer literals give their length in the bytes after the tag. */
   private static final int LONGEST_IN_TAG = 60;
 
-  /** A tag and four bytes leave room in a word for the three bytes of a copy. */
-  private static final int MOST_BITS_BEFORE_COPY = 40;
+  /** A tag and six bytes leave room in a word for the tag of a copy. */
+  private static final int MOST_BITS_BEFORE_COPY = 56;
 
   /** Copying this much every time is faster than guessing wrongly how much is needed. */
   private static final int COPIED_OF_TEXT = 32;
@@ -133,7 +133,7 @@ public final class Unsnappy {
       int tag = (int) word & 0xff;
       // A shift takes only the lowest six bits of its distance, which here are twice the tag.
       int copy = (int) ((word >>> 16) >>> (2 * (int) word));
-      int distance = distance(copy);
+      int distance = distance(copy, copy >>> 8);
       int from = at - distance;
       if (COMPLEMENTS[copy & 0xff] != tag || distance < Long.BYTES || from < first) {
         break;
@@ -147,9 +147,9 @@ public final class Unsnappy {
   }
 
   /** How far back a copy starts, given its tag and the bytes after it. Zero if it is none. */
-  private static int distance(int copy) {
-    int form = COPIES[copy & 0xff];
-    return ((copy >>> 8) & (form >>> 16)) | (form & 0xff00);
+  private static int distance(int tag, int following) {
+    int form = COPIES[tag & 0xff];
+    return (following & (form >>> 16)) | (form & 0xff00);
   }
 
   /** Goes on until it has reached a place in the output, or meets something that it can't take. */
@@ -177,7 +177,8 @@ public final class Unsnappy {
         ifLiteral = 0;
       }
       int copy = (int) (word >>> bitsBeforeCopy);
-      int distance = distance(copy);
+      int afterTag = next + 1 + (bitsBeforeCopy >>> 3);
+      int distance = distance(copy, (int) Words.at(source, afterTag));
       int from = at - distance;
       if (distance < Long.BYTES || from < outStart) {
         break;
@@ -193,7 +194,7 @@ public final class Unsnappy {
         copyAfterTwoWords(target, from, at, length);
       }
       at += length;
-      next += (bitsBeforeCopy >>> 3) + 1 + (copy & 3);
+      next = afterTag + (copy & 3);
     }
     in = next;
     out = at;

@@ -20,6 +20,7 @@ final class DoubleSum extends Sum {
   private double[] sums = {};
 
   private double[] errors = {};
+  private final Slices slices = new Slices();
 
   @Override
   public List<Type> stateTypes() {
@@ -42,10 +43,26 @@ final class DoubleSum extends Sum {
 
   @Override
   public void add(int[] groups, int rows, Vector values) {
+    if (Accumulator.isOneGroup(groups, rows)) {
+      addToOneGroup(groups[0], rows, values);
+      return;
+    }
     for (int row = 0; row < rows; row++) {
       if (!values.isNull(row)) {
         add(groups[row], values.getDouble(row));
       }
+    }
+  }
+
+  /** A null holds zero. */
+  private void addToOneGroup(int group, int rows, Vector values) {
+    boolean any = false;
+    for (int row = 0; row < rows && !any; row++) {
+      any = !values.isNull(row);
+    }
+    if (any) {
+      seen[group] = true;
+      slices.sum(values.longs(), rows, part -> add(group, part));
     }
   }
 

@@ -57,7 +57,8 @@ public interface Evaluator {
     } else if (expr instanceof Expr.Compare e) {
       return Application.of(new Comparing(e.comparison()), List.of(e.left(), e.right()), e.type());
     } else if (expr instanceof Expr.Logic logic) {
-      return new Logic(logic);
+      Evaluator membership = Membership.of(logic);
+      return membership == null ? new Logic(logic) : membership;
     } else if (expr instanceof Expr.Case choice) {
       return new Conditionals.Case(choice);
     } else if (expr instanceof Expr.Not e) {

@@ -37,18 +37,34 @@ public final class Selection {
 
   /**
    * Selects the rows whose lowest bit is the wanted one. A null condition holds 0, as a false one
-   * does. There is no branch, since the outcome is often a coin's toss.
+   * does. There is no branch on a row, since its outcome is often a coin's toss.
    */
   public void selectWhere(long[] values, int wanted, int count) {
     clear(count);
     int[] chosen = rows;
-    int flip = wanted ^ 1;
     int found = 0;
-    for (int row = 0; row < count; row++) {
-      chosen[found] = row;
-      found += ((int) values[row] & 1) ^ flip;
+    for (int first = 0; first < count; first += Long.SIZE) {
+      int length = Math.min(Long.SIZE, count - first);
+      long bits = (lowestBits(values, first, length) ^ (wanted - 1L)) & (-1L >>> -length);
+      for (; bits != 0; bits &= bits - 1) {
+        chosen[found++] = first + Long.numberOfTrailingZeros(bits);
+      }
     }
     size = found;
+  }
+
+  private static long lowestBits(long[] values, int first, int length) {
+    long bits = 0;
+    int row = first + length;
+    for (; row - 4 >= first; row -= 4) {
+      long high = 2 * (values[row - 1] & 1) + (values[row - 2] & 1);
+      long low = 2 * (values[row - 3] & 1) + (values[row - 4] & 1);
+      bits = 16 * bits + (4 * high + low);
+    }
+    for (; row > first; row--) {
+      bits = 2 * bits + (values[row - 1] & 1);
+    }
+    return bits;
   }
 
   /**

@@ -19,6 +19,18 @@ public final class Filter implements Operator {
     }
   }
 
+  private record Unfiltered(Vector text) implements Vector.Source {
+    @Override
+    public void appendTo(Vector out, int[] rows, int count) {
+      out.appendRows(text, rows, 0, count);
+    }
+
+    @Override
+    public boolean mayHaveNulls(int[] rows, int count) {
+      return text.nulls() != null;
+    }
+  }
+
   private final Operator input;
   private final Evaluator condition;
   private final Selection kept = new Selection();
@@ -52,7 +64,7 @@ public final class Filter implements Operator {
   /** Text is copied only once it is asked for, since the condition is often its only use. */
   private void keep(Vector given, Vector out) {
     if (given.isText() && given.source() == null) {
-      out.pick((into, rows, count) -> into.appendRows(given, rows, 0, count), kept.rows(), kept.size());
+      out.pick(new Unfiltered(given), kept.rows(), kept.size());
     } else {
       out.pickRows(given, kept.rows(), kept.size());
     }

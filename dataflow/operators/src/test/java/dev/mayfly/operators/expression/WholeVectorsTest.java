@@ -6,6 +6,7 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.formats.value.Dictionary;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -65,13 +66,7 @@ final class WholeVectorsTest {
       Type from = time ? Type.TIMESTAMP : exactType();
       Type to = time ? Type.DATE : random.nextInt(3) == 0 ? Type.DOUBLE : exactType();
       int rows = 1 + random.nextInt(3);
-      LongSupplier fitting =
-          () ->
-              LongStream.generate(this::draw)
-                  .filter(n -> time || Numbers.fits(n, from))
-                  .findFirst()
-                  .orElseThrow();
-      Vector[] in = {column(from, rows, fitting)};
+      Vector[] in = {column(from, rows, () -> fitting(from))};
       quick += LongCasts.apply(in[0], rows, new Vector(to)) ? 1 : 0;
       assertThat(outcome(Casts.bind(from, to), in, to))
           .as("trial %d, %s to %s", trial, from, to)
@@ -151,6 +146,90 @@ final class WholeVectorsTest {
     }
   }
 
+  @Test
+  void selectingRows() {
+    Selection selection = new Selection();
+    for (int rows = 0; rows < 300; rows++) {
+      int share = random.nextInt(11);
+      long[] values =
+          LongStream.range(0, 300).map(_ -> 2 + (random.nextInt(10) < share ? 1 : 0)).toArray();
+      for (int wanted : new int[] {0, 1}) {
+        selection.selectWhere(values, wanted, rows);
+        assertThat(Arrays.copyOf(selection.rows(), selection.size()))
+            .isEqualTo(IntStream.range(0, rows).filter(row -> values[row] % 2 == wanted).toArray());
+      }
+    }
+  }
+
+  @Test
+  void aListOfConstantsIsTheOrOfItsEqualities() {
+    int lookups = 0;
+    for (int trial = 0; trial < 1000; trial++) {
+      Type type = List.of(Type.VARCHAR, Type.DATE, exactType(), exactType()).get(trial % 4);
+      Type listed = type.isExact() && random.nextBoolean() ? Type.BIGINT : type;
+      long[] pool =
+          LongStream.generate(() -> fitting(type.equals(Type.DATE) ? Type.INTEGER : type))
+              .limit(20)
+              .toArray();
+      LongSupplier some = () -> pool[random.nextInt(pool.length)];
+      List<Expr> equalities = new ArrayList<>();
+      while (equalities.size() < 2 + trial % 11) {
+        Object value =
+            column(listed, 1, listed.equals(type) || random.nextBoolean() ? some : this::draw)
+                .get(0);
+        if (value != null || trial % 10 == 0) {
+          equalities.add(
+              new Expr.Compare(
+                  Expr.Comparison.EQUAL,
+                  new Expr.Column(0, type),
+                  new Expr.Literal(value, listed)));
+        }
+      }
+      Expr.Logic list = new Expr.Logic(Expr.Connective.OR, equalities);
+      lookups += Membership.of(list) == null ? 0 : 1;
+      Vector values = column(type, ROWS, some);
+      List<Object> expected =
+          rows(new Logic(list).evaluate(new Batch(new Vector[] {values}, ROWS)));
+      Vector given = values.isText() && random.nextBoolean() ? picked(values) : values;
+      assertThat(rows(Evaluator.of(list).evaluate(new Batch(new Vector[] {given}, ROWS))))
+          .as("trial %d", trial)
+          .isEqualTo(expected);
+    }
+    assertThat(lookups).isGreaterThan(400);
+  }
+
+  @Test
+  void aDictionaryGivesWhatItsTextGives() {
+    Expr text = new Expr.Column(0, Type.VARCHAR);
+    Expr negative =
+        new Expr.Compare(Expr.Comparison.LESS, text, new Expr.Literal("0", Type.VARCHAR));
+    for (int trial = 0; trial < 300; trial++) {
+      Expr expr = trial % 2 == 0 ? negative : new Expr.Cast(text, Type.decimal(38, 3));
+      Vector entries = column(Type.VARCHAR, random.nextInt(1, 9), this::draw);
+      int[] picks = random.ints(3, 0, entries.size()).toArray();
+      Vector[] picked = {new Vector(Type.VARCHAR)};
+      Vector[] copied = {new Vector(Type.VARCHAR)};
+      picked[0].pick(new Dictionary(entries), picks, picks.length);
+      copied[0].appendRows(entries, picks, 0, picks.length);
+      assertThat(rows(Evaluator.of(expr).evaluate(new Batch(picked, picks.length))))
+          .isEqualTo(rows(Evaluator.of(expr).evaluate(new Batch(copied, picks.length))));
+      assertThat(picked[0].nulls() == null).isEqualTo(copied[0].nulls() == null);
+    }
+  }
+
+  private static Vector picked(Vector values) {
+    Vector picked = new Vector(values.type());
+    picked.pick(new Dictionary(values), IntStream.range(0, values.size()).toArray(), values.size());
+    return picked;
+  }
+
+  private long fitting(Type type) {
+    return LongStream.generate(this::draw)
+        .filter(value -> !type.isExact() || Numbers.fits(value, type))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private Vector column(Type type, int rows, LongSupplier values) {
     Vector column = new Vector(type);
     for (int row = 0; row < rows; row++) {
@@ -165,7 +244,6 @@ final class WholeVectorsTest {
     return column;
   }
 
-  /** The bits of each row, those of the nulls included. */
   private static List<Object> outcome(ScalarFunction function, Vector[] in, Type type) {
     Vector out = new Vector(type);
     try {
@@ -173,6 +251,11 @@ final class WholeVectorsTest {
     } catch (ArithmeticException e) {
       return FAILS;
     }
+    return rows(out);
+  }
+
+  /** The bits of each row, those of the nulls included. */
+  private static List<Object> rows(Vector out) {
     List<Object> rows = new ArrayList<>();
     for (int row = 0; row < out.size(); row++) {
       rows.add(List.of(out.isNull(row), out.getHigh(row), out.getLong(row)));

@@ -39,7 +39,8 @@ public final class ColdComparison {
     int copies = Integer.parseInt(arguments[0]);
     ScanCase scan = new ScanCase(arguments[3], Path.of(arguments[1]), arguments[2], arguments[3]);
     JobTester tester = new JobTester(repeating(scan.file(), copies)).withSlots(1);
-    TaskGraph job = Planner.plan(new Output(Sql.compile(scan.forMayfly()), "csv"), tester.catalog());
+    TaskGraph job =
+        Planner.plan(new Output(Sql.compile(scan.forMayfly()), "csv"), tester.catalog());
     Thread.sleep(SETTLING);
     long start = DuckDbComparison.cpuNanos();
     String answer = tester.run(job).lines().getLast();
@@ -50,7 +51,8 @@ public final class ColdComparison {
       Thread.sleep(SETTLING);
       double theirs = DuckDbComparison.millis(() -> DuckDbComparison.answer(duck, query), answer);
       System.out.printf(
-          "%s Mayfly %.0f ms, DuckDB %.0f ms: %.2f times%n", scan.name(), ours, theirs, ours / theirs);
+          "%s Mayfly %.0f ms, DuckDB %.0f ms: %.2f times%n",
+          scan.name(), ours, theirs, ours / theirs);
     }
   }
 
