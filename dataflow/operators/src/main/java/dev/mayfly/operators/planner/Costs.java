@@ -28,7 +28,9 @@ public record Costs(
   public static final Costs CLOUD =
       new Costs(1 / 78e6, 100e-9, 400e-9, 1 / 3000.0, 0.03, 0.4, 1L << 30);
 
-  /** For tests. With links and cores this slow, a few rows are planned as terabytes would be. */
+  /**
+   * For tests and training. With such slow links and cores, a few rows are planned as terabytes.
+   */
   public static final Costs AS_IF_LARGE = new Costs(1e-3, 1e-3, 1e-3, 0.02, 0.03, 0.4, 0);
 
   /** The bytes that take a task as long as these bytes and their rows do. */

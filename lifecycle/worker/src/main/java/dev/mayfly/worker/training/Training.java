@@ -3,7 +3,9 @@ package dev.mayfly.worker.training;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.plan.Plan.JoinStrategy;
+import dev.mayfly.api.task.ResumableTask;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.row.Closures;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Grant;
@@ -12,6 +14,7 @@ import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.SaveNow;
 import dev.mayfly.proto.SegmentList;
+import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Yield;
 import dev.mayfly.protocol.Invocation;
@@ -27,10 +30,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.FutureTask;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -62,7 +68,8 @@ public final class Training {
         List.of(
             job.plan(JoinStrategy.BROADCAST),
             job.plan(JoinStrategy.PARTITIONED),
-            job.planWithFunction()));
+            job.planWithFunction(),
+            job.planInRounds()));
     // S3's certificates are RSA, and a cluster's own are EC.
     for (String algorithm : List.of("RSA", "EC")) {
       try (TrainingKeys keys = new TrainingKeys(algorithm)) {
@@ -127,9 +134,11 @@ public final class Training {
         .build();
   }
 
-  private void runGraph(Peer peer, TaskGraph graph) throws IOException {
+  private void runGraph(Peer peer, TaskGraph graph) throws IOException, ClassNotFoundException {
     List<Blob> outputs = new ArrayList<>();
-    for (TaskGraph.Stage stage : graph.stages()) {
+    Deque<TaskGraph.Stage> waiting = new ArrayDeque<>(graph.stages());
+    while (!waiting.isEmpty()) {
+      TaskGraph.Stage stage = waiting.remove();
       SegmentList.Builder segments = SegmentList.newBuilder();
       for (int origin = 0; origin < stage.tasks().size(); origin++) {
         TaskGraph.Task task = stage.tasks().get(origin);
@@ -147,9 +156,33 @@ public final class Training {
             segments.addSegments(ListedSegment.newBuilder().setObject(segment).setOrigin(origin));
           }
         } while (commit.getKind() == Commit.Kind.PERIODIC);
+        for (StageSpec planned : commit.getCheckpoint().getPlanList()) {
+          waiting.add(stageOf(planned));
+        }
       }
       outputs.add(grants.stored(segments.build().toByteArray()));
       stages++;
     }
+  }
+
+  /** Reads a stage that a task planned. It is small enough to be inline. */
+  private static TaskGraph.Stage stageOf(StageSpec spec)
+      throws IOException, ClassNotFoundException {
+    byte[] code = spec.getCode().getInline().toByteArray();
+    return new TaskGraph.Stage(
+        spec.getName(),
+        (ResumableTask)
+            Objects.requireNonNull(Closures.deserialize(code, Training.class.getClassLoader())),
+        spec.getInputsList(),
+        spec.getTasksList().stream()
+            .map(
+                task ->
+                    new TaskGraph.Task(
+                        task.getStart(),
+                        task.getEnd(),
+                        0,
+                        task.getPayload().getInline().toByteArray()))
+            .toList(),
+        spec.getMinSplit());
   }
 }

@@ -2,9 +2,13 @@ package dev.mayfly.worker.training;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.dataflow.Measure;
+import dev.mayfly.api.dataflow.On;
+import dev.mayfly.api.dataflow.Order;
 import dev.mayfly.api.dataflow.Term;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
@@ -15,19 +19,27 @@ import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.formats.BatchWriter;
+import dev.mayfly.formats.OutputFormat;
+import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.storage.ObjectStore;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 
-/** A small copy of the usual job: scan CSV, filter, join, aggregate, exchange and write. */
+/**
+ * A small copy of the usual job: scan CSV or Parquet, filter, join, aggregate, exchange and write.
+ */
 final class TrainingJob implements Catalog {
   private static final int CLICKS = 200_000;
   private static final int ACCOUNTS = 5_000;
   private static final Schema CLICK =
       Schema.parse("account BIGINT, seen TIMESTAMP, url VARCHAR, spent DOUBLE");
+  private static final Schema VIEW =
+      Schema.parse("account BIGINT, bytes BIGINT, url VARCHAR, app VARCHAR");
   private static final Schema BILL =
       Schema.parse("id BIGINT, tier VARCHAR, price DECIMAL(12,2), since DATE");
 
@@ -53,6 +65,37 @@ final class TrainingJob implements Catalog {
     }
     store.put("clicks.csv", clicks.toString().getBytes(UTF_8));
     store.put("bills.csv", bills.toString().getBytes(UTF_8));
+    store.put("views.parquet", views());
+  }
+
+  private static byte[] views() throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    BatchWriter writer = OutputFormat.PARQUET.open(VIEW, file);
+    Batch batch = new Batch(VIEW.types());
+    for (long i = 0; i < CLICKS; i++) {
+      batch.append(Row.of(i % (1 + i % ACCOUNTS), i * 7919, "/item/" + i * 7919, "app" + i % 3));
+      if (batch.size() == Batch.ROWS) {
+        writer.write(batch);
+        batch.clear();
+      }
+    }
+    writer.finish();
+    return file.toByteArray();
+  }
+
+  /** A ranking from Parquet. Its join and its exchange are measured, as a large job's would be. */
+  TaskGraph planInRounds() throws IOException {
+    Output best =
+        Dataflow.read("views.parquet", VIEW)
+            .join(Dataflow.read("bills.csv", BILL), On.pair("account", "id"))
+            .groupBy("tier", "app")
+            .aggregate(
+                Measure.count().as("views"),
+                Measure.max(Term.column("url")).as("last"),
+                Measure.sum(Term.column("bytes")).as("bytes"))
+            .first(10, Order.descending("bytes"))
+            .write("csv");
+    return Planner.plan(best, this, Costs.AS_IF_LARGE);
   }
 
   TaskGraph plan(Plan.JoinStrategy strategy) throws IOException {
