@@ -32,8 +32,10 @@ final class Listing {
 
   private final S3Transport transport;
   private final String prefix;
+  private final @Nullable String quorumKey;
 
-  Listing(S3Transport transport, String prefix) {
+  Listing(S3Transport transport, String prefix, @Nullable String quorumKey) {
+    this.quorumKey = quorumKey;
     this.transport = transport;
     this.prefix = prefix;
   }
@@ -81,6 +83,7 @@ final class Listing {
 
   private Page fetch(Stretch stretch) throws IOException {
     S3Request request = S3Store.listing(prefix);
+    request.quorumKey = quorumKey;
     if (stretch.token() != null) {
       request.parameter("continuation-token", stretch.token());
     } else if (!stretch.after().isEmpty()) {

@@ -24,6 +24,10 @@ final class Retries {
     this.patience = patience;
   }
 
+  int failures() {
+    return failures;
+  }
+
   int stallMillis() {
     return (int) patience.stall().toMillis() << Math.min(stalls, MAX_DOUBLINGS);
   }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A request that can be signed and sent any number of times. What it says is fixed once sent. */
 final class S3Request {
@@ -24,6 +25,10 @@ final class S3Request {
   byte[] body = new byte[0];
   int bodyLength;
   boolean isSetting;
+
+  /** If set, the request counts on MinIO only at a node that could write this key. */
+  @Nullable String quorumKey;
+
   String payloadHash = SigV4.UNSIGNED_PAYLOAD;
 
   /** The time that the store may need, beyond the stall deadline, before it starts to answer. */

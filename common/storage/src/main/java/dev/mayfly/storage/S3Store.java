@@ -30,11 +30,19 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   private final S3Transport transport;
   private final Map<String, S3Store> others = new ConcurrentHashMap<>();
 
+  /** Null for another's bucket, in which not even an upload is begun. */
+  private final @Nullable String listingQuorumKey;
+
   public S3Store(StorageSettings settings) {
     this(settings, Patience.DEFAULT);
   }
 
   public S3Store(StorageSettings settings, Patience patience) {
+    this(settings, patience, "_mayfly/quorum");
+  }
+
+  private S3Store(StorageSettings settings, Patience patience, @Nullable String listingQuorumKey) {
+    this.listingQuorumKey = listingQuorumKey;
     this.settings = settings;
     this.patience = patience;
     this.transport = new S3Transport(settings, patience);
@@ -82,7 +90,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   public S3Store bucket(String name) {
     return name.equals(settings.bucket())
         ? this
-        : others.computeIfAbsent(name, _ -> new S3Store(settings.withBucket(name), patience));
+        : others.computeIfAbsent(name, _ -> new S3Store(settings.withBucket(name), patience, null));
   }
 
   @Override
@@ -163,12 +171,12 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   @Override
   public List<ObjectInfo> list(String prefix) throws IOException {
-    return new Listing(transport, prefix).all();
+    return new Listing(transport, prefix, listingQuorumKey).all();
   }
 
   @Override
   public List<ObjectInfo> listSome(String prefix) throws IOException {
-    return new Listing(transport, prefix).firstPage();
+    return new Listing(transport, prefix, listingQuorumKey).firstPage();
   }
 
   @Override
@@ -222,6 +230,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   private boolean deleteOne(String key) throws IOException {
     S3Request request = new S3Request("DELETE", key);
+    request.quorumKey = key;
     transport.call(request);
     return request.sends.get() == 1;
   }
@@ -232,6 +241,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
       objects.append("<Object>").append(Xml.element("Key", key)).append("</Object>");
     }
     S3Request request = new S3Request("POST", "").parameter("delete", "").xml("Delete", objects);
+    request.quorumKey = keys.getFirst();
     request.workMillis = 10L * keys.size();
     // A batch answers 200 even if some of its keys failed. Those get requests, and retries, of
     // their own.

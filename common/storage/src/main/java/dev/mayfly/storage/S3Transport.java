@@ -32,6 +32,7 @@ final class S3Transport {
   private final AtomicLong reads = new AtomicLong();
   private final AtomicLong writes = new AtomicLong();
   private final AtomicLong sentBytes = new AtomicLong();
+  private final MinioQuorum quorum = new MinioQuorum(this::callOnce);
   private final Lateness lateReads = new Lateness();
   private final Lateness lateWrites = new Lateness();
 
@@ -84,10 +85,13 @@ final class S3Transport {
       Endpoint endpoint = choose(refuser);
       dialer.prepare(endpoint);
       try {
+        boolean admitted = quorum.admit(endpoint, request, retries);
         Reply reply = race(endpoint, request, retries);
         Answer answer = interpret(request, reply, streamed);
-        reply.endpoint.succeeded();
-        return answer;
+        if (quorum.accept(reply, request, retries, admitted)) {
+          reply.endpoint.succeeded();
+          return answer;
+        }
       } catch (S3Exception e) {
         if (e.isPassing()) {
           retries.afterFailure(endpoint, e);
@@ -104,6 +108,10 @@ final class S3Transport {
         retries.afterFailure(endpoint, e);
       }
     }
+  }
+
+  private Answer callOnce(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
+    return interpret(request, race(endpoint, request, retries), false);
   }
 
   private boolean isListed(String key) throws IOException {

@@ -16,6 +16,7 @@ import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -42,6 +43,7 @@ class MisbehavingServerTest {
   }
 
   private static final String OBJECT = "an object";
+  private static final String BEGUN = "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>";
 
   private final BlockingQueue<Scripted> script = new LinkedBlockingQueue<>();
   private final List<String> seen = new CopyOnWriteArrayList<>();
@@ -85,7 +87,7 @@ class MisbehavingServerTest {
   void aSlowCompletionIsNotCutOffWhereThatWouldLoseTheUpload() throws IOException {
     serverName = "MinIO";
     Duration stall = Duration.ofSeconds(4);
-    ok("<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>", "");
+    ok(BEGUN, "");
     String done = "<CompleteMultipartUploadResult><ETag>e</ETag></CompleteMultipartUploadResult>";
     script.add(new Scripted(200, done, stall.plusSeconds(1)));
     try (var patient = client(stall, server.getAddress().getPort());
@@ -98,8 +100,7 @@ class MisbehavingServerTest {
   }
 
   private void completeOnAnUnansweredTry() throws IOException {
-    ok(
-        "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>",
+    ok(BEGUN,
         "",
         "");
     ok("<Error><Code>InternalError</Code></Error>", "   ");
@@ -125,6 +126,58 @@ class MisbehavingServerTest {
       ok(listing.formatted("k2"));
       assertThatThrownBy(() -> spread.get("k")).isInstanceOf(NoSuchObjectException.class);
       assertThat(seen).hasSize(7);
+    }
+  }
+
+  @Test
+  void aDeleteCountsOnlyIfMinioHadAQuorumBeforeAndAfterIt() throws IOException {
+    serverName = "MinIO";
+    Scripted tooFewDisks = new Scripted(503, "");
+    String deleted = "<DeleteResult></DeleteResult>";
+    ok(deleted);
+    script.add(tooFewDisks);
+    ok(BEGUN, "", deleted);
+    script.add(tooFewDisks);
+    ok(BEGUN, "", deleted, BEGUN, "");
+
+    assertThat(store.deleteCleanly(List.of("k"))).isFalse();
+    assertThat(script).isEmpty();
+  }
+
+  @Test
+  void aMinioThatIsFullStillDeletes() throws IOException {
+    serverName = "MinIO";
+    Scripted full = new Scripted(507, "<Error><Code>XMinioStorageFull</Code></Error>");
+    Scripted deleted = new Scripted(200, "<DeleteResult></DeleteResult>");
+    script.addAll(List.of(deleted, full, deleted, full));
+
+    store.delete(List.of("k"));
+    assertThat(script).isEmpty();
+  }
+
+  @Test
+  void aListingCountsOnlyIfMinioHadAQuorum() throws IOException {
+    serverName = "MinIO";
+    String listing = "<ListBucketResult><IsTruncated>false</IsTruncated>%s</ListBucketResult>";
+    ok(listing.formatted("<Contents><Key>deleted</Key><Size>1</Size></Contents>"));
+    script.add(new Scripted(503, ""));
+    ok(BEGUN, "", listing.formatted(""));
+
+    assertThat(store.list("")).isEmpty();
+    assertThat(script).isEmpty();
+  }
+
+  @Test
+  void aMinioThatHasLostItsQuorumIsListedInTheEnd() throws IOException {
+    serverName = "MinIO";
+    String empty = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";
+    ok(empty);
+    script.addAll(Collections.nCopies(12, new Scripted(503, "")));
+    ok(empty);
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    try (var patient = new S3Store(new StorageSettings(List.of(endpoint), "bucket", new Credentials("a", "s")))) {
+      assertThat(patient.list("")).isEmpty();
+      assertThat(script).isEmpty();
     }
   }
 
