@@ -8,7 +8,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * A MinIO node that reaches too few disks, as just after a restart, refuses writes. But it
  * acknowledges deletes that it has not made, and lists objects that were deleted long ago. So those
- * requests count only at a node that can begin an upload. Its health check is no use, since that passes sooner. Thread-safe.
+ * requests count only at a node that can begin an upload. Its health check is no use, since that
+ * passes sooner. Thread-safe.
  */
 final class MinioQuorum {
   /** A listing rests on a check that is at most this old. */
@@ -19,7 +20,8 @@ final class MinioQuorum {
 
   /** Sends a request to one endpoint, once. */
   interface Asker {
-    S3Transport.Answer call(Endpoint endpoint, S3Request request, Retries retries) throws IOException;
+    S3Transport.Answer call(Endpoint endpoint, S3Request request, Retries retries)
+        throws IOException;
   }
 
   private final Asker asker;

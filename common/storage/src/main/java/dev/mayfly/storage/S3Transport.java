@@ -110,7 +110,8 @@ final class S3Transport {
     }
   }
 
-  private Answer callOnce(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
+  private Answer callOnce(Endpoint endpoint, S3Request request, Retries retries)
+      throws IOException {
     return interpret(request, race(endpoint, request, retries), false);
   }
 

@@ -43,7 +43,8 @@ class MisbehavingServerTest {
   }
 
   private static final String OBJECT = "an object";
-  private static final String BEGUN = "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>";
+  private static final String BEGUN =
+      "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>";
 
   private final BlockingQueue<Scripted> script = new LinkedBlockingQueue<>();
   private final List<String> seen = new CopyOnWriteArrayList<>();
@@ -100,9 +101,7 @@ class MisbehavingServerTest {
   }
 
   private void completeOnAnUnansweredTry() throws IOException {
-    ok(BEGUN,
-        "",
-        "");
+    ok(BEGUN, "", "");
     ok("<Error><Code>InternalError</Code></Error>", "   ");
     script.add(new Scripted(404, "<Error><Code>NoSuchUpload</Code></Error>"));
     ok("");
@@ -175,7 +174,8 @@ class MisbehavingServerTest {
     script.addAll(Collections.nCopies(12, new Scripted(503, "")));
     ok(empty);
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    try (var patient = new S3Store(new StorageSettings(List.of(endpoint), "bucket", new Credentials("a", "s")))) {
+    try (var patient =
+        new S3Store(new StorageSettings(List.of(endpoint), "bucket", new Credentials("a", "s")))) {
       assertThat(patient.list("")).isEmpty();
       assertThat(script).isEmpty();
     }

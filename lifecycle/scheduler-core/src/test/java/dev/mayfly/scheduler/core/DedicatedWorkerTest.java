@@ -66,6 +66,29 @@ class DedicatedWorkerTest {
     assertThat(dial(4)).filteredOn(worker -> jobOf(worker).equals(own)).hasSize(2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, OVERTAKEN", "true, null"})
+  void aPeerYieldsItsSlotToTheBackupOfJobCodeThatStandsStill(boolean longCall, String ending) {
+    String job = submitWithJar(ANA, 4);
+    List<ScriptedWorker> workers = dial(4);
+    rig.passSeconds(8);
+    workers.getFirst().stuck = true;
+    rig.passSeconds(4);
+    List<ScriptedWorker> asked =
+        workers.stream().filter(each -> each.got(ToWorker.MessageCase.YIELD)).toList();
+    assertThat(asked).hasSize(1).doesNotContain(workers.getFirst());
+
+    ScriptedWorker peer = asked.getFirst();
+    peer.commit(Commit.Kind.YIELDED, 0);
+    assertThat(peer.grant.getBackup()).isTrue();
+    // No position moves here, as in a gzip file.
+    rig.passSeconds(8);
+    assertThat(rig.endings(job).getFirst()).isEqualTo("null");
+    peer.stuck = longCall;
+    rig.passSeconds(5);
+    assertThat(rig.endings(job).getFirst()).isEqualTo(ending);
+  }
+
   @Test
   void aNewLeaderLearnsOfItFromTheWorker() {
     submitWithJar(ANA, 2);

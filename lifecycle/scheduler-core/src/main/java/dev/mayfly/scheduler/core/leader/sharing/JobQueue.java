@@ -15,14 +15,17 @@ import org.jspecify.annotations.Nullable;
 /** One running job's runnable tasks, and how many workers it holds. */
 public final class JobQueue {
   /** A task in the queue. The sort keys are copied, since a task changes. */
-  public record Waiting(Task task, boolean retry, double weight, long sinceWallMs) {}
+  public record Waiting(
+      Task task, boolean backup, boolean retry, double weight, long sinceWallMs) {}
 
   /**
-   * Interrupted tasks go first, so that a hand-off is short and a doomed job fails early. Then the
-   * largest go first, so that a stage ends on its smallest.
+   * Backups go first, since a peer may have yielded for one. Then come interrupted tasks, so that a
+   * hand-off is short and a doomed job fails early. Then the largest go first, so that a stage ends
+   * on its smallest.
    */
   private static final Comparator<Waiting> ORDER =
-      Comparator.comparing(Waiting::retry, Comparator.reverseOrder())
+      Comparator.comparing(Waiting::backup, Comparator.reverseOrder())
+          .thenComparing(Waiting::retry, Comparator.reverseOrder())
           .thenComparingInt(waiting -> waiting.task().stage().index())
           .thenComparing(Comparator.comparingDouble(Waiting::weight).reversed())
           .thenComparingInt(waiting -> waiting.task().index());
@@ -66,7 +69,8 @@ public final class JobQueue {
   }
 
   public boolean add(Task task, boolean retry, long wallMs) {
-    return queued.add(task) && queue.add(new Waiting(task, retry, task.weightLeft(), wallMs));
+    return queued.add(task)
+        && queue.add(new Waiting(task, task.lease() != null, retry, task.weightLeft(), wallMs));
   }
 
   /**

@@ -13,6 +13,7 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,10 @@ public final class Stragglers {
         attempt.headway.lagMs() - 2 * pace.usualLagMs() - context.settings.heartbeat().toMillis());
   }
 
+  private double unsavedSeconds(LiveAttempt attempt, StagePace pace) {
+    return (double) (context.since(attempt.savedAtMs()) - doubtMs(attempt, pace)) / 1000;
+  }
+
   private boolean runsWell(LiveAttempt attempt) {
     return attempt.headway.lagMs() == 0
         && attempt.headway.pace().progress() > 0
@@ -138,10 +143,23 @@ public final class Stragglers {
               || silent
               || sign == Estimate.Sign.SLOW
               || doubtMs > context.settings.lease().toMillis();
-      if (urgent && apply(policy.choose(estimate(attempt, sign, forecast, even)), lease, silent)) {
+      Estimate estimate = estimate(attempt, sign, forecast, even);
+      Remedy remedy = urgent ? policy.choose(estimate) : Remedy.WAIT;
+      if (apply(remedy, lease, silent)) {
         bets.place(lease, doubtMs);
+        if (remedy == Remedy.BACK_UP && estimate.crowded()) {
+          makeRoom(forecast);
+        }
       }
     }
+  }
+
+  /** A peer that saves and waits loses no work, and is held up no longer than the straggler is. */
+  private void makeRoom(StageForecast forecast) {
+    forecast.running().stream()
+        .filter(each -> runsWell(each) && each.state() == LiveAttempt.State.WORKING)
+        .min(Comparator.comparingDouble(forecast::secondsLeft))
+        .ifPresent(peer -> executors.holder(peer.lease).requestYield());
   }
 
   private static Estimate.Sign signOf(LiveAttempt attempt) {
@@ -161,7 +179,6 @@ public final class Stragglers {
   private Estimate estimate(
       LiveAttempt attempt, Estimate.Sign sign, StageForecast forecast, double even) {
     Task task = attempt.lease.task();
-    long doubtMs = doubtMs(attempt, forecast.pace());
     double move = forecast.pace().moveSeconds();
     double redo = forecast.secondsLeft(task);
     // A lease that this leader inherited may only be slow to find it.
@@ -177,8 +194,8 @@ public final class Stragglers {
             && attempt.headway.position() < task.end();
     return new Estimate(
         sign,
-        (double) doubtMs / 1000,
-        (double) (context.since(attempt.savedAtMs()) - doubtMs) / 1000,
+        (double) doubtMs(attempt, forecast.pace()) / 1000,
+        unsavedSeconds(attempt, forecast.pace()),
         redo,
         mayEnd && shares ? shared : redo,
         move,
@@ -199,14 +216,16 @@ public final class Stragglers {
 
   /** Ends the race between a task's holder and its backup, once one of them has won it. */
   private void referee(LiveAttempt holder, LiveAttempt backup, StagePace pace) {
-    long lead = backup.headway.position() - holder.headway.position();
-    // Two attempts that stop at the same call may still report slightly different positions.
-    boolean farAhead =
-        holder.lease.task().weightOf(lead) > pace.speed() && doubtMs(holder, pace) > 0;
-    // Where positions are mute, bytes tell who has done more.
-    boolean ahead = lead >= 0 && backup.headway.progress() > holder.headway.progress();
+    // Positions are mute in some formats, and then time and bytes tell who has done more.
+    boolean level = backup.headway.position() >= holder.headway.position();
+    boolean past =
+        runsWell(backup)
+            && doubtMs(holder, pace) > 0
+            && (double) context.since(backup.startedAtMs) / 1000
+                > unsavedSeconds(holder, pace) + pace.moveSeconds();
+    boolean ahead = runsWell(holder) && backup.headway.progress() > holder.headway.progress();
     ExecutorProxy runner = executors.holder(backup.lease);
-    if (farAhead || (ahead && runsWell(holder))) {
+    if (level && (past || ahead)) {
       overtake(backup.lease);
     } else if (runsWell(holder)) {
       runner.revoke(Ending.WITHDRAWN, "the task's holder has recovered");
