@@ -27,9 +27,15 @@ final class MinioQuorum {
   private final Asker asker;
   private final Map<Endpoint, Long> confirmedAtNanos = new ConcurrentHashMap<>();
   private volatile boolean isMinio;
+  private volatile boolean knowsServer;
 
   MinioQuorum(Asker asker) {
     this.asker = asker;
+  }
+
+  /** Whether any request has been answered. Until then, none can be checked beforehand. */
+  boolean knowsServer() {
+    return knowsServer;
   }
 
   /** Throws if the endpoint may not have the request. Returns whether that could be told. */
@@ -47,11 +53,12 @@ final class MinioQuorum {
   /** Whether a successful reply stands. If not, the request is to be sent again. */
   boolean accept(Reply reply, S3Request request, Retries retries, boolean admitted)
       throws IOException {
-    if (!reply.header("server").startsWith("MinIO")) {
-      return true;
+    boolean fromMinio = reply.header("server").startsWith("MinIO");
+    if (fromMinio) {
+      isMinio = true;
     }
-    isMinio = true;
-    if (!needsQuorum(request, retries)) {
+    knowsServer = true;
+    if (!fromMinio || !needsQuorum(request, retries)) {
       return true;
     }
     if (admitted && request.isDelete()) {

@@ -186,6 +186,10 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   @Override
   public boolean deleteCleanly(List<String> keys) throws IOException {
+    if (!keys.isEmpty() && !transport.quorum.knowsServer()) {
+      // A second delete does not always finish what MinIO left of an unchecked one.
+      transport.call(listing(Keys.check(keys.getFirst())).parameter("max-keys", "1"));
+    }
     boolean clean = true;
     List<String> batch = new ArrayList<>();
     for (String key : keys) {

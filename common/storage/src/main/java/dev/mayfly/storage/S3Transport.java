@@ -19,6 +19,7 @@ final class S3Transport {
   private static final int MOST_COPIES = 3;
 
   final UplinkEstimate link = new UplinkEstimate();
+  final MinioQuorum quorum = new MinioQuorum(this::callOnce);
   final Patience patience;
 
   private final StorageSettings settings;
@@ -32,7 +33,6 @@ final class S3Transport {
   private final AtomicLong reads = new AtomicLong();
   private final AtomicLong writes = new AtomicLong();
   private final AtomicLong sentBytes = new AtomicLong();
-  private final MinioQuorum quorum = new MinioQuorum(this::callOnce);
   private final Lateness lateReads = new Lateness();
   private final Lateness lateWrites = new Lateness();
 

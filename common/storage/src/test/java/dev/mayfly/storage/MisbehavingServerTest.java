@@ -43,6 +43,8 @@ class MisbehavingServerTest {
   }
 
   private static final String OBJECT = "an object";
+  private static final String NOTHING =
+      "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";
   private static final String BEGUN =
       "<InitiateMultipartUploadResult><UploadId>u</UploadId></InitiateMultipartUploadResult>";
 
@@ -133,7 +135,7 @@ class MisbehavingServerTest {
     serverName = "MinIO";
     Scripted tooFewDisks = new Scripted(503, "");
     String deleted = "<DeleteResult></DeleteResult>";
-    ok(deleted);
+    ok(NOTHING);
     script.add(tooFewDisks);
     ok(BEGUN, "", deleted);
     script.add(tooFewDisks);
@@ -148,7 +150,7 @@ class MisbehavingServerTest {
     serverName = "MinIO";
     Scripted full = new Scripted(507, "<Error><Code>XMinioStorageFull</Code></Error>");
     Scripted deleted = new Scripted(200, "<DeleteResult></DeleteResult>");
-    script.addAll(List.of(deleted, full, deleted, full));
+    script.addAll(List.of(new Scripted(200, NOTHING), full, deleted, full));
 
     store.delete(List.of("k"));
     assertThat(script).isEmpty();
@@ -169,10 +171,9 @@ class MisbehavingServerTest {
   @Test
   void aMinioThatHasLostItsQuorumIsListedInTheEnd() throws IOException {
     serverName = "MinIO";
-    String empty = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";
-    ok(empty);
+    ok(NOTHING);
     script.addAll(Collections.nCopies(12, new Scripted(503, "")));
-    ok(empty);
+    ok(NOTHING);
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     try (var patient =
         new S3Store(new StorageSettings(List.of(endpoint), "bucket", new Credentials("a", "s")))) {
@@ -213,9 +214,12 @@ class MisbehavingServerTest {
 
   @Test
   void aKeyThatFailsInABatchIsDeletedAlone() throws IOException {
-    ok("<DeleteResult><Error><Key>a</Key><Code>InternalError</Code></Error></DeleteResult>", "");
+    ok(
+        NOTHING,
+        "<DeleteResult><Error><Key>a</Key><Code>InternalError</Code></Error></DeleteResult>",
+        "");
     store.delete(List.of("a", "b"));
-    assertThat(seen).containsExactly("POST", "DELETE");
+    assertThat(seen).containsExactly("GET", "POST", "DELETE");
   }
 
   @Test
