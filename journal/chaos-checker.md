@@ -92,3 +92,9 @@ granted just as all three members were being killed, and the hosts' logs show th
 began. The restart took 17 s, and a worker without a lease gives up after 15. No work was repeated,
 and waiting longer would bill idle workers through every outage. The check now excuses a lease only if
 the hosts' logs show that no worker began it. That was later [narrowed](promise-check.md#changed-tests).
+
+**Waiting for the wrong jobs.** `zombies` goes on until it has seen its rare events, and still failed 2
+of 6 runs on two cores for want of a last sweep. It looked for the events in the whole log, while the
+checker counts only the analysts' jobs. The appenders' jobs are short, so they were swept first and
+ended the wait. Zombies, splits, resumes and promoted backups had the same gap. The wait now asks the
+checker itself, so the two cannot disagree.

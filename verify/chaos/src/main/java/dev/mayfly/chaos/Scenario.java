@@ -96,9 +96,9 @@ final class Scenario {
     series.add(
         List.of(
             RareEvents.overtaking(),
-            RareEvents.yielding(),
-            RareEvents.logged("split"),
-            RareEvents.logged("swept")));
+            RareEvents.awaited("resumes"),
+            RareEvents.awaited("splits"),
+            RareEvents.awaited("jobs swept")));
     expect("resumes", "splits", "backups promoted", "jobs swept");
   }
 
@@ -124,7 +124,7 @@ final class Scenario {
     spec.faults("5%");
     longestTask = Duration.ofSeconds(18);
     series.add(List.of(WorkerFaults.hit(FaultKind.KILL), WorkerFaults.hit(FaultKind.FREEZE)));
-    series.add(List.of(RareEvents.logged("split"), RareEvents.logged("swept")));
+    series.add(List.of(RareEvents.awaited("splits"), RareEvents.awaited("jobs swept")));
     expect("commits: handoff", "tasks that spanned three workers", "splits", "jobs swept");
   }
 

@@ -4,7 +4,6 @@ import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.History;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -26,10 +25,8 @@ public final class Checker {
 
   public Checker(History history, Trails trails) {
     this.history = history;
-    Map<String, Event.Planned> plans = new HashMap<>();
-    history.all(Event.Planned.class).forEach(plan -> plans.put(plan.key(), plan));
     List<Line> log = trails.merge(findings);
-    Map<String, JobModel> jobs = new LogCheck(history, plans, findings).replay(log);
+    Map<String, JobModel> jobs = new LogCheck(history, findings).replay(log);
     new ClientCheck(history, jobs, findings).run();
     new OutputCheck(history, jobs, findings).run();
     for (Event.Stored stored : history.all(Event.Stored.class)) {
@@ -51,6 +48,16 @@ public final class Checker {
             .mapToLong(line -> line.number("at"))
             .sorted()
             .toArray();
+  }
+
+  /** Whether a run that is still going has done something that its check will count. */
+  public static boolean willCount(String what, History history, Trails trails, long now) {
+    Findings findings = new Findings();
+    new LogCheck(history, findings)
+        .replay(trails.merge(findings)).values().stream()
+            .filter(job -> OutputCheck.wasSweptBefore(job, now))
+            .forEach(_ -> findings.count(OutputCheck.SWEPT));
+    return findings.counts().getOrDefault(what, 0L) > 0;
   }
 
   public Findings findings() {

@@ -22,16 +22,16 @@ import java.util.Set;
 final class LogCheck {
   private final Findings findings;
   private final TaskCheck tasks;
-  private final Map<String, Event.Planned> plans;
+  private final Map<String, Event.Planned> plans = new HashMap<>();
   private final Set<String> damaged;
   private final Map<String, JobModel> jobs = new HashMap<>();
   private final Map<String, JobModel> byPath = new HashMap<>();
   private final Set<String> keys = new HashSet<>();
   private long lastToken;
 
-  LogCheck(History history, Map<String, Event.Planned> plans, Findings findings) {
+  LogCheck(History history, Findings findings) {
     this.findings = findings;
-    this.plans = plans;
+    history.all(Event.Planned.class).forEach(plan -> plans.put(plan.key(), plan));
     tasks = new TaskCheck(history, findings);
     damaged = history.all(Event.Damaged.class).stream().map(Event.Damaged::key).collect(toSet());
   }

@@ -31,6 +31,8 @@ import java.util.regex.Pattern;
 
 /** Checks what readers found in storage: against the oracle, the log and what analysts heard. */
 final class OutputCheck {
+  static final String SWEPT = "jobs swept";
+
   private static final Pattern MANIFEST = Pattern.compile("(.+)/manifest-(\\d{10})-(\\w+)\\.json");
 
   /** A sweep is timed by a scheduler's clock, and a listing by the load's. */
@@ -169,13 +171,15 @@ final class OutputCheck {
 
   private void leftovers(Left left) {
     JobModel job = log.get(left.job());
-    if (job != null
-        && job.sweptAt != null
-        && job.sweptAt + CLOCK_DIFFERENCE_MS < left.span().sent()) {
+    if (job != null && wasSweptBefore(job, left.span().sent())) {
       Set<String> extra = new TreeSet<>(left.keys());
       Objects.requireNonNullElse(job.files, List.<String>of()).forEach(extra::remove);
       findings.require(CLEAN_UP, extra.isEmpty(), "the last sweep left %s", extra);
-      findings.count("jobs swept");
+      findings.count(SWEPT);
     }
+  }
+
+  static boolean wasSweptBefore(JobModel job, long time) {
+    return job.sweptAt != null && job.sweptAt + CLOCK_DIFFERENCE_MS < time;
   }
 }

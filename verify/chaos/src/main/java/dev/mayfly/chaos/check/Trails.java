@@ -3,16 +3,13 @@ package dev.mayfly.chaos.check;
 import static dev.mayfly.chaos.check.Promise.DURABLE_JOBS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.mayfly.chaos.load.ScriptedWorker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -49,29 +46,6 @@ public record Trails(Map<String, List<JsonNode>> members) {
   public static Trails in(Path folder) throws IOException {
     return read(
         Stream.of(1, 2, 3).map(n -> folder.resolve("scheduler-" + n + ".audit.jsonl")).toList());
-  }
-
-  /** Whether the log has applied a record with this text in a field. */
-  public boolean show(String field, String text) {
-    return merge(new Findings()).stream()
-        .anyMatch(line -> line.done() && line.text(field).equals(text));
-  }
-
-  /** Whether a real worker has sent a commit after it lost its lease. */
-  public boolean showAZombie() {
-    Set<Long> real = new HashSet<>();
-    Set<Long> lost = new HashSet<>();
-    for (Line line : merge(new Findings())) {
-      long token = line.number("token");
-      if (line.record().equals("grant") && !line.text("host").startsWith(ScriptedWorker.HOST)) {
-        real.add(token);
-      } else if (line.done() && TaskCheck.LOSSES.contains(line.text("ending"))) {
-        lost.add(token);
-      } else if (line.record().equals("commit") && real.contains(token) && lost.contains(token)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   /** Makes one log of them. Every run of every member must agree on each record and its outcome. */

@@ -9,11 +9,13 @@ import java.nio.file.Path;
 /** Writes a history, a JSON line for each event. Thread-safe. */
 public final class Recorder implements AutoCloseable {
   private final Writer file;
+  private final Path path;
   private final long startMillis = System.currentTimeMillis();
   private final long startNanos = System.nanoTime();
   private boolean closed;
 
   public Recorder(Path path, long seed) throws IOException {
+    this.path = path;
     file = Files.newBufferedWriter(path);
     add(new Event.Began(History.FORMAT_VERSION, startMillis, seed));
   }
@@ -39,6 +41,11 @@ public final class Recorder implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException("the history cannot be written: " + e.getMessage(), e);
     }
+  }
+
+  /** What has been recorded until now. */
+  public synchronized History soFar() throws IOException {
+    return History.read(path);
   }
 
   @Override
