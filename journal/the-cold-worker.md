@@ -94,3 +94,12 @@ The dial, the JAR, the checksum and the copy of the payload cost 1.8 s in both, 
 part of that is over 15 ms. The storm's task has no plan to read, so the largest saving above does not
 reach it. The rest, 0.9 and 2.6 s, comes with the real scheduler, for which the storm is its first job.
 Why that differed so much between the runs is not known.
+
+## Training on a busy machine
+
+On two busy cores `mayfly up` once failed with "Remote host terminated the handshake". The training's
+first TLS handshake, in cold code, had outlasted the 3 s for which a worker waits for a scheduler, and
+the scripted scheduler did not expect another dial. A late heartbeat answer would have done the same.
+Longer limits for the training alone would put a switch into the lease logic, and a script that follows
+a redial would be a second scheduler. So a round that is cut off starts again, at most five times. With
+the process stopped for 3.2 s in every 4, the training failed 4 of 4 times before, and 0 of 4 after.

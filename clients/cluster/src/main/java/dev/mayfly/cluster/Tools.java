@@ -13,7 +13,8 @@ import java.util.Optional;
 
 /** Other programs, which are run to their end. */
 final class Tools {
-  private static final Duration LONGEST = Duration.ofMinutes(2);
+  /** Training a cache can take a minute on two busy cores. */
+  private static final Duration LONGEST = Duration.ofMinutes(5);
 
   private Tools() {}
 

@@ -20,7 +20,9 @@ import java.util.Map;
 /** A real worker process, with everything that it talks to on loopback. */
 final class Stand implements AutoCloseable {
   static final Path TARGET = Path.of("target").toAbsolutePath();
-  static final Duration HEARTBEAT = Duration.ofSeconds(1);
+
+  /** The worker hangs up if the test leaves a heartbeat unanswered for one and a half of these. */
+  static final Duration HEARTBEAT = Duration.ofSeconds(3);
 
   final MemoryStore store = new MemoryStore();
   final Grants grants = new Grants(store, "job");

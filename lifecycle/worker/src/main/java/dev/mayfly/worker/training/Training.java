@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class Training {
   private static final Duration HEARTBEAT = Duration.ofSeconds(1);
   private static final int PAYLOAD_BYTES = 4 << 20;
+  private static final int TRIES = 5;
 
   private final MemoryStore store = new MemoryStore();
   private final Grants grants = new Grants(store, "training");
@@ -78,7 +79,24 @@ public final class Training {
     }
   }
 
+  /**
+   * The worker hangs up on a scheduler that is slow to answer, as this one is in cold code on a
+   * busy machine. The script then starts again, with that code loaded.
+   */
   private void serve(@Nullable TrainingKeys keys, List<TaskGraph> graphs) throws Exception {
+    for (int tried = 1; ; tried++) {
+      try {
+        serveOnce(keys, graphs);
+        return;
+      } catch (IOException e) {
+        if (tried == TRIES) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void serveOnce(@Nullable TrainingKeys keys, List<TaskGraph> graphs) throws Exception {
     SSLContext tls = keys == null ? null : keys.serverContext();
     try (LoopbackBucket bucket = new LoopbackBucket(store, tls);
         LoopbackRuntimeApi api = new LoopbackRuntimeApi();
@@ -91,17 +109,25 @@ public final class Training {
         api.invoke(invocation.toJson(), Duration.ofMinutes(10));
         var served = new FutureTask<>(() -> new RuntimeLoop(api.address()).serveNext(worker));
         Thread.ofPlatform().daemon().start(served);
-        scheduler.welcome(HEARTBEAT).close();
-        try (Peer peer = scheduler.welcome(HEARTBEAT)) {
-          checkpointAndResume(peer);
-          for (TaskGraph graph : graphs) {
-            runGraph(peer, graph);
-          }
-          peer.dismiss();
+        try {
+          play(scheduler, graphs);
+          api.result();
+          served.get();
+        } finally {
+          served.cancel(true);
         }
-        api.result();
-        served.get();
       }
+    }
+  }
+
+  private void play(LoopbackScheduler scheduler, List<TaskGraph> graphs) throws Exception {
+    scheduler.welcome(HEARTBEAT).close();
+    try (Peer peer = scheduler.welcome(HEARTBEAT)) {
+      checkpointAndResume(peer);
+      for (TaskGraph graph : graphs) {
+        runGraph(peer, graph);
+      }
+      peer.dismiss();
     }
   }
 

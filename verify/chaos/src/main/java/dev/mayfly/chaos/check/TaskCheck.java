@@ -20,7 +20,8 @@ import java.util.TreeSet;
 
 /** Replays the log's records about leases, checkpoints and splits. */
 final class TaskCheck {
-  private static final Set<String> LOSSES = Set.of("EXPIRED", "DISCONNECTED", "DIED", "STUCK", "OVERTAKEN");
+  private static final Set<String> LOSSES =
+      Set.of("EXPIRED", "DISCONNECTED", "DIED", "STUCK", "OVERTAKEN");
 
   /** An idle worker gives up after 15 s, counted from a reply that may precede the last record. */
   private static final Duration LONG_OUTAGE = Duration.ofSeconds(12);

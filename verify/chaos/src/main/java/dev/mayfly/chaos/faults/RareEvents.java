@@ -49,8 +49,7 @@ public final class RareEvents {
   private static Rig.Fault until(String count, Rig.Fault oneTry) {
     return rig -> {
       long deadline = rig.history().now() + PATIENCE.toMillis();
-      while (rig.history().now() < deadline
-          && !seen(count, rig)) {
+      while (rig.history().now() < deadline && !seen(count, rig)) {
         oneTry.inject(rig);
       }
     };
