@@ -71,7 +71,7 @@ final class TimeAccount {
     Span from = awaited == null ? total : awaited;
     Duration taken = restore.time().plus(total.time()).minus(from.time());
     Hindrance lost = restore.lost().plus(total.lost()).minus(from.lost());
-    if (lost.storage().multipliedBy(2).compareTo(taken) > 0) {
+    if (DurationMath.scale(lost.storage(), 2).compareTo(taken) > 0) {
       return Failure.newBuilder()
           .setCause(Failure.Cause.STORAGE)
           .setMessage(
@@ -82,7 +82,7 @@ final class TimeAccount {
     }
     double own = DurationMath.seconds(taken.minus(lost.storage()).minus(lost.host()));
     double share = own / Math.max(0.001, WHOLE_TRY * DurationMath.seconds(total.time()));
-    boolean starved = lost.host().multipliedBy(4).compareTo(taken) > 0;
+    boolean starved = DurationMath.scale(lost.host(), 4).compareTo(taken) > 0;
     return Failure.newBuilder()
         .setCause(Failure.Cause.OUT_OF_TIME)
         .setExcusedPermille(1000 - Math.clamp(Math.round(1000 * share), 0, 1000))

@@ -72,12 +72,12 @@ public final class Worker implements AutoCloseable {
   /** The JDK's own figure can be a second early, since it rounds the time of the machine's boot. */
   private static long processStartMs() throws IOException {
     long nowMs = System.currentTimeMillis();
-    double uptimeSeconds =
-        Double.parseDouble(Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0]);
+    // Both are in hundredths of a second since the boot. The start is the 20th field after the
+    // name.
+    String uptime = Files.readString(Path.of("/proc/uptime")).split(" ", 2)[0].replace(".", "");
     String stat = Files.readString(Path.of("/proc/self/stat"));
-    // The 20th field after the program's name, in hundredths of a second since the boot.
-    long ticks = Long.parseLong(stat.substring(stat.lastIndexOf(')') + 2).split(" ", 21)[19]);
-    return nowMs - Math.round(uptimeSeconds * 1000) + ticks * 10;
+    String start = stat.substring(stat.lastIndexOf(')') + 2).split(" ", 21)[19];
+    return nowMs - 10 * (Long.parseLong(uptime) - Long.parseLong(start));
   }
 
   /**
