@@ -133,7 +133,11 @@ public final class FinalAggregation implements Operator {
     } else if (batch.size() > 0 && !buckets.isEmpty() && !grows) {
       addOrSpill(batch);
     } else if (batch.size() > 0) {
+      boolean first = pass == 0 && table.groups().size() == 0;
       table.add(batch);
+      if (first) {
+        makeRoom(table.groups());
+      }
       // No pass could make one group smaller.
       if (table.groups().usedBytes() > setup.memory() && (!grows || table.groups().size() > 1)) {
         while (buckets.size() < BUCKETS) {
@@ -142,6 +146,13 @@ public final class FinalAggregation implements Operator {
         spillGrowingGroups();
       }
     }
+  }
+
+  /** Growing step by step would take nearly as long as filling the table does. */
+  private void makeRoom(GroupTable groups) {
+    long fitting = setup.memory() * groups.size() / Math.max(1, groups.usedBytes());
+    // The estimate can be a tenth too low.
+    groups.expect(Math.toIntExact(Math.min(fitting, input.expectedGroups() * 9 / 8)));
   }
 
   private void addOrSpill(Batch batch) throws IOException {

@@ -109,12 +109,22 @@ final class GroupTable {
     }
   }
 
+  /** Makes room at once for this many groups in all, so that no array is copied on the way. */
+  void expect(int groups) {
+    keys.expect(groups);
+    growTo(Math.max(capacity, groups));
+  }
+
   private void grow() {
     if (size() > capacity) {
-      capacity = roomFor(size());
-      for (Accumulator accumulator : accumulators) {
-        accumulator.grow(capacity);
-      }
+      growTo(roomFor(size()));
+    }
+  }
+
+  private void growTo(int groups) {
+    capacity = groups;
+    for (Accumulator accumulator : accumulators) {
+      accumulator.grow(capacity);
     }
   }
 

@@ -45,14 +45,21 @@ public final class ExchangeSource implements Source {
   private final Blocks codec = new Blocks();
   private final Batch batch;
   private final long end;
+  private final long expectedGroups;
   private long position;
 
   private ExchangeSource(Spec spec, Setup setup) throws IOException {
     TaskContext context = setup.context();
     Share share = Share.decode(context.payload());
     List<Read> all = new ArrayList<>(share.reads());
+    GroupSketch groups = new GroupSketch();
+    long allBytes = 0;
     for (int input = 0; input < spec.inputs(); input++) {
       List<Contents> segments = Contents.of(context, input);
+      for (Contents segment : segments) {
+        segment.addGroupsTo(groups);
+        allBytes += segment.object().size();
+      }
       if (!spec.gathers()
           || segments.stream().mapToLong(Contents::heapBytes).sum() > GATHERED_BYTES) {
         all.addAll(Read.of(segments, share.buckets()));
@@ -64,6 +71,7 @@ public final class ExchangeSource implements Source {
     for (Read read : all) {
       total += read.length();
     }
+    expectedGroups = (long) (groups.estimate() * (double) total / (double) Math.max(1, allBytes));
     positionsPerByte = (double) (SPAN - all.size()) / (double) Math.max(1, total);
     List<Read> own = new ArrayList<>();
     long before = 0;
@@ -108,6 +116,11 @@ public final class ExchangeSource implements Source {
   @Override
   public boolean isNearlyFetched() {
     return fetcher.isNearlyFetched();
+  }
+
+  @Override
+  public long expectedGroups() {
+    return expectedGroups;
   }
 
   @Override

@@ -26,6 +26,9 @@ public final class KeyTable {
   private static final long HASH_BITS = 0xFFFFFFFF00000000L;
   private static final int FIRST_SLOTS = 256;
 
+  /** So many rows are matched at a time, or what was loaded for them would be evicted first. */
+  private static final int STRIDE = 128;
+
   /** A table of up to this many keys stays in the processor's cache. */
   private static final int CACHED_KEYS = 4096;
 
@@ -85,6 +88,18 @@ public final class KeyTable {
     return keys.usedBytes() + SLOT_BYTES * size();
   }
 
+  /** Makes room at once for this many keys in all, of the size of those that it has. */
+  public void expect(int count) {
+    reserve(count);
+    for (int column = 0; column < keys.width(); column++) {
+      Vector vector = keys.column(column);
+      vector.reserve(count);
+      if (vector.isText() && size() > 0) {
+        vector.reserveBytes(Math.toIntExact((long) vector.offsets()[size()] * count / size()));
+      }
+    }
+  }
+
   /** Returns each row's number or {@link #ABSENT}, in an array that the lookup reuses. */
   public int[] find(Batch batch, Lookup lookup) {
     return lookup.combinations.number(identity, batch, rows -> number(rows, lookup, false));
@@ -127,8 +142,11 @@ public final class KeyTable {
     int rows = batch.size();
     long[] hashes = start(batch, lookup, adding);
     int[] numbers = lookup.numbers;
-    loadFirstSlots(hashes, rows, lookup.firstSlots);
-    matchHashes(hashes, rows, lookup, adding);
+    for (int from = 0; from < rows; from += STRIDE) {
+      int to = Math.min(rows, from + STRIDE);
+      loadFirstSlots(hashes, from, to, lookup.firstSlots);
+      matchHashes(hashes, from, to, lookup, adding);
+    }
     keys.appendRows(batch, lookup.added.rows(), 0, lookup.added.size());
     BitSet misled = lookup.misled;
     for (int column = 0; column < keys.width(); column++) {
@@ -144,10 +162,10 @@ public final class KeyTable {
   }
 
   /** With no branch in it, this loop has many cache misses in flight at once. */
-  private void loadFirstSlots(long[] hashes, int rows, long[] firstSlots) {
+  private void loadFirstSlots(long[] hashes, int from, int to, long[] firstSlots) {
     long[] table = slots;
     int mask = table.length - 1;
-    for (int row = 0; row < rows; row++) {
+    for (int row = from; row < to; row++) {
       firstSlots[row] = table[(int) (hashes[row] >>> 32) & mask];
     }
   }
@@ -165,12 +183,12 @@ public final class KeyTable {
     }
   }
 
-  private void matchHashes(long[] hashes, int rows, Lookup lookup, boolean adding) {
+  private void matchHashes(long[] hashes, int from, int to, Lookup lookup, boolean adding) {
     long[] table = slots;
     int mask = table.length - 1;
     int[] numbers = lookup.numbers;
-    int count = size();
-    for (int row = 0; row < rows; row++) {
+    int count = size() + lookup.added.size();
+    for (int row = from; row < to; row++) {
       long hash = hashes[row] & HASH_BITS;
       int at = (int) (hash >>> 32) & mask;
       long slot = table[at];

@@ -28,6 +28,11 @@ public interface Operator extends Closeable {
   /** Says where a row of the last batch came from, for an error message. */
   String place(int row);
 
+  /** Roughly how many different groups its rows are of, or zero if it does not know. */
+  default long expectedGroups() {
+    return 0;
+  }
+
   default void save(StateWriter out) throws IOException {}
 
   @Override
