@@ -14,6 +14,7 @@ import dev.mayfly.operators.state.StateReader;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -109,9 +110,6 @@ public final class ExchangeWriter implements Sink {
 
   @Override
   public void add(Batch batch) throws IOException {
-    if (spec.groupKeys().length > 0) {
-      groups.add(hasher.hash(batch.select(spec.groupKeys())), batch.size());
-    }
     staged.appendRange(batch, 0, batch.size());
     if (staged.size() >= spec.buckets() * STAGED_ROWS_PER_BUCKET
         || staged.usedBytes() > Math.min(MAX_STAGED_BYTES, setup.memory() / 4)) {
@@ -142,7 +140,12 @@ public final class ExchangeWriter implements Sink {
 
   private void encodeStaged() throws IOException {
     heapBytes += staged.usedBytes();
-    partitioner.deal(staged, 0, (bucket, rows) -> hold(codec.encode(rows, bucket)));
+    long[] hashes = partitioner.hash(staged);
+    if (spec.groupKeys().length > 0) {
+      boolean same = Arrays.equals(spec.groupKeys(), spec.keys());
+      groups.add(same ? hashes : hasher.hash(staged.select(spec.groupKeys())), staged.size());
+    }
+    partitioner.deal(staged, hashes, 0, (bucket, rows) -> hold(codec.encode(rows, bucket)));
     staged.clear();
   }
 

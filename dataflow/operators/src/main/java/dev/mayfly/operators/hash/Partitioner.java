@@ -28,10 +28,20 @@ public final class Partitioner {
 
   /** Deals the rows. Another {@code seed} divides the same keys in an unrelated way. */
   public void deal(Batch batch, int seed, Target target) throws IOException {
+    deal(batch, hash(batch), seed, target);
+  }
+
+  /** Returns the hashes of a batch's keys, valid until it is dealt. */
+  public long[] hash(Batch batch) {
+    return hasher.hash(batch.select(keys));
+  }
+
+  /** Deals rows whose {@link #hash hashes} are known. */
+  public void deal(Batch batch, long[] hashes, int seed, Target target) throws IOException {
     if (order.length < batch.size()) {
       order = new int[batch.size()];
     }
-    sort(hasher.hash(batch.select(keys)), batch.size(), seed);
+    sort(hashes, batch.size(), seed);
     int from = 0;
     for (int partition = 0; partition < ends.length; partition++) {
       while (from < ends[partition]) {
