@@ -19,17 +19,19 @@ parser.add_argument("work", type=Path, help="a folder that does not exist yet")
 for option, usual in {"cores": 16, "rounds": 5, "warmups": 3, "rows": 40_000_000}.items():
     parser.add_argument("--" + option, type=int, default=usual)
 parser.add_argument("--queries", nargs="+", choices=QUERIES, default=list(QUERIES))
+parser.add_argument("--formats", nargs="+", choices=FORMATS, default=FORMATS)
+parser.add_argument("--tables", type=Path, help="where to keep the generated files for another run")
 options = parser.parse_args()
 work = options.work.resolve()
 os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:options.cores])
-cases = list(product(options.queries, FORMATS))
+cases = list(product(options.queries, options.formats))
 seconds = defaultdict(lambda: defaultdict(list))
 
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 work.mkdir()
 with ExitStack() as stack:
     stack.callback(shutil.rmtree, work)
-    workload = Workload(work / "tables", options.rows)
+    workload = Workload((options.tables or work / "tables").resolve(), options.rows, options.formats)
     engines = [stack.enter_context(closing(Mayfly(work / "mayfly", workload, options.cores)))]
     for retries in (False, True):
         trino = Trino(work / f"trino-{retries}", workload, options.cores, options.trino.resolve(), retries)

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 from urllib.request import ProxyHandler, Request, build_opener
 
-from workload import COLUMNS, FORMATS, QUERIES
+from workload import COLUMNS, QUERIES
 
 
 class Mayfly:
@@ -20,7 +20,8 @@ class Mayfly:
         self.folder = folder
         self.command("prepare")
         self.command("up", "--workers", cores)
-        self.command("put", workload.folder, "tables")
+        for format in workload.formats:
+            self.command("put", workload.folder / format, f"tables/{format}")
         jdk = subprocess.check_output([self.HOME / "scripts/java-home"], text=True).strip()
         [jar] = self.HOME.glob("clients/cli/target/mayfly-cli-*[0-9].jar")
         self.client = subprocess.Popen(
@@ -80,7 +81,7 @@ class Trino:
              "-cp", home / "lib/*", "io.trino.server.TrinoServer"],
             cwd=folder, stdout=(folder / "log").open("w"), stderr=subprocess.STDOUT,
             env=os.environ | {"AWS_EC2_METADATA_DISABLED": "true"})
-        for format in FORMATS:
+        for format in workload.formats:
             self.once_ready(f"CREATE SCHEMA {format}", format)
             stored = self.TEXT if format == "csv" else "format = 'PARQUET'"
             for table, columns in COLUMNS.items():

@@ -50,11 +50,19 @@ def pick(column, names):
 
 
 class Workload:
-    """Writes FOLDER/FORMAT/TABLE, with no headers in the CSV."""
+    """Writes FOLDER/ROWS/FORMAT/TABLE unless it is there, with no headers in the CSV."""
 
-    def __init__(self, folder, rows):
-        self.folder = folder
+    def __init__(self, folder, rows, formats):
+        self.folder, self.formats = folder / str(rows), formats
         self.db = duckdb.connect(config={"integer_division": True})
+        done = self.folder / "done"
+        if not done.exists():
+            self.generate(rows)
+            done.touch()
+        for table in COLUMNS:
+            self.db.sql(f"CREATE VIEW {table} AS FROM '{self.place('parquet', table)}/*.parquet'")
+
+    def generate(self, rows):
         # Zipf 1.1, by inverting the continuous law.
         low, high = ACCOUNTS ** -0.1, 0.557 ** -0.1
         account = f"round(pow({low}::DOUBLE + {high - low}::DOUBLE * {draw(1, 10 ** 12)} * 1e-12, -10))::BIGINT"
@@ -70,8 +78,6 @@ class Workload:
                 {pick(8, ["us-east", "us-west", "eu", "apac"])} AS region,
                 ((1 + {draw(9, 9999)}) * 0.0001)::DECIMAL(8,4) AS rate
             FROM range(1, {ACCOUNTS + 1}) AS t(i)""")
-        for table in COLUMNS:
-            self.db.sql(f"CREATE VIEW {table} AS FROM '{self.place('parquet', table)}/*.parquet'")
 
     def place(self, format, table):
         return self.folder / format / table
