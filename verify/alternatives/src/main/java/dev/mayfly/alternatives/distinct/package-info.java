@@ -1,0 +1,2 @@
+/** Plans for distinct counts beside other aggregates. */
+package dev.mayfly.alternatives.distinct;
