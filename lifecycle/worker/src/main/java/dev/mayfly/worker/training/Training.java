@@ -70,7 +70,8 @@ public final class Training {
             job.plan(JoinStrategy.BROADCAST),
             job.plan(JoinStrategy.PARTITIONED),
             job.planWithFunction(),
-            job.planInRounds()));
+            job.planCopy()));
+    training.serve(null, List.of(job.planInRounds()));
     // S3's certificates are RSA, and a cluster's own are EC.
     for (String algorithm : List.of("RSA", "EC")) {
       try (TrainingKeys keys = new TrainingKeys(algorithm)) {

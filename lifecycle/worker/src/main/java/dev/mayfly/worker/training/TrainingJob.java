@@ -2,9 +2,8 @@ package dev.mayfly.worker.training;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.mayfly.api.data.Batch;
-import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.dataflow.Measure;
 import dev.mayfly.api.dataflow.On;
@@ -19,12 +18,9 @@ import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph;
-import dev.mayfly.formats.BatchWriter;
-import dev.mayfly.formats.OutputFormat;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.storage.ObjectStore;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -36,6 +32,10 @@ import java.util.Map;
 final class TrainingJob implements Catalog {
   private static final int CLICKS = 200_000;
   private static final int ACCOUNTS = 5_000;
+
+  /** A location here is the end of its files' keys, since a task chooses where it writes. */
+  private static final String COPY = ".parquet";
+
   private static final Schema CLICK =
       Schema.parse("account BIGINT, seen TIMESTAMP, url VARCHAR, spent DOUBLE");
   private static final Schema VIEW =
@@ -65,28 +65,26 @@ final class TrainingJob implements Catalog {
     }
     store.put("clicks.csv", clicks.toString().getBytes(UTF_8));
     store.put("bills.csv", bills.toString().getBytes(UTF_8));
-    store.put("views.parquet", views());
   }
 
-  private static byte[] views() throws IOException {
-    ByteArrayOutputStream file = new ByteArrayOutputStream();
-    BatchWriter writer = OutputFormat.PARQUET.open(VIEW, file);
-    Batch batch = new Batch(VIEW.types());
-    for (long i = 0; i < CLICKS; i++) {
-      batch.append(Row.of(i % (1 + i % ACCOUNTS), i * 7919, "/item/" + i * 7919, "app" + i % 3));
-      if (batch.size() == Batch.ROWS) {
-        writer.write(batch);
-        batch.clear();
-      }
-    }
-    writer.finish();
-    return file.toByteArray();
+  /** Writes the Parquet that {@link #planInRounds} reads, with and without dictionaries. */
+  TaskGraph planCopy() throws IOException {
+    Term bytes = Term.column("account").times(Term.column("spent")).cast(Type.BIGINT);
+    Output views =
+        Dataflow.read("clicks.csv", CLICK)
+            .select(
+                Term.column("account"),
+                bytes.as("bytes"),
+                bytes.cast(Type.VARCHAR).as("url"),
+                Term.column("url").as("app"))
+            .write("parquet");
+    return Planner.plan(views, this);
   }
 
   /** A ranking from Parquet. Its join and its exchange are measured, as a large job's would be. */
   TaskGraph planInRounds() throws IOException {
     Output best =
-        Dataflow.read("views.parquet", VIEW)
+        Dataflow.read(COPY, VIEW)
             .join(Dataflow.read("bills.csv", BILL), On.pair("account", "id"))
             .groupBy("tier", "app")
             .aggregate(
@@ -135,7 +133,8 @@ final class TrainingJob implements Catalog {
 
   @Override
   public List<InputFile> resolve(String location) throws IOException {
-    return store.list(location).stream()
+    return store.list("").stream()
+        .filter(object -> object.key().endsWith(location))
         .map(object -> new InputFile(object.key(), object.size(), object.etag()))
         .toList();
   }

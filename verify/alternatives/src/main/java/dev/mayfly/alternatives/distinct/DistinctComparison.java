@@ -79,7 +79,7 @@ public final class DistinctComparison {
         "  %-16s %5.1f s of CPU, scans of the clicks: %d%n",
         plan,
         (double) cpuTime().minus(before).toMillis() / 1000,
-        output.stages().stream().filter(stage -> stage.startsWith("scan clicks/")).count());
+        output.stages().stream().filter(stage -> stage.contains("scan clicks/")).count());
     return output.lines().stream().distinct().sorted().toList();
   }
 
