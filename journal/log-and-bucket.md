@@ -52,9 +52,11 @@ a job at once, so putting the right disk back came too late. Now a report of bad
 object waits for one listing of the markers. If that shows a loss, the attempt ends as returned, costs
 nothing and rolls nothing back. No task is granted during a loss, so the job simply waits.
 
-The other way was to end the attempt free of charge, look, and try the task again. That doubles the
-work before every honest failure, and the second try has the same race. One window stays: the right
-disk can come back between the task's read and the listing. The job then fails, and publishes nothing.
+That left one window: the right disk could come back between the task's read and the listing. Trying
+all bad input twice would double the work before every honest failure. But a read is pinned by its ETag, so
+an old bucket can only make a file missing or changed. Only that gets a second try, which begins after the
+listing has shown the right disk. To fail the job, the old bucket must now come and go unseen twice with no
+checkpoint between. Having the leader look for the file itself has the same limit, and needs another chore.
 
 ## Unreachable is not stale
 

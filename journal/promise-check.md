@@ -450,7 +450,7 @@ No promise was found broken, but three runs failed, and one of them lost an ackn
 26. **MinIO listed objects whose deletion it had acknowledged,** just after all its nodes were killed and
     restarted. A file that `put` had removed was listed and could not be read. Two files that were pruned about
     10 to 13 s after the restart were still listed at the end; whether they could be read was not recorded. No result named
-    them. It is **open**, and the manual states it.
+    them. It was [since traced and fixed](deletes-on-minio.md), and could have given a wrong answer.
 27. **One of chaos's own faults gave up** when its first request came just after all three members were killed.
     **Fixed** in `b39a9fb2`, with no change to the product. The same seed then passed, in one run.
 
@@ -483,4 +483,4 @@ table does not measure what the setting costs. (26) did not appear, and stays op
 
 Seven attempts failed in the 45 s after the MinIO node was destroyed, and none ended its job. Six were put down to
 storage. The seventh took 16.8 s of a 25 s life to restore, and was charged to its job as out of time, although slow
-storage is the likely cause.
+storage is the likely cause. Such time is [no longer charged](whose-fault.md#time-that-was-not-the-jobs).

@@ -123,9 +123,29 @@ A cut-off worker could learn from an object in the bucket that its lease has end
 arithmetic that gives about 1.3 with no spare places. It was not built: it adds a kind of object and a
 poll, does nothing for a frozen worker, and saves 0.2% of the bill at 5% faults.
 
+## Job code that stalls, with no slot free
+
+Its backup waited for a peer to finish. These are the seconds added to the model's gzip job, with 20 seeds.
+
+| Option | A stall in job code | A call of 30 s |
+|---|---|---|
+| Wait for a slot | 35 (65) | 24 (28) |
+| Give up on it, the first time only | 5.7 (12) | 34 (39) |
+| A peer yields its slot to the backup | 24 (57) | 23 (27) |
+| **The same, and the backup overtakes by time** | 5.8 (9.1) | 23 (27) |
+
+A yield loses no work, and the peer is held up for about as long as the straggler is anyway. That alone
+helped little. A backup overtook by position, which says nothing in a gzip file, so the stalled holder kept its
+slot and the peer waited. A backup now overtakes once it is not behind and has run well for a move longer than
+the holder's unsaved work took. The last row was measured with both rules; the rule by position was then
+deleted, which gave 4.2 (10.5) s against 35 (67) on 12 seeds. None of the model's other 99 cases got worse by
+over 0.6 s at the median. A long call now adds 3.6% to that job's bill, where it added 1.8%.
+
+Where positions are mute, a backup that is much slower than its holder can overtake before it reaches the
+call, which is then made again. This change ran only in the model and the simulator.
+
 ## Still open
 
-- Job code that stalls in a task that can't be split waits for a free slot, since it may be a long call.
 - A silent worker still costs a short stage a second to notice, plus the work that it had done. Only
   running every short task twice would avoid that, and merges are limited by the store.
 - One good heartbeat clears an attempt's lag, so a worker that crawls in bursts is noticed late.

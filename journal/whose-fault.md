@@ -33,3 +33,41 @@ lost worker still costs a twentieth of the budget: a task that halts its JVM loo
 - A call of 500 s needs a new worker, so running out of time was charged only with nine tenths of a
   life left. But a successor is invoked early and waits, so no try was ever charged. A worker's first
   task now counts from half a life.
+
+## Time that was not the job's
+
+### Problem
+
+An attempt that ran out of time cost a third of the budget, unless storage stood still at that very
+moment. At a load average of 240, 19 missed hand-offs were charged. A restore that a lost MinIO node had
+stretched to 16.8 s of a 25 s life was too. With 48 writers and the whole cluster on three cores, it failed
+a healthy job.
+
+### Options
+
+| Option | |
+|---|---|
+| Make running out of time free | A step that never returns would run until its deadline |
+| Make it free whenever the host is loaded | A job's own spinning tasks load the host, so that job would never end |
+| Judge storage against a function's nominal link | On a slower link, a state that can never fit would be storage's fault for ever |
+| **Charge the share of the attempt that was the job's own, and judge storage by the best speed that the cluster has shown** | Chosen, and the only one built |
+
+Under lasting load, a step that needs a little more than a life offers can't be told from one that never
+returns. So a job still ends, but only after three lives of its own time with no checkpoint.
+
+The wait for a core is the kernel's own count, for all threads. It is capped by the time in which the
+process did not run, so its own threads and collector never look like a loaded host.
+
+### Wrong guesses
+
+- **The hand-offs were not the whole fault.** With them excused, the same run failed on twenty lost workers
+  in a row: starved workers missed their heartbeats, their redials and the end of their lives. Such a loss now costs
+  4 thousandths and not 50. A crash still costs 50, since starving does not cause one.
+- **Some hand-offs were simply late.** The margin assumed 40 MB/s on a link of 3, and each successor made the
+  same mistake. It now uses the leader's best speed if that is lower.
+
+### Still open
+
+- A worker that is lost before it has reported 3 s without a core costs the usual twentieth.
+- The best speed is known only after one write of over 4 MiB, and a new leader forgets it. Until then only
+  storage that is slower than 0.5 MB/s is excused.
