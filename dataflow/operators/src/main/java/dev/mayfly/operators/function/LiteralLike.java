@@ -62,12 +62,17 @@ final class LiteralLike {
       longest = length(run) > length(longest) ? run : longest;
     }
     if (longest == 0 || longest == lastRun()) {
+      // The first word rules most rows out.
+      int known = Math.min(Long.BYTES, length(0));
+      long head = Words.first(pattern, 0, known);
       for (int row = 0; row < rows; row++) {
-        out[row] = matches(bytes, offsets[row], offsets[row + 1]) ? 1 : 0;
+        boolean likely = Words.first(bytes, offsets[row], known) == head;
+        out[row] = likely && matches(bytes, offsets[row], offsets[row + 1]) ? 1 : 0;
       }
       return;
     }
     Arrays.fill(out, 0, rows, 0);
+    boolean onlyRun = lastRun() == 2 && length(0) + length(2) == 0;
     for (int row = 0; row < rows; row++) {
       int at = find(longest, bytes, offsets[row], offsets[rows]);
       if (at < 0) {
@@ -76,7 +81,8 @@ final class LiteralLike {
       while (offsets[row + 1] <= at) {
         row++;
       }
-      out[row] = matches(bytes, offsets[row], offsets[row + 1]) ? 1 : 0;
+      int end = offsets[row + 1];
+      out[row] = (onlyRun ? at + length(1) <= end : matches(bytes, offsets[row], end)) ? 1 : 0;
     }
   }
 
