@@ -119,7 +119,20 @@ Reading back was the wrong guess: one good read says nothing of the next. A work
 so its task is tried again. S3 and the bundled store complete atomically, so there the mark still counts.
 They are known by their `Server` header, and any other server gets the careful path.
 
-## Left
+## Measured again
 
-A scan does not read into the next task. A slot has one long scan task, so that would save one latency for
-each split.
+These are three runs of each input in a later version, with one worker under `--profile aws` on four cores of a
+shared machine. The stalls are `{"stall": 0.003333}`, on top of the profile's own late requests.
+
+| Input | Requests | Mbit/s | With one request in 300 stalled |
+|---|---|---|---|
+| CSV, 666 MB in 3 files | 3 | 613 to 619 | 615 to 619, and no stall fell on it |
+| Parquet, 632 MB in 7 files | 14 | 607 to 614 | 611 to 613 |
+| Two columns of 28 such files, 497 MB | 988 | 609 to 617 | 602 to 614 |
+| Two columns of 7, 124 MB | 247 | 556 to 579 | 476, 565 and 570 |
+| CSV files of 305 KB | 2,000 | 615 to 618 | 589, 613 and 616 |
+| Parquet files of 412 KB | 1,591 | 609 to 616 | 615 to 618 |
+
+The short scan takes 1.7 s. About 0.15 s of any task is its footer, its first columns, its write and its commit in
+turn, so that scan is at the edge of 90%, and in its one slow run a stall fired. What happens between tasks is in
+[reading-into-the-next-task.md](reading-into-the-next-task.md).

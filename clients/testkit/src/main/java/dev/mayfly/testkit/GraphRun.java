@@ -60,7 +60,7 @@ final class GraphRun {
 
   private final JobFindings findings = new JobFindings();
 
-  /** The next planned task. As a hint it is wrong whenever a resume or a piece comes first. */
+  /** The next planned task. As a hint it is wrong when a piece of a split comes first. */
   private @Nullable NextTask next;
 
   private long token;
@@ -176,9 +176,6 @@ final class GraphRun {
       try {
         attempt.restore();
         finished = work(attempt, task);
-        if (next != null) {
-          attempt.openAhead(next);
-        }
       } catch (Exception | LinkageError e) {
         throw new TaskFailedException(task.getLease(), attempt.explain(e), e);
       }
@@ -211,6 +208,9 @@ final class GraphRun {
         return false;
       }
       steps = stepsUntilFault();
+    }
+    if (next != null) {
+      attempt.openAhead(next);
     }
     commit(task, attempt.save(Sequel.FINISHES).get().checkpoint());
     return true;

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.dataflow.Dataflow;
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.ResumableTask;
 import dev.mayfly.api.task.Snapshot;
@@ -13,10 +16,19 @@ import dev.mayfly.api.task.TableReader;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.api.task.TaskJob;
+import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job that lays out its own tasks reads files as a table does. */
 class TableReaderTest {
@@ -93,6 +105,45 @@ class TableReaderTest {
 
     tester.put("in/c.jsonl", "bad");
     assertThatThrownBy(() -> tester.run(SUMS, "n BIGINT")).hasMessageContaining("max_bad_records");
+  }
+
+  /**
+   * A task's output is not stored until the next file is asked for, so reading in turn would hang.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(120)
+  void theNextTasksFileIsReadOnceAndBeforeThisTaskHasEnded(boolean dataflow) throws Exception {
+    MemoryStore memory = new MemoryStore();
+    List<String> reads = new CopyOnWriteArrayList<>();
+    CountDownLatch bothAsked = new CountDownLatch(2);
+    InvocationHandler gated =
+        (_, method, arguments) -> {
+          String key = arguments != null && arguments[0] instanceof String named ? named : "";
+          if (method.getName().equals("read") && key.startsWith("in/")) {
+            reads.add(key);
+            bothAsked.countDown();
+          } else if (method.getName().equals("put") && !key.startsWith("in/")) {
+            bothAsked.await();
+          }
+          return method.invoke(memory, arguments);
+        };
+    Class<?>[] types = {ObjectStore.class};
+    JobTester tester =
+        new JobTester((ObjectStore) Proxy.newProxyInstance(types[0].getClassLoader(), types, gated))
+            .put("in/a.csv", "n\n" + "1\n".repeat(45_000))
+            .put("in/b.csv", "n\n" + "2\n".repeat(45_000));
+    Output copy =
+        Dataflow.read("in", Schema.parse("n BIGINT"))
+            .write("jsonl")
+            .tuned(new Tuning(Tuning.TASK_PER_FILE, 0));
+    JobOutput output = dataflow ? tester.run(copy) : tester.run(SUMS, "n BIGINT");
+    assertThat(
+            output.lines().stream()
+                .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
+                .sum())
+        .isEqualTo(135_000);
+    assertThat(reads).containsExactly("in/a.csv", "in/b.csv");
   }
 
   @Test

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.mayfly.api.task.ObjectWriter;
+import java.io.ByteArrayInputStream;
 import java.io.File;
+import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +24,19 @@ final class Tasks {
           ObjectWriter out = task.createSegment("bin");
           out.write(7);
           out.finish(1);
+        });
+  }
+
+  /** Writes the payload that was opened ahead for it, if any. */
+  static Scripted opensAhead() {
+    return Scripted.once(
+        task -> {
+          ObjectWriter out = task.createSegment("bin");
+          task.openedAhead("payload", InputStream.class)
+              .orElse(InputStream.nullInputStream())
+              .transferTo(out);
+          out.finish(1);
+          task.openAhead("payload", next -> new ByteArrayInputStream(next.payload()));
         });
   }
 

@@ -3,6 +3,7 @@ package dev.mayfly.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Committed;
 import dev.mayfly.proto.Failure;
@@ -10,6 +11,7 @@ import dev.mayfly.proto.Failure.Cause;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.LeaseLost;
+import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.SaveNow;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Invocation;
@@ -101,6 +103,20 @@ class WorkerIT {
             "mayfly attempt-start job 0 0 1",
             "mayfly attempt-running 1",
             "mayfly attempt-end 1 finished");
+  }
+
+  @Test
+  void asksWhichTaskIsNextAndOpensItsInputBeforeTheGrant() throws Exception {
+    try (Peer peer = stand.invoke(LIFE)) {
+      Blob payload = stand.grants.stored(new byte[] {4, 2});
+      peer.willHint(NextTask.newBuilder().setPayload(payload).setEnd(1).build());
+      Grant.Builder first = grant(Tasks.opensAhead());
+      peer.grant(first);
+      peer.commit();
+      peer.grant(stand.grants.again(first).setPayload(payload));
+      assertThat(stand.store.get(peer.commit().getCheckpoint().getSegments(0).getKey()))
+          .containsExactly(4, 2);
+    }
   }
 
   @Test
