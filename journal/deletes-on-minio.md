@@ -52,3 +52,17 @@ two copies does not clear the other. The client now lists before its first delet
 - A load balancer may send the check and the request to different nodes, and other tools make no check.
 - A listing must still work when two nodes are gone for good, so it waits only about 10 s for a node that
   can write. A full store must still be pruned, so only a 503 counts against a node.
+
+## What syncing costs
+
+`./mayfly bench store --clients 16 --time 3s` ran against four MinIO processes on one disk, without and with
+`MINIO_FS_OSYNC=on`, alternately. Everything shared three cores, at a load average of 79 to 150.
+
+| A second | Without | With |
+|---|---|---|
+| Writes of 8 MiB | 37, 36, 33 | 27, 29, 36 |
+| Writes of 64 KiB | 314, 139, 132 | 48, 89, 136 |
+| Reads of 64 KiB | 549, 327, 320 | 340, 335, 329 |
+
+At the median, large writes lost a fifth and small ones a third. But the last pair shows no cost, and the
+first run had the cores more to itself, as its reads show. So this does not say what a real store pays.

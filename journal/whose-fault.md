@@ -66,6 +66,21 @@ process did not run, so its own threads and collector never look like a loaded h
 - **Some hand-offs were simply late.** The margin assumed 40 MB/s on a link of 3, and each successor made the
   same mistake. It now uses the leader's best speed if that is lower.
 
+### Runs
+
+The job has 48 writers, 24 s lives, 40 Mbit/s links and a fifth of its attempts hit, and its leader is killed or
+paused four times. The whole cluster shared three cores of a busy machine. Each row is one run.
+
+| Code | Seed | Result | Hand-offs | Out of time, and not put down to storage |
+|---|---|---|---|---|
+| Before | 18115 | Failed | 0 | 16 |
+| Before | 18125 | Failed | 1 | 23 |
+| With only the time excused, and a build on the same cores | 18115 | Failed, on lost workers | 0 | 1 |
+| Now | 18115 | Exact | 28 | 0 |
+| Now | 18125 | Exact | 32 | 7, each naming the host |
+
+The first run also shared its cores with builds. Slow storage was tested with scripted times only.
+
 ### Still open
 
 - A worker that is lost before it has reported 3 s without a core costs the usual twentieth.
