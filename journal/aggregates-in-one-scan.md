@@ -31,6 +31,11 @@ The second is a loss in CPU, which I had not expected: nearly every user is a gr
 now carries the columns of the other copies. We accept it because a worker's link is slower than its
 core. At 625 Mbit/s those 600 MB take 7.7 s to read, and the old plan read them three times.
 
+`distinct.DistinctComparison` in `verify/alternatives` writes the old plan out as SQL, and runs both on
+today's operators and on narrower rows. Distinct integers are now [kept in sets](counting-distinct-values.md).
+In the two rounds after the first, on a shared machine, the first question took 3.3-3.6 s of CPU with joined
+groupings and 1.8-2.6 s with one scan. The second still loses, at 3.3-3.7 s against 2.2-2.3.
+
 ## The other aggregates
 
 | | How | Why |

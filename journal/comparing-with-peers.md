@@ -97,3 +97,4 @@ task, mostly in planning and in durable steps. So that target needs more than a 
 
 One lead was left alone, so that `hourly` stayed untuned. A profile of `variant` showed that a key of
 dictionary text and a number copies, hashes and compares the text for every row: about a quarter of its time.
+That and the three misses were [taken up later](sub-second-queries.md).

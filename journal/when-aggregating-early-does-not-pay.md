@@ -36,4 +36,5 @@ On 10 million rows of Parquet and four workers, the whole query's CPU time fell 
 ## What is left
 
 Half of the query is now the table after the exchange, where each row misses the cache several times.
-Reading one bucket at a time would keep that table in the cache, and was not tried.
+Reading one bucket at a time would keep that table in the cache, and was not tried. The table has since
+been [sized beforehand](sub-second-queries.md#what-was-changed).
