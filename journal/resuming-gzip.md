@@ -67,6 +67,35 @@ the workers were short of CPU. The silent cut misses the aim for bytes: the back
 holder had not saved, and the holder reads on beside it. Shorter checkpoint intervals would trim the
 kill's cost, but would only serve lives far shorter than Lambda's, so they were left alone.
 
+## Ten lifetimes
+
+One gzip member of 4.0 GB of JSON ran under `--profile aws` with three slots. At 160 Mbit/s it takes ten lives of 20 s,
+and with no cap it took 201.1 s. Four clusters shared four cores of a shared machine, at load averages of 90 to 240. Each
+run had one fault, of 30 s if it lasts, and every answer was exact. A worker uses 14 to 17 s of its 20, so a run has 13
+to 15 attempts.
+
+| Fault | When | Time against no cap | Bytes against the file's |
+|---|---|---|---|
+| None | | 1.02 | 1.02 |
+| A kill | At random | 1.04, 1.05 | 1.04, 1.03 |
+| A freeze | At random | 1.03 | 1.02 |
+| A silent cut | At random | 1.04, 1.04, 1.05 | 1.03, 1.02, 1.04 |
+| A kill | Just before a life's first checkpoint | 1.10, and 1.10 beside a test run | 1.05, 1.05 |
+| A freeze | The same | 1.09 | 1.06 |
+| A silent cut | The same | 1.08, and 1.11 beside a test run | 1.09, 1.08 |
+| A silent cut | 1 to 3 s into a life | 1.07, and 1.08 twice beside a test run | 1.09, 1.09, 1.09 |
+
+The random cuts probably all fell late in a life, which flattered them, so the later ones were aimed. A holder that is cut
+off reads on until its hand-off, and so wastes at most one life in ten. It could stop stepping once a backup must have
+overtaken it. That was not built: the worker is billed either way, and it would lose work whenever it is the schedulers
+that are silent.
+
+With lives of 5 s at 625 Mbit/s and one kill, the same file misses the aim for time. Three runs took 1.14, 1.25 and 1.27
+times the 55.3 s with no cap, and read 1.07 to 1.08 times its bytes. A worker uses under 4 s of such a life, so there are
+about 20 hand-offs, and the workers were short of CPU. A hand-off's 0.2 to 0.3 s is a write, a commit and two reads in
+turn. The successor can't start those reads early, since the holder has not yet chosen where to stop. At Lambda's
+lifetime that is one part in 2,000.
+
 ## zstd
 
 A frame's start is a mark that needs no state. Inside a frame a resume would need a window of megabytes,

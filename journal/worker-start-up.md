@@ -55,6 +55,9 @@ cryptography in the interpreter, though it was not profiled. A PKCS12 password c
 training saves, because it is stretched 10,000 times on each load. A truststore holds no secret, so a
 cluster now writes its own without one.
 
+Four later runs of 11 starts, on four shared cores, had medians of 749, 718, 563 and 556 ms as the load average fell from
+136 to 44. Their worst starts took 1,103, 1,063, 753 and 733 ms, against an aim of 800. TLS added 420 to 610 ms of CPU.
+
 The JDK's authorities are added for storage and the platform only. Adding them everywhere would have
 been simpler, but would have let any public authority vouch for a scheduler that an operator had
 pinned.
