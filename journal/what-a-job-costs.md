@@ -43,6 +43,11 @@ and the starts of their processes. Lambda does not bill that wait either.
 A cold worker takes its start from `/proc`. `ProcessHandle` adds ticks to a boot time in whole seconds.
 Under the same six busy loops the figure was then 2.7% over, 20.9 s against 20.3 s, with 2.0 s in the queue.
 
+With 12 s lives on a busy machine, one run of 248 attempts came out 2.3% under the meter, and one of 48
+attempts 1.1% over. The shortfall was not traced. A cold process exists before the platform's meter
+starts, so it should not be short. A warm one reports its start only once it has been woken, and the
+meter also includes invocations that still run, which the leader has yet to bill.
+
 ## Time left
 
 The first estimate scaled the running stage's pace by later stages' weights, capped at ten times as
