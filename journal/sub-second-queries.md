@@ -77,3 +77,27 @@ usual time, and the ratios are rough. The Parquet reader had also become quicker
 | `customers`, not tuned to | 1.17 (1.10-1.24) | 2.43 (2.33-2.52) | 2.1 |
 
 The two new queries were not run on the code from before, so these figures do not say how much they gained.
+
+The comparison was run again at `b565ca78` with no other work pinned to its 16 cores, though tests kept the
+machine's load at 43 to 81. The load had flattered `pages`, which fell from 2.1 to 1.7. The two new queries held.
+Mayfly's own times are no better than the earlier ones from an idle machine, and Trino's are worse. So the ratios
+are the only evidence of a gain here, and a busy machine may hurt Trino more.
+
+| Seconds: median (range) | Mayfly | Mayfly, from the command's launch | Trino, pipelined | Trino, with task retries | The faster Trino over Mayfly |
+|---|---|---|---|---|---|
+| nightly, parquet | 0.74 (0.72-1.01) | 1.62 (1.33-1.62) | 4.39 (3.81-5.09) | 3.44 (3.18-3.73) | 4.68 |
+| variant, parquet | 1.43 (1.09-1.48) | 1.90 (1.81-2.15) | 6.11 (5.68-6.19) | 6.94 (6.92-8.13) | 4.29 |
+| categories, parquet | 0.64 (0.56-0.72) | 1.44 (1.30-1.64) | 0.84 (0.79-0.99) | 1.09 (1.01-1.14) | 1.32 |
+| regulars, parquet | 0.86 (0.83-0.99) | 1.59 (1.39-1.72) | 3.00 (2.59-3.11) | 2.87 (2.33-2.94) | 3.32 |
+| hourly, parquet | 0.52 (0.51-0.67) | 1.32 (1.15-1.35) | 1.02 (0.85-1.04) | 1.18 (1.13-1.41) | 1.95 |
+| pages, parquet | 0.78 (0.75-0.87) | 1.63 (1.47-1.64) | 1.36 (1.28-1.49) | 1.65 (1.56-1.73) | 1.74 |
+| daily, parquet | 0.85 (0.77-0.94) | 1.51 (1.34-1.69) | 2.40 (2.25-2.88) | 2.57 (2.49-2.68) | 2.81 |
+| customers, parquet | 0.79 (0.71-1.03) | 1.43 (1.30-1.62) | 1.59 (1.36-1.63) | 1.75 (1.57-2.03) | 2.02 |
+| nightly, csv | 1.20 (1.00-1.23) | 1.93 (1.70-2.01) | 5.49 (5.34-6.63) | 4.81 (4.65-5.06) | 4.00 |
+| variant, csv | 1.76 (1.34-1.98) | 2.64 (2.30-2.67) | 7.21 (6.93-7.62) | 8.56 (8.46-8.76) | 4.11 |
+| categories, csv | 0.88 (0.80-0.88) | 1.61 (1.46-1.82) | 2.12 (1.82-2.19) | 2.01 (1.99-2.28) | 2.29 |
+| regulars, csv | 1.30 (1.02-1.39) | 1.91 (1.85-2.28) | 3.69 (3.55-3.88) | 4.19 (3.78-4.39) | 2.84 |
+| hourly, csv | 1.05 (0.85-1.16) | 1.75 (1.43-1.79) | 2.26 (2.21-2.39) | 2.51 (2.49-2.85) | 2.14 |
+| pages, csv | 1.01 (1.01-1.16) | 1.91 (1.81-2.09) | 2.53 (2.37-2.68) | 3.07 (2.57-3.19) | 2.49 |
+| daily, csv | 1.09 (1.05-1.14) | 1.86 (1.73-1.87) | 3.54 (3.24-3.63) | 4.14 (3.55-4.15) | 3.24 |
+| customers, csv | 1.24 (1.18-1.29) | 1.81 (1.77-2.06) | 2.95 (2.85-3.36) | 3.58 (3.23-3.65) | 2.38 |
