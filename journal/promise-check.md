@@ -484,3 +484,58 @@ table does not measure what the setting costs. (26) did not appear, and stays op
 Seven attempts failed in the 45 s after the MinIO node was destroyed, and none ended its job. Six were put down to
 storage. The seventh took 16.8 s of a 25 s life to restore, and was charged to its job as out of time, although slow
 storage is the likely cause. Such time is [no longer charged](whose-fault.md#time-that-was-not-the-jobs).
+
+## Reading ahead, faster operators, and whose time counts
+
+A model that wrote none of the code checked the changes since `19763fb9`, in two rounds. It had one shared machine
+and ten network namespaces, so no real power cut. The earlier checks ran again, with these additions:
+
+| Claim | Check |
+|---|---|
+| A hint changes no answer | Stages of 24 to 100 tasks on 8 workers, with a third of attempts hit. A run fails unless `hints_total` shows hinted tasks granted |
+| Inputs stay pinned when they are opened ahead | Five of 100 CSV, gzip or Parquet files are deleted or given other rows mid-job, and sometimes put back. The job must give the old rows, or fail, name the file and publish nothing |
+| The new paths for Parquet, expressions, joins, groups and exchanges are exact | 14 queries against DuckDB, on 6 million rows from two writers, with three codecs and both page versions. They have dense and sparse nulls, drifting keys, keys at the ends of `BIGINT`, and texts with a shared start |
+| A job that can never fit a life still ends | Ten such jobs on 12 s lives: a restore, step or save that sleeps, spins, reads or writes for ever, or a state too large for the link |
+| A job's cost follows the platform's bill | Those jobs' costs must be from 2% under the meter to 15% over |
+| MinIO lists nothing that was deleted | The namespaces' restart of all four nodes, which had shown (26) |
+
+None of the five promises was found broken.
+
+| Run | First round, `b7543fc6`, at a load of up to 230 | Second round, `bb3cf2ca`, at about 120 |
+|---|---|---|
+| Ten chaos runs, two on MinIO | 19101 to 19110 passed | 19201 to 19210 passed |
+| Namespaces with TLS; large writers under faults and with a paused store; `bench full-size` in two shapes | Passed. One hand-off in 59 was missed | Passed. One in 62 was missed |
+| The simulator | 30,000 seeds from 19,100,001 passed | 100,000 from 19,200,001 passed |
+| The script, with the old queries | 19112 and 19113 passed. **19114 failed on (28)** | 19212 to 19214 passed: 21 results exact |
+| The script, with the new queries | **19117 and 19118 failed on (28).** On `79874453`, at a lower load, 19121 passed: all 14 exact, 716 hints granted | 19217 and 19218 passed: 16 results of 12 queries exact, 790 hints granted |
+| Replaced inputs alone | On `79874453`, 19119 passed: 24 jobs failed by name, 15 were exact, 1,683 hints granted | 19219 passed: 12 failed by name, 9 were exact, 919 hints granted |
+| Jobs that never fit | All ended, in 3 to 8 lives | All ended, in 3 to 6 lives |
+| The same, on a store that takes 150 to 250 ms to answer | On `79874453`, **failed on (29)** | **Failed on (29)** |
+| 44 tasks with too large a state | On `79874453`, the job ended. **Failed on (30)** | Passed, 1.2% under the meter |
+
+28. **Three runs ended before a fault that they require had fired.** The overloaded machine finished so few jobs
+    that no old bucket was swapped in, and no job failed on a replaced input. Every result that they did get was exact.
+    The second round ran fewer checks at once, with the same limits.
+29. **One job that can never fit did not end by itself.** Its step makes small reads for ever. A request is allowed
+    0.1 s, so on a store that is always slower, seven of its eight lives were put down to storage, and only its deadline
+    ended it. The other nine jobs ended in 3 to 5 lives. This is **open**, and [the manual](../docs/worker.md#running-out-of-time) states it.
+30. **A job was charged 2.3% less than the platform billed,** over 248 attempts, while the manual promised slightly
+    more. Four runs of small jobs were within 0.3%. The cause was **not traced**. The manual now says that a cost can be on either side.
+
+An earlier trial of the new script, with no faults, failed on two mistakes of its own: it asked for the metrics at a
+wrong path, and replaced inputs only after their job had ended.
+
+The changed tests were read, and not run against broken code.
+
+| Changed test | Verdict |
+|---|---|
+| Chaos's `RareEvents` waits for what the checker counts | As strict: the required counts, the patience and the checks are the same |
+| `FaultTest`: the freeze is two tests | Stricter: the thaw must not come early, and the worker must then finish |
+| `FaultTest`: the reset is two tests | As strict together: three failures in an endless cut, and no redial before a short one ends |
+| `FaultTest`: the slowed worker; `InvokeTest.aRunOutlivesItsCaller` | As strict: the same bounds, and the fault now always comes before the work |
+| `FaultTest`: one fault in five deals kills, not freezes | As strict about the order of phases. Each run now has a new process, so it no longer shows that order on a warm one |
+| `WorkerIT`'s heartbeat is 3 s, not 1 s | A looser timing, but no assertion rests on it |
+| `MisbehavingServerTest` expects a listing before the first delete | As strict: it still names every request |
+| Reserved ports, and `PortTest` and `ProcessTest` run alone | No limit or assertion changed |
+| The simulator's workers ask for hints, and `FailoverTest` is new | Stricter. A failover with the default remedies is in CI again, though only simulated, and with no partition |
+| `TableFilesTest`: a small Parquet file is 8 tasks | Not a fault test. It follows the new rule |
