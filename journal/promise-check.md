@@ -515,7 +515,7 @@ None of the five promises was found broken.
 
 28. **Three runs ended before a fault that they require had fired.** The overloaded machine finished so few jobs
     that no old bucket was swapped in, and no job failed on a replaced input. Every result that they did get was exact.
-    The second round ran fewer checks at once, with the same limits.
+    The second round had the same limits, and a machine with less other work on it.
 29. **One job that can never fit did not end by itself.** Its step makes small reads for ever. A request is allowed
     0.1 s, so on a store that is always slower, seven of its eight lives were put down to storage, and only its deadline
     ended it. The other nine jobs ended in 3 to 5 lives. This is **open**, and [the manual](../docs/worker.md#running-out-of-time) states it.
