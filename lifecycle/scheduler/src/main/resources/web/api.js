@@ -11,17 +11,18 @@ const DEADLINE_MS = 60_000;
 let members = [new URL('.', location.href).href];
 let current = members[0];
 
-export const hasToken = () => sessionStorage.getItem(TOKEN) !== null;
+export const currentToken = () => sessionStorage.getItem(TOKEN);
+export const hasToken = () => currentToken() !== null;
 export const setToken = (token) => sessionStorage.setItem(TOKEN, token.trim());
 export const forgetToken = () => sessionStorage.removeItem(TOKEN);
 
-async function send(member, method, path) {
+async function send(member, method, path, token) {
   const silence = new AbortController();
   const timer = setTimeout(() => silence.abort(), FIRST_BYTE_MS);
   try {
     const response = await fetch(`${member}v1/${path}`, {
       method,
-      headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN)}`, 'Mayfly-Relay': 'yes' },
+      headers: { Authorization: `Bearer ${token}`, 'Mayfly-Relay': 'yes' },
       signal: AbortSignal.any([silence.signal, AbortSignal.timeout(DEADLINE_MS)]),
     });
     clearTimeout(timer);
@@ -31,24 +32,27 @@ async function send(member, method, path) {
   }
 }
 
-/** Every request can be repeated, so one whose outcome is unknown goes to the next member. */
-async function call(method, path) {
+/**
+ * Every request can be repeated, so one whose outcome is unknown goes to the next member. The error
+ * is `final` if the request was refused. Otherwise the caller must repeat it, or drop it knowingly.
+ */
+async function call(method, path, token) {
   const first = members.indexOf(current);
   let answer;
   for (const member of [...members.slice(first), ...members.slice(0, first)]) {
-    answer = await send(member, method, path);
+    answer = await send(member, method, path, token);
     if (answer.status !== 503) {
       current = member;
       break;
     }
   }
-  if (answer.status === 401) forgetToken();
-  if (answer.status !== 200) throw new Error(answer.body.message);
-  return answer.body;
+  if (answer.status === 401 && token === currentToken()) forgetToken();
+  if (answer.status === 200) return answer.body;
+  throw Object.assign(new Error(answer.body.message), { final: answer.status < 500 && answer.status !== 429 });
 }
 
-export const get = (path) => call('GET', path);
-export const post = (path) => call('POST', path);
+export const get = (path) => call('GET', path, currentToken());
+export const post = (path, token) => call('POST', path, token);
 
 /** Asks who the token's user is, and learns where the other members are. */
 export async function whoAmI() {

@@ -1,6 +1,7 @@
 // Chooses a view from the URL's fragment, and keeps it fresh while the tab is visible.
 
-import { forgetToken, get, hasToken, post, setToken, whoAmI } from './api.js';
+import { forgetToken, get, hasToken, setToken, whoAmI } from './api.js';
+import { cancel, isCancelling } from './cancels.js';
 import { el } from './dom.js';
 import { fill } from './redraw.js';
 import { Timeline } from './timeline.js';
@@ -55,28 +56,29 @@ function jobView(box, id) {
   const path = `jobs/${encodeURIComponent(id)}`;
   const summary = el('div', {});
   const timeline = new Timeline();
-  const cancel = {
+  let [job, source, mayCancel] = [null, '', false];
+  // The buttons work from the last answer, so that they respond while no scheduler does.
+  const draw = () => fill(summary, jobSummary(job, source, mayCancel && !isCancelling(id) && buttons));
+  const buttons = {
     confirming: false,
-    problem: '',
     ask(confirming) {
-      Object.assign(cancel, { confirming, problem: '' });
-      poll();
+      buttons.confirming = confirming;
+      draw();
     },
-    async send() {
-      cancel.problem = await post(`${path}/cancel`).then(() => '', (error) => error.message);
-      cancel.confirming = false;
-      poll();
+    send() {
+      cancel(id, job.name || id).then(poll);
+      buttons.ask(false);
     },
   };
-  let source = '';
   let drawn = null;
   let nextDraw = 0;
   box.append(summary, timeline.element);
   return async (me, isCurrent) => {
-    const job = await get(path);
+    const fresh = await get(path);
     source ||= (await get(`${path}/source`)).text;
     if (!isCurrent()) return;
-    fill(summary, jobSummary(job, source, (me.admin || me.name === job.analyst) && cancel));
+    [job, mayCancel] = [fresh, me.admin || me.name === fresh.analyst];
+    draw();
     const version = JSON.stringify(job);
     if ((version !== drawn || !job.endedAt) && performance.now() >= nextDraw) {
       const attempts = await get(`${path}/attempts`);

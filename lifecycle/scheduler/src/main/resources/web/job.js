@@ -52,7 +52,7 @@ function stages(job) {
     'The plan has not been submitted.'));
 }
 
-/** `cancel` is false for a user who may not cancel the job. */
+/** `cancel` is false if the user may not cancel the job, or already has. */
 export function jobSummary(job, source, cancel) {
   const { counts, cost, limits } = job;
   const { secondsLeft } = job.progress;
@@ -66,7 +66,6 @@ export function jobSummary(job, source, cancel) {
     el('div', { className: 'title' }, el('h1', {}, job.name || job.id), badge(job.state),
       cancel && ['RESERVED', 'RUNNING'].includes(job.state) && cancelButtons(cancel)),
     el('p', { className: 'facts' }, facts.filter(Boolean).map((fact) => el('span', {}, fact))),
-    cancel.problem ? notice(cancel.problem) : null,
     job.waitingFor && notice(el('strong', {}, 'Waiting: '), job.waitingFor),
     job.failure && failure(job.failure),
     tiles([

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.scheduler.api.ReserveRequest;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.InetAddress;
@@ -132,6 +133,28 @@ class CommandLineIT {
       cluster.resume(leader);
     }
     mayfly.expectNightlyResult("paused");
+  }
+
+  @Test
+  void aCancelOutlastsAnOutageThatAStatusDoesNot() throws Exception {
+    var reservation =
+        new ReserveRequest("unwanted", "hash", System.currentTimeMillis(), "unwanted", false);
+    String job = cluster.client().api().reserve(reservation).id();
+    List<String> majority = List.of("scheduler-1", "scheduler-2");
+    for (String member : majority) {
+      cluster.kill(member);
+    }
+    Process cancel = mayfly.builder("cancel", job).start();
+    try {
+      assertThat(cancel.errorReader().readLine()).contains("waiting for a leader");
+      assertThat(mayfly.run("status", job).err()).contains("no scheduler led within 10 s");
+    } finally {
+      for (String member : majority) {
+        mayfly.ok("start", member);
+      }
+    }
+    assertThat(cancel.waitFor()).isZero();
+    assertThat(mayfly.json("status", job, "--json").get("state").asString()).isEqualTo("CANCELLED");
   }
 
   @Test

@@ -2,6 +2,8 @@ package dev.mayfly.cli.jobs;
 
 import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.JobText;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.UnavailableException;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
@@ -17,11 +19,22 @@ public final class CancelCommand extends ReportingCommand {
 
   @Override
   protected boolean run() throws IOException {
-    JobStatus job = api().cancel(id);
+    JobStatus job = cancel();
     if (job.state() != JobState.CANCELLED) {
       throw new IOException("it is too late to cancel: " + JobText.heading(job));
     }
     report(job, List.of(JobText.heading(job)));
     return true;
+  }
+
+  /** It waits out an outage as long as a submit does, or the job would outlast its cancel. */
+  private JobStatus cancel() throws IOException {
+    try (MayflyClient client = connect()) {
+      return client.api().cancel(id);
+    } catch (UnavailableException e) {
+      throw new IOException(
+          "job %s may still run and publish, so cancel it again: %s".formatted(id, e.getMessage()),
+          e);
+    }
   }
 }

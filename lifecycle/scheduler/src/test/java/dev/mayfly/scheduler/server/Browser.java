@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,6 +32,7 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
   private final Process process;
   private final HttpClient http = HttpClient.newHttpClient();
   private final Map<Integer, CompletableFuture<JsonNode>> replies = new ConcurrentHashMap<>();
+  private final Set<String> events = ConcurrentHashMap.newKeySet();
   private final StringBuilder partial = new StringBuilder();
   private WebSocket socket;
   private String session;
@@ -102,6 +104,8 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
       } else if (message.get("method").asString().equals("Runtime.exceptionThrown")
           || message.at("/params/entry/source").asString().equals("security")) {
         errors.add(message.toString());
+      } else {
+        events.add(message.get("method").asString());
       }
     }
     from.request(1);
@@ -110,6 +114,16 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
 
   void open(String url) throws Exception {
     call("Page.navigate", Map.of("url", url));
+  }
+
+  /** Fails unless the page asks the user whether to leave. */
+  void reloadDespiteItsQuestion() throws Exception {
+    call("Page.enable", Map.of());
+    events.clear();
+    evaluate("setTimeout(() => location.reload())");
+    Rig.eventually("the question", () -> events.contains("Page.javascriptDialogOpening"));
+    call("Page.handleJavaScriptDialog", Map.of("accept", true));
+    Rig.eventually("the reload", () -> events.contains("Page.loadEventFired"));
   }
 
   JsonNode evaluate(String script) throws Exception {

@@ -10,6 +10,7 @@ import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.ToWorker.MessageCase;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import java.nio.file.Path;
@@ -180,11 +181,69 @@ class WebPageTest {
 
     browser.open(page + "#token=" + Rig.ANA + "&job=" + job);
     browser.awaitText("Cancel job");
+    confirmCancel();
+    browser.awaitText("cancelled");
+    Rig.eventually("the cancel's answer", () -> !browser.text().contains("Cancelling"));
+    assertThat(rig.api(leader).awaitEnd(job).state()).isEqualTo(JobState.CANCELLED);
+  }
+
+  @Test
+  void aCancelWithNoLeaderOutlastsAnotherViewAReloadAndASignOut(@TempDir Path dir)
+      throws Exception {
+    try (Rig own = Rig.started(dir, 3, "--election-timeout=2s")) {
+      int first = own.leader();
+      List<String> jobs = List.of(own.api(first).submit("a", 1), own.api(first).submit("b", 1));
+      String follower = own.api((first + 1) % 3).url();
+      browser.open(follower + "/#token=" + Rig.ANA + "&job=" + jobs.getFirst());
+      browser.awaitText("Cancel job");
+      List<Integer> stopped = List.of(first, (first + 2) % 3);
+      stopped.forEach(own::stop);
+      browser.awaitText("still trying");
+
+      confirmCancel();
+      browser.awaitText("Cancelling test");
+      browser.click("#to-workers");
+      browser.reloadDespiteItsQuestion();
+      browser.awaitText("Cancelling test");
+      browser.click("#sign-out");
+      browser.awaitText("Your API token");
+      for (int member : stopped) {
+        own.start(member);
+      }
+
+      Rig.eventually("the cancel's answer", () -> !browser.text().contains("Cancelling"));
+      ApiClient api = own.api(own.leader());
+      assertThat(jobs.stream().map(job -> api.get("/v1/jobs/" + job, JobStatus.class).state()))
+          .containsExactly(JobState.CANCELLED, JobState.RUNNING);
+    }
+  }
+
+  @Test
+  void aCancelThatCameTooLateSaysSoUntilItIsDismissed() throws Exception {
+    String job = rig.api(leader).submit("too-late", 1);
+    browser.open(page + "#token=" + Rig.ANA + "&job=" + job);
+    browser.awaitText("Cancel job");
+    browser.call("Network.enable", Map.of());
+    browser.call("Network.setBlockedURLs", Map.of("urls", List.of("*/cancel")));
+    confirmCancel();
+    browser.awaitText("Cancelling test");
+    ScriptedWorker worker = rig.welcomedWorker(leader);
+    worker.awaitGrant();
+    worker.finish(rig.store, "n\n".getBytes(UTF_8));
+    browser.awaitText("succeeded");
+    browser.call("Network.disable", Map.of());
+
+    browser.awaitText("The cancel of test was refused: too late to cancel");
+    browser.click("#to-jobs");
+    browser.awaitText("History");
+    browser.click("#dismiss-" + job);
+    Rig.eventually("the notice to go", () -> !browser.text().contains("refused"));
+  }
+
+  private static void confirmCancel() throws Exception {
     browser.click("#cancel");
     browser.awaitText("Yes, cancel it");
     browser.click("#confirm-cancel");
-    browser.awaitText("cancelled");
-    assertThat(rig.api(leader).awaitEnd(job).state()).isEqualTo(JobState.CANCELLED);
   }
 
   @Test

@@ -19,6 +19,7 @@ final class WebPage {
           "icon.svg",
           "app.js",
           "api.js",
+          "cancels.js",
           "dom.js",
           "redraw.js",
           "parts.js",
