@@ -16,9 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class EndpointDialer {
   private final StorageSettings settings;
   private final Proxy proxy;
+  private final boolean nearStore;
   private @Nullable SSLContext tls;
 
-  EndpointDialer(StorageSettings settings) {
+  EndpointDialer(StorageSettings settings, Patience patience) {
+    nearStore = patience.repeatsLate();
     this.settings = settings;
     this.proxy = proxy(settings.proxy());
   }
@@ -34,6 +36,9 @@ final class EndpointDialer {
     Socket socket = reach(endpoint, addresses(endpoint), retries);
     try {
       socket.setTcpNoDelay(true);
+      if (nearStore) {
+        socket.setSendBufferSize(SlowTransfers.SEND_BUFFER_BYTES);
+      }
       SSLContext context = context(endpoint);
       String host = endpoint.uri.getHost();
       return new HttpConnection(

@@ -10,7 +10,8 @@ import java.time.Duration;
  * @param total the time after which a request that keeps failing is not tried again
  * @param repeatsLate whether a request whose answer is late is sent again while the first still
  *     runs. The slower copy of a write may land afterwards, so this is only for a writer that never
- *     changes a key, and whose leftovers are swept.
+ *     changes a key, and whose leftovers are swept. It is also taken to be near its store, and
+ *     keeps little in its send buffers.
  */
 public record Patience(Duration stall, Duration total, boolean repeatsLate) {
   public static final Patience DEFAULT =

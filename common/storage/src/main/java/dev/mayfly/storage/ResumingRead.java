@@ -17,8 +17,6 @@ final class ResumingRead extends InputStream {
   private final S3Transport transport;
   private final String key;
   private final byte[] single = new byte[1];
-  private final long beganNanos = System.nanoTime();
-  private final long start;
   private @Nullable String etag;
   private long position;
   private long remaining;
@@ -30,7 +28,6 @@ final class ResumingRead extends InputStream {
       throws IOException {
     this.transport = transport;
     this.key = key;
-    this.start = offset;
     this.position = offset;
     this.remaining = length;
     this.etag = etag;
@@ -96,7 +93,6 @@ final class ResumingRead extends InputStream {
 
   private void release() {
     if (reply != null) {
-      transport.link.carried(position - start, beganNanos);
       reply.close();
       reply = null;
     }

@@ -88,8 +88,6 @@ final class S3Request {
     crc.update(bytes, 0, length);
     body = bytes;
     bodyLength = length;
-    // Socket buffers hide the last megabytes of a slow upload, so allow 1 MB/s for them.
-    workMillis = Math.min(length, 4 << 20) / 1_000;
     byte[] checksum = ByteBuffer.allocate(4).putInt((int) crc.getValue()).array();
     return header("x-amz-checksum-crc32c", Base64.getEncoder().encodeToString(checksum));
   }

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class S3Transport {
   private static final int MOST_COPIES = 3;
 
-  final UplinkEstimate link = new UplinkEstimate();
   final MinioQuorum quorum = new MinioQuorum(this::callOnce);
   final Patience patience;
 
@@ -47,7 +46,7 @@ final class S3Transport {
     this.settings = settings;
     this.patience = patience;
     this.signer = new SigV4(settings.credentials(), settings.region(), "s3");
-    this.dialer = new EndpointDialer(settings);
+    this.dialer = new EndpointDialer(settings, patience);
     for (URI uri : settings.endpoints()) {
       endpoints.add(new Endpoint(uri));
     }
@@ -187,19 +186,14 @@ final class S3Transport {
   /** Returns the reply to this try, or to a copy of it that was answered sooner. */
   private Reply race(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
     Race race = new Race();
-    long began = System.nanoTime();
-    link.sending(request.bodyLength);
     try {
       race.finish(exchange(new Try(request, endpoint, retries, race, 1)));
     } catch (IOException e) {
       if (race.end() == null) {
         throw e;
       }
-    } finally {
-      link.ended(request.bodyLength);
     }
     Reply reply = Objects.requireNonNull(race.end());
-    link.carried(reply.status / 100 == 2 ? request.bodyLength : 0, began);
     if (!reply.endpoint.equals(endpoint)) {
       endpoint.failed(false);
     }
@@ -245,7 +239,8 @@ final class S3Transport {
     try {
       attempt.race().enter(connection);
       count(request);
-      connection.setReadTimeout(stallMillis + request.workMillis);
+      connection.setReadTimeout(
+          stallMillis + SlowTransfers.arrivalMillis(request.bodyLength) + request.workMillis);
       String head = head(endpoint, request);
       try {
         connection.send(head, request.body, request.bodyLength, stallMillis, sentBytes);
@@ -266,7 +261,7 @@ final class S3Transport {
       return new Reply(attempt.endpoint(), connection, toHead);
     }
     Lateness lateness = request.isRead() ? lateReads : lateWrites;
-    long drainMillis = request.bodyLength == 0 ? 0 : link.drainMillis();
+    long drainMillis = SlowTransfers.arrivalMillis(request.bodyLength);
     long dueNanos = System.nanoTime() + drainMillis * 1_000_000;
     if (attempt.number() < MOST_COPIES
         && !connection.awaitByte(drainMillis + (long) lateness.limitMillis() * attempt.number())
@@ -283,7 +278,7 @@ final class S3Transport {
   /** Waits for more of an object's bytes, and says whether to ask for them again instead. */
   boolean isLate(Reply reply) throws IOException {
     return patience.repeatsLate()
-        && !reply.connection.awaitByte(lateReads.limitMillis())
+        && !reply.connection.awaitByte(lateReads.limitMillis() + SlowTransfers.PAUSE_MILLIS)
         && lateReads.mayRepeat();
   }
 

@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -17,6 +18,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -140,14 +142,63 @@ class LateAnswersTest {
     assertThat(lateness.limitMillis()).isGreaterThan(4000);
   }
 
+  /** The sockets take the whole body at once, so the writer sees no progress at all. */
   @Test
-  void aLargeWriteIsGivenTheTimeThatTheLinkIsKnownToNeed() {
-    UplinkEstimate link = new UplinkEstimate();
-    link.sending(3_000_000);
-    link.carried(3_000_000, System.nanoTime() - Duration.ofSeconds(1).toNanos());
-    assertThat(link.drainMillis()).isGreaterThan(1_000);
-    link.carried(780_000_000, System.nanoTime() - Duration.ofSeconds(10).toNanos());
-    assertThat(link.drainMillis()).isLessThan(100);
+  void aSlowWriteThatBuffersHideIsSentOnceEvenAfterFastOnes() throws IOException {
+    slowAt("/bucket/slow", 16 << 10, 60);
+    try (var hasty = hasty(Duration.ofMillis(500))) {
+      hasty.put("fast", new byte[4 << 20]);
+      hasty.put("slow", new byte[512 << 10]);
+      assertThat(hasty.requests().writes()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aSlowWriteThatOutgrowsTheBuffersIsSentOnce() throws IOException {
+    slowAt("/bucket/slow", 32 << 10, 30);
+    try (var hasty = hasty(Duration.ofSeconds(1))) {
+      hasty.put("slow", new byte[6 << 20]);
+      assertThat(hasty.requests().writes()).isOne();
+    }
+  }
+
+  @Test
+  void aReadThatTricklesIsNotAskedForAgain() throws IOException {
+    assertThat(store.get("k")).isNotEmpty();
+    script.add(
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, 4);
+            for (byte each : "slow".getBytes(UTF_8)) {
+              exchange.getResponseBody().write(each);
+              exchange.getResponseBody().flush();
+              LockSupport.parkNanos(Duration.ofMillis(400).toNanos());
+            }
+          }
+        });
+    try (InputStream in = store.read("k", 0, 4, null)) {
+      long asked = store.requests().reads();
+      assertThat(in.readAllBytes()).asString(UTF_8).isEqualTo("slow");
+      assertThat(store.requests().reads()).isEqualTo(asked);
+    }
+  }
+
+  private S3Store hasty(Duration stall) {
+    return new S3Store(settings, new Patience(stall, Duration.ZERO).repeatingLate());
+  }
+
+  /** Takes a body in turns, with a pause after each. */
+  private void slowAt(String path, int turnBytes, int pauseMillis) {
+    server.createContext(
+        path,
+        exchange -> {
+          try (exchange) {
+            while (exchange.getRequestBody().readNBytes(turnBytes).length > 0) {
+              LockSupport.parkNanos(Duration.ofMillis(pauseMillis).toNanos());
+            }
+            exchange.sendResponseHeaders(200, -1);
+          }
+        });
   }
 
   @Test
@@ -161,7 +212,8 @@ class LateAnswersTest {
         endpoint.addressTurn = turn;
         List<InetSocketAddress> addresses = List.of(dead, server.getAddress(), dead);
         try (Socket socket =
-            new EndpointDialer(settings).reach(endpoint, addresses, new Retries(PATIENCE))) {
+            new EndpointDialer(settings, PATIENCE)
+                .reach(endpoint, addresses, new Retries(PATIENCE))) {
           assertThat(socket.getPort()).isEqualTo(server.getAddress().getPort());
           assertThat(endpoint.addressTurn % 3).isOne();
         }

@@ -52,6 +52,8 @@ final class Relay implements AutoCloseable {
   /** {@code mbit} caps all connections together, each way; 0 means no cap. */
   Relay(double mbit) throws IOException {
     listener = ServerSocketChannel.open().socket();
+    // A network path holds little. Large buffers would hide a slow upload from its sender.
+    listener.setReceiveBufferSize(MOST_BUFFER_BYTES);
     listener.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 128);
     bufferBytes =
         Math.clamp((long) (mbit * 1e6 / 8 * BUFFER_SECONDS), LEAST_BUFFER_BYTES, MOST_BUFFER_BYTES);
@@ -145,6 +147,7 @@ final class Relay implements AutoCloseable {
   private boolean connect(Socket worker, Socket target) throws IOException, InterruptedException {
     worker.setTcpNoDelay(true);
     target.setTcpNoDelay(true);
+    target.setSendBufferSize(MOST_BUFFER_BYTES);
     worker.setSoTimeout(TIMEOUT_MILLIS);
     InetSocketAddress address = readRequest(worker);
     worker.setSoTimeout(0);

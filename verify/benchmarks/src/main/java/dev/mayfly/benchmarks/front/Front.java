@@ -1,14 +1,18 @@
 package dev.mayfly.benchmarks.front;
 
+import dev.mayfly.benchmarks.front.Traffic.Cell;
 import dev.mayfly.benchmarks.front.Traffic.Count;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.net.URI;
 import java.nio.channels.ServerSocketChannel;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,12 +21,18 @@ public final class Front implements AutoCloseable {
   /** Answers with its {@link Traffic}. No bucket can have this name. */
   static final String TRAFFIC_PATH = "/_front";
 
+  /** For uploads. Large socket buffers would hide a slow one from its sender. */
+  static final int BUFFER_BYTES = 256 << 10;
+
   private static final int ACCEPT_BACKLOG = 4_096;
 
   private final ServerSocketChannel listener;
   private final @Nullable S3Limits limits;
   private final Stores stores;
-  private final Map<Count, Long> counts = new ConcurrentHashMap<>();
+  private final Throttle throttle;
+  private final Map<Cell, Long> counts = new ConcurrentHashMap<>();
+
+  private final Set<String> written = ConcurrentHashMap.newKeySet();
 
   /** Finds the real store's nodes, which may not have started when the front does. */
   public interface Locator {
@@ -32,9 +42,20 @@ public final class Front implements AutoCloseable {
   /** Starts listening. The limits apply to input only, since the real store has its own. */
   public Front(InetSocketAddress address, @Nullable S3Limits limits, Locator store)
       throws IOException {
+    this(address, limits, Throttle.NONE, store);
+  }
+
+  /** The same, before a store that is slowed. */
+  public Front(
+      InetSocketAddress address, @Nullable S3Limits limits, Throttle throttle, Locator store)
+      throws IOException {
     this.limits = limits;
+    this.throttle = throttle;
     stores = new Stores(store);
-    listener = ServerSocketChannel.open().bind(address, ACCEPT_BACKLOG);
+    listener =
+        ServerSocketChannel.open()
+            .setOption(StandardSocketOptions.SO_RCVBUF, BUFFER_BYTES)
+            .bind(address, ACCEPT_BACKLOG);
     Thread.ofPlatform().name("front").daemon().start(this::accept);
   }
 
@@ -53,11 +74,24 @@ public final class Front implements AutoCloseable {
   }
 
   void count(Count count, long more) {
-    counts.merge(count, more, Long::sum);
+    counts.merge(new Cell(count, Instant.now().getEpochSecond()), more, Long::sum);
   }
 
   @Nullable S3Limits limits() {
     return limits;
+  }
+
+  /** Counts a write's body by what it is for, once its head has come. */
+  void classify(Request request) {
+    if (request.method().equals("PUT")) {
+      boolean first = written.add(request.path() + request.query());
+      count(Count.BYTES_REPEATED, first ? 0 : request.bodyLength());
+      count(Count.BYTES_PUBLISHED, first && request.isPublished() ? request.bodyLength() : 0);
+    }
+  }
+
+  Throttle throttle() {
+    return throttle;
   }
 
   Stores stores() {

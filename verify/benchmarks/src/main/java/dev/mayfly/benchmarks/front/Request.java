@@ -49,6 +49,11 @@ record Request(
     return key.isEmpty() ? query.getOrDefault("prefix", "") : key;
   }
 
+  /** Whether it is about a file of a result, or a manifest. */
+  boolean isPublished() {
+    return key.endsWith(".csv") || key.endsWith(".parquet") || key.endsWith(".json");
+  }
+
   long bodyLength() {
     return Long.parseLong(headers.getOrDefault("content-length", "0"));
   }

@@ -28,6 +28,9 @@ final class Session implements Runnable {
   /** The connection that the latest request was passed to, if any. */
   private volatile @Nullable SocketChannel answering;
 
+  /** What slows the latest request that was passed on. */
+  private volatile Throttle throttle = Throttle.NONE;
+
   Session(Front front, SocketChannel client) {
     this.front = front;
     this.client = client;
@@ -79,19 +82,26 @@ final class Session implements Runnable {
     }
   }
 
-  private void pass(String head, Request request, ByteBuffer scratch) throws IOException {
+  private void pass(String head, Request request, ByteBuffer scratch)
+      throws IOException, InterruptedException {
+    throttle = front.throttle().of(request);
     SocketChannel to = connected();
     answering = to;
     front.count(kind(request), 1);
+    front.classify(request);
+    front.count(Count.BYTES_WRITTEN, received.remaining());
+    Throttle.Lane lane = throttle.up();
     long left = request.bodyLength() - received.remaining();
-    Table.writeFully(scratch.clear().put(head.getBytes(ISO_8859_1)).put(received).flip(), to);
+    lane.pass(scratch.clear().put(head.getBytes(ISO_8859_1)).put(received).position());
+    Table.writeFully(scratch.flip(), to);
     for (; left > 0; left -= scratch.limit()) {
-      if (client.read(scratch.clear().limit((int) Math.min(left, scratch.capacity()))) < 0) {
+      if (client.read(scratch.clear().limit((int) Math.min(left, lane.turnBytes()))) < 0) {
         throw new EOFException();
       }
+      lane.pass(scratch.position());
+      front.count(Count.BYTES_WRITTEN, scratch.position());
       Table.writeFully(scratch.flip(), to);
     }
-    front.count(Count.BYTES_WRITTEN, request.bodyLength());
   }
 
   private static Count kind(Request request) {
@@ -117,11 +127,12 @@ final class Session implements Runnable {
     try (from;
         Arena arena = Arena.ofConfined()) {
       ByteBuffer buffer = arena.allocate(REPLY_BYTES).asByteBuffer();
-      while (from.read(buffer.clear()) >= 0) {
+      while (from.read(buffer.clear().limit(throttle.down().turnBytes())) >= 0) {
+        throttle.down().pass(buffer.position());
         front.count(Count.BYTES_READ, buffer.position());
         Table.writeFully(buffer.flip(), client);
       }
-    } catch (IOException cut) {
+    } catch (IOException | InterruptedException cut) {
       // As when the store hangs up.
     }
     // A store also closes idle connections, which must not cut a read of input.

@@ -35,6 +35,7 @@ final class Stores {
     SocketChannel channel = SocketChannel.open();
     try {
       channel.socket().setTcpNoDelay(true);
+      channel.socket().setSendBufferSize(Front.BUFFER_BYTES);
       channel
           .socket()
           .connect(new InetSocketAddress(node.getHost(), node.getPort()), (int) CONNECT.toMillis());

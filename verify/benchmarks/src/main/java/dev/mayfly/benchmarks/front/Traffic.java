@@ -1,12 +1,12 @@
 package dev.mayfly.benchmarks.front;
 
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 
-/** What has passed through one front or several. */
-public record Traffic(Map<Count, Long> counts) {
+/** What has passed through one front or several, second by second. */
+public record Traffic(Map<Cell, Long> counts) {
   public static final Traffic NONE = new Traffic(Map.of());
 
   /** Writes include listings, which S3 prices alike. */
@@ -19,25 +19,40 @@ public record Traffic(Map<Count, Long> counts) {
     WRITES,
     DELETES,
     BYTES_READ,
-    BYTES_WRITTEN
+    BYTES_WRITTEN,
+    /** Those of the written bytes that are published files and manifests. */
+    BYTES_PUBLISHED,
+    /** The bodies of writes that the same front had been sent before. */
+    BYTES_REPEATED
   }
+
+  /** One count, in one second of its front's clock. */
+  public record Cell(Count count, long epochSecond) {}
 
   static Traffic parse(String text) {
     return new Traffic(
         text.lines()
-            .map(line -> line.split(" ", 2))
+            .map(line -> line.split(" ", 3))
             .collect(
-                Collectors.toMap(pair -> Count.valueOf(pair[0]), pair -> Long.valueOf(pair[1]))));
+                Collectors.toMap(
+                    words -> new Cell(Count.valueOf(words[0]), Long.parseLong(words[1])),
+                    words -> Long.valueOf(words[2]))));
   }
 
   String format() {
-    return Stream.of(Count.values())
-        .map(count -> count + " " + get(count) + "\n")
-        .collect(Collectors.joining());
+    StringBuilder text = new StringBuilder();
+    counts.forEach(
+        (cell, sum) -> text.append(cell.count() + " " + cell.epochSecond() + " " + sum + "\n"));
+    return text.toString();
   }
 
   public long get(Count count) {
-    return counts.getOrDefault(count, 0L);
+    return bySecond(count).sum();
+  }
+
+  /** The count in the second in which it was highest. */
+  public long peak(Count count) {
+    return bySecond(count).max().orElse(0);
   }
 
   public Traffic plus(Traffic other) {
@@ -48,10 +63,15 @@ public record Traffic(Map<Count, Long> counts) {
     return add(other, -1);
   }
 
+  private LongStream bySecond(Count count) {
+    return counts.entrySet().stream()
+        .filter(entry -> entry.getKey().count() == count)
+        .mapToLong(Map.Entry::getValue);
+  }
+
   private Traffic add(Traffic other, int sign) {
-    Map<Count, Long> sum = new EnumMap<>(Count.class);
-    Stream.of(Count.values())
-        .forEach(count -> sum.put(count, get(count) + sign * other.get(count)));
+    Map<Cell, Long> sum = new HashMap<>(counts);
+    other.counts.forEach((cell, more) -> sum.merge(cell, sign * more, Long::sum));
     return new Traffic(sum);
   }
 }

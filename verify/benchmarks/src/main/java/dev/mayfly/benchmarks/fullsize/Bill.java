@@ -27,7 +27,22 @@ record Bill(Run run, Traffic traffic, int workers) {
     report.figure("GB of input read", gigabytes(Count.INPUT_BYTES));
     report.figure(
         "GB written to the store (exchange, state and result)", gigabytes(Count.BYTES_WRITTEN));
+    report.figure("GB of those that are the result", gigabytes(Count.BYTES_PUBLISHED));
+    report.figure("GB of writes that were sent again", gigabytes(Count.BYTES_REPEATED));
     report.figure("GB read from the store", gigabytes(Count.BYTES_READ));
+    report.figure("MB written to the store, for each worker", megabytesEach(Count.BYTES_WRITTEN));
+    report.figure("MB read from the store, for each worker", megabytesEach(Count.BYTES_READ));
+    report.figure(
+        "MB to and from the store, for each worker",
+        megabytesEach(Count.BYTES_WRITTEN) + megabytesEach(Count.BYTES_READ));
+    report.figure(
+        "the same without the result",
+        megabytesEach(Count.BYTES_WRITTEN)
+            + megabytesEach(Count.BYTES_READ)
+            - megabytesEach(Count.BYTES_PUBLISHED));
+    report.figure("reads of input in the busiest second", traffic.peak(Count.INPUT_READS));
+    report.figure("other reads in the busiest second", traffic.peak(Count.READS));
+    report.figure("writes in the busiest second", traffic.peak(Count.WRITES));
     report.figure("dollars", dollars());
     report.figure("ideal dollars", ideal.dollars());
     report.figure("dollars against the ideal", dollars() / ideal.dollars());
@@ -40,6 +55,10 @@ record Bill(Run run, Traffic traffic, int workers) {
     long reads = traffic.get(Count.INPUT_READS) + traffic.get(Count.READS);
     long writes = traffic.get(Count.INPUT_LISTINGS) + traffic.get(Count.WRITES);
     return run.computeDollars() + Prices.ofRequests(reads, writes);
+  }
+
+  private double megabytesEach(Count count) {
+    return Math.rint((double) traffic.get(count) / workers / 1e5) / 10;
   }
 
   private double gigabytes(Count count) {

@@ -89,6 +89,7 @@ public final class FullSizeBench implements Callable<Integer> {
       description = "Save the job's status and attempts as JSON.")
   private @Nullable Path timeline;
 
+  @Mixin private StoreSpeed store;
   @Mixin private Options options;
 
   @Override
@@ -104,6 +105,7 @@ public final class FullSizeBench implements Callable<Integer> {
             new Front(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 options.likeAws() ? new S3Limits(1) : null,
+                store.throttle(workers, !options.namesCluster()),
                 () -> List.of(LocalCluster.open(folder.join()).url("storage-1")));
         Testbed bed =
             Testbed.open(
@@ -156,6 +158,7 @@ public final class FullSizeBench implements Callable<Integer> {
 
     report.figure("query", shape.toString());
     report.figure("workers", slots);
+    report.figure("store", store.toString());
     report.figure(
         "input",
         "%d bytes in %d %s files, %s"

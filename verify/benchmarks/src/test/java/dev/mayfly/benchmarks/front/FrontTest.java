@@ -17,6 +17,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -77,5 +78,19 @@ class FrontTest {
         .map(traffic::get)
         .containsOnly(1L);
     assertThat(traffic.get(Count.BYTES_WRITTEN)).isEqualTo(bytes.length);
+    assertThat(traffic.plus(traffic).peak(Count.WRITES)).isEqualTo(2);
+  }
+
+  @Test
+  void aSlowedStoreIsNoFasterThanItsRate() throws IOException {
+    byte[] bytes = new byte[1_000_000];
+    var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    try (var slow = new Front(address, null, Throttle.shared(4e6), () -> List.of(server.uri()));
+        var client = new S3Store(new StorageSettings(List.of(slow.uri()), "bucket", KEYS))) {
+      long start = System.nanoTime();
+      client.put("state", bytes);
+      assertThat(client.get("state")).hasSameSizeAs(bytes);
+      assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofMillis(400));
+    }
   }
 }

@@ -1,0 +1,33 @@
+package dev.mayfly.storage;
+
+/**
+ * How long a transfer that is slow but moving can look silent. A busy store shares its speed among
+ * all its clients, and that can change in an instant, so no speed measured earlier says how long
+ * bytes take now. A transfer is therefore judged by the slowest speed that counts as moving.
+ */
+final class SlowTransfers {
+  /**
+   * The send buffer of a client that is near its store. The kernel's own choice takes megabytes at
+   * once, and then blocks until a third of them have gone, which hides a slow write's progress.
+   * This fills a function's link at round trips of up to 5 ms.
+   */
+  static final int SEND_BUFFER_BYTES = 256 << 10;
+
+  private static final int SLOWEST_BYTES_PER_MILLI = 100;
+
+  /** What the buffers of proxies and of the store may hold once the last byte has been sent. */
+  private static final int MOST_HIDDEN_BYTES = 4 << 20;
+
+  /** A reply's bytes arrive in bursts of about this many. */
+  private static final int BURST_BYTES = 128 << 10;
+
+  /** The longest pause within a reply that is still moving. */
+  static final int PAUSE_MILLIS = BURST_BYTES / SLOWEST_BYTES_PER_MILLI;
+
+  private SlowTransfers() {}
+
+  /** How long after its last byte was sent a body may still be arriving. */
+  static long arrivalMillis(int bodyBytes) {
+    return Math.min(bodyBytes, MOST_HIDDEN_BYTES) / SLOWEST_BYTES_PER_MILLI;
+  }
+}
