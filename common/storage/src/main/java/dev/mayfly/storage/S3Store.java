@@ -81,6 +81,11 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     return failure instanceof S3Exception answer && answer.is("NoSuchBucket");
   }
 
+  /** Whether a failure is the store's answer that this key lacks a right. */
+  public static boolean isDenial(IOException failure) {
+    return failure instanceof S3Exception answer && answer.isDenial();
+  }
+
   /** The requests sent since this store was made. */
   public RequestCounts requests() {
     return transport.requests();

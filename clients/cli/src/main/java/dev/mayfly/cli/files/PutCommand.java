@@ -36,7 +36,7 @@ public final class PutCommand extends ReportingCommand {
     boolean replace;
 
     Others chosen() {
-      return add ? Others.KEEP : replace ? Others.DELETE : Others.DELETE_GONE;
+      return add ? Others.KEEP : replace ? Others.DELETE : Others.ASK;
     }
   }
 

@@ -22,7 +22,7 @@ final class Deletions {
    * Storage refuses a request 15 minutes after it was signed. A later client's clock may be 15
    * minutes ahead of the store's, and the tries of one batch take under 5.
    */
-  private static final Duration IN_DOUBT = Duration.ofMinutes(35);
+  static final Duration IN_DOUBT = Duration.ofMinutes(35);
 
   private static final int BATCH = 1_000;
 

@@ -1,5 +1,7 @@
 package dev.mayfly.client.files;
 
+import static java.util.function.Predicate.not;
+
 import dev.mayfly.client.files.Uploads.Others;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
@@ -9,58 +11,114 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** What the put of a folder does to the files that are already under its prefix. */
+/** What a put does to the files that are already under its prefix. */
 final class FolderChange {
   private final ObjectStore store;
-  private final KeyList record;
-  private final Set<String> recorded;
+  private final PutJournal journal;
+  private final String prefix;
   private final Set<String> keys;
-  private final List<String> deleted = new ArrayList<>();
+  private final boolean replaces;
+
+  /** What the local folder has stored. A single file has no such record. */
+  private final @Nullable KeyList record;
+
+  private final Set<String> recorded = new HashSet<>();
+  private final Set<String> deleted = new LinkedHashSet<>();
   private final List<String> kept = new ArrayList<>();
 
-  /** Decides, and changes nothing yet. */
-  FolderChange(ObjectStore store, Path local, String prefix, Set<String> keys, Others others)
-      throws IOException {
+  /** The journal's entries for earlier puts that did not finish, and that this one makes good. */
+  private List<String> repaired = List.of();
+
+  private FolderChange(
+      ObjectStore store,
+      String prefix,
+      Set<String> keys,
+      boolean replaces,
+      @Nullable KeyList record) {
     this.store = store;
+    this.journal = new PutJournal(store);
+    this.prefix = prefix;
     this.keys = keys;
-    record = KeyList.storedFrom(store, local, prefix);
-    recorded = others == Others.KEEP ? Set.of() : record.read();
+    this.replaces = replaces;
+    this.record = record;
+  }
+
+  static FolderChange ofFile(ObjectStore store, String prefix, Set<String> key) {
+    return new FolderChange(store, prefix, key, false, null);
+  }
+
+  /** Decides, and changes nothing yet. */
+  static FolderChange ofFolder(
+      ObjectStore store, Path local, String prefix, Set<String> keys, Others others)
+      throws IOException {
+    KeyList record = KeyList.storedFrom(store, local, prefix);
+    var change = new FolderChange(store, prefix, keys, others == Others.DELETE, record);
+    change.recorded.addAll(record.read());
     for (ObjectInfo object : store.list(prefix)) {
       String key = object.key();
-      if (!keys.contains(key) && isPlainFile(key)) {
-        (others == Others.DELETE || recorded.contains(key) ? deleted : kept).add(key);
+      if (keys.contains(key) || !isPlainFile(key)) {
+        continue;
       }
+      // A folder that is refilled each day looks the same as one that is exported again.
+      if (others == Others.ASK && change.recorded.contains(key)) {
+        throw new IOException(
+            "'%s' holds files that have gone from %s since it was last put, such as %s; say --add to keep them, or --replace to delete every file there that the folder does not have"
+                .formatted(prefix, local, key));
+      }
+      (change.replaces ? change.deleted : change.kept).add(key);
     }
-    // A prefix that gathers files from several puts may hold the only copy of the earlier ones.
-    if (!deleted.isEmpty() && !kept.isEmpty()) {
-      throw new IOException(
-          "'%s' holds files that have gone from %s, such as %s, and files from elsewhere, such as %s; say --add to keep both kinds, or --replace to delete both"
-              .formatted(prefix, local, deleted.getFirst(), kept.getFirst()));
-    }
+    return change;
   }
 
-  /** The keys that the folder has now, or had before. */
-  Set<String> touched() {
-    Set<String> touched = new HashSet<>(recorded);
-    touched.addAll(keys);
-    return touched;
+  /** Refuses names that can't be stored, and ends the uploads of earlier puts of the same keys. */
+  Replacement begin() throws IOException {
+    var _ = NameClashes.check(store, prefix, keys, deleted);
+    repaired = journal.unendedWithin(this::decides);
+    return new Replacement(store, prefix, this::decides);
   }
 
-  /** The record names a key before it appears and until it is deleted, so a kill loses none. */
   Uploads.Result commit(Replacement replacement, List<Uploads.Uploaded> stored) throws IOException {
-    Set<String> touched = touched();
-    if (!touched.equals(recorded)) {
-      record.write(touched);
+    // Again, since sending the files may have taken hours.
+    Set<String> inTheWay = NameClashes.check(store, prefix, keys, deleted);
+    // The record names a key before it appears and until it is deleted, so a kill loses none.
+    record(union(recorded, keys));
+    journal.change(
+        union(keys, deleted),
+        () -> {
+          Deletions.delete(store, List.copyOf(inTheWay));
+          replacement.commit();
+          Deletions.delete(store, deleted.stream().filter(not(inTheWay::contains)).toList());
+          return stored;
+        });
+    for (String entry : repaired) {
+      journal.end(entry);
     }
-    replacement.commit();
-    Deletions.delete(store, deleted);
-    if (!touched.equals(keys)) {
-      record.write(keys);
-    }
+    record(keys);
     return new Uploads.Result(stored, List.copyOf(deleted), List.copyOf(kept));
+  }
+
+  /** Whether this put leaves a key as its user wants it, whatever was there. */
+  private boolean decides(String key) {
+    return keys.contains(key) || (replaces && key.startsWith(prefix) && isPlainFile(key));
+  }
+
+  private void record(Set<String> stored) throws IOException {
+    if (record != null && !stored.equals(recorded)) {
+      record.write(stored);
+      recorded.clear();
+      recorded.addAll(stored);
+    }
+  }
+
+  private static Set<String> union(Set<String> some, Set<String> more) {
+    Set<String> all = new HashSet<>(some);
+    all.addAll(more);
+    return all;
   }
 
   private static boolean isPlainFile(String key) {

@@ -34,10 +34,13 @@ record KeyList(ObjectStore store, String key) {
     }
   }
 
+  static byte[] encode(Collection<String> keys) {
+    return keys.stream().sorted().map(UrlText::encodePath).collect(joining("\n")).getBytes(UTF_8);
+  }
+
   void write(Collection<String> keys) throws IOException {
-    String lines = keys.stream().sorted().map(UrlText::encodePath).collect(joining("\n"));
-    try (var replacement = new Replacement(store, FOLDER, Set.of(key))) {
-      replacement.stage(key, () -> new ByteArrayInputStream(lines.getBytes(UTF_8)));
+    try (var replacement = new Replacement(store, FOLDER, key::equals)) {
+      replacement.stage(key, () -> new ByteArrayInputStream(encode(keys)));
       replacement.commit();
     }
   }

@@ -1,5 +1,6 @@
 package dev.mayfly.client.files;
 
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.storage.ObjectInfo;
 import java.util.function.Predicate;
@@ -19,6 +20,16 @@ record Location(String spelled, Predicate<String> matches) {
   static Location glob(String text) {
     Glob glob = Glob.of(text);
     return new Location(glob.prefix(), glob::matches);
+  }
+
+  /** The keys that a location matches in either reading. */
+  static Predicate<String> mayCover(String text) {
+    Predicate<String> literally = literal(text).matches();
+    try {
+      return literally.or(glob(text).matches());
+    } catch (BadInputException onlyAName) {
+      return literally;
+    }
   }
 
   /** Whether a file with this key would be part of the table. */

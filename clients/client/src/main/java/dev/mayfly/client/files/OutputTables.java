@@ -52,7 +52,7 @@ final class OutputTables {
   }
 
   /** The folders that a key lies in, outermost first, each with its last slash. */
-  private static Stream<String> foldersOf(String key) {
+  static Stream<String> foldersOf(String key) {
     return IntStream.range(0, key.length())
         .filter(at -> key.charAt(at) == '/')
         .mapToObj(slash -> key.substring(0, slash + 1));

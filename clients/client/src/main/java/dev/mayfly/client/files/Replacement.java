@@ -9,8 +9,8 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * New contents for keys that may be written more than once. Nothing shows before {@link #commit},
@@ -32,9 +32,9 @@ final class Replacement implements Closeable {
   private final Map<String, ObjectStore.Upload> open = new ConcurrentHashMap<>();
 
   /** Ends earlier uploads of the keys. That frees their parts, and they can then never commit. */
-  Replacement(ObjectStore store, String prefix, Set<String> keys) throws IOException {
+  Replacement(ObjectStore store, String prefix, Predicate<String> keys) throws IOException {
     this.store = store;
-    store.abortUploads(prefix, keys::contains);
+    store.abortUploads(prefix, keys);
   }
 
   /** Sends a key's bytes, and returns how many they were. */

@@ -32,6 +32,7 @@ import java.util.function.Predicate;
  */
 public final class StoreCatalog implements Catalog {
   private final ObjectStore store;
+  private final PutJournal puts;
   private final int slots;
   private final Optional<String> output;
   private final Consumer<String> notices;
@@ -52,6 +53,7 @@ public final class StoreCatalog implements Catalog {
   private StoreCatalog(
       ObjectStore store, int slots, Optional<String> output, Consumer<String> notices) {
     this.store = store;
+    this.puts = new PutJournal(store);
     this.slots = slots;
     this.output = output;
     this.notices = notices;
@@ -102,6 +104,11 @@ public final class StoreCatalog implements Catalog {
     if (name.isEmpty()) {
       throw new BadInputException("an input's location cannot be empty; '**' names every file");
     }
+    return puts.read(name, Location.mayCover(name), () -> resolveHere(location, name, hidden));
+  }
+
+  private List<InputFile> resolveHere(String location, String name, HiddenFiles hidden)
+      throws IOException {
     List<ObjectInfo> listed = literally(name);
     boolean isGlob = listed.isEmpty() && Glob.isGlob(name);
     Location place = isGlob ? Location.glob(name) : Location.literal(name);

@@ -13,7 +13,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** Copies local files into storage. */
@@ -27,8 +26,8 @@ public final class Uploads {
 
   /** What becomes of stored files that a folder does not have. */
   public enum Others {
-    /** Those that an earlier put of the same folder stored are deleted, and the rest stay. */
-    DELETE_GONE,
+    /** They stay, but the put is refused if an earlier put of the same folder stored any. */
+    ASK,
     KEEP,
     DELETE
   }
@@ -43,12 +42,13 @@ public final class Uploads {
   /** Stores a file as {@code PREFIX/NAME}, or a folder's contents under {@code PREFIX/}. */
   public static List<Uploaded> put(ObjectStore store, Path local, String prefix)
       throws IOException {
-    return put(store, local, prefix, Others.DELETE_GONE).stored();
+    return put(store, local, prefix, Others.ASK).stored();
   }
 
   /**
    * Sends every file before any appears. A failure or an interrupt until then changes nothing, and
-   * an interrupt after that waits for the rest.
+   * an interrupt after that waits for the rest. Queries are refused the files while they appear,
+   * and after a failure then, until a later put has stored or replaced them all.
    */
   public static Result put(ObjectStore store, Path local, String prefix, Others others)
       throws IOException {
@@ -74,9 +74,10 @@ public final class Uploads {
     OutputTables.requireUnchanged(store, folder, files.keySet());
     Deletions.requireNoneUnderWay(store, files.keySet());
     FolderChange change =
-        single ? null : new FolderChange(store, local, folder, files.keySet(), others);
-    Set<String> touched = change == null ? files.keySet() : change.touched();
-    try (var replacement = new Replacement(store, folder, touched)) {
+        single
+            ? FolderChange.ofFile(store, folder, files.keySet())
+            : FolderChange.ofFolder(store, local, folder, files.keySet(), others);
+    try (Replacement replacement = change.begin()) {
       List<Uploaded> stored =
           Parallel.map(
               List.copyOf(files.entrySet()),
@@ -86,14 +87,7 @@ public final class Uploads {
                       file.getKey(),
                       replacement.stage(
                           file.getKey(), () -> Files.newInputStream(file.getValue()))));
-      return Parallel.uninterrupted(
-          () -> {
-            if (change != null) {
-              return change.commit(replacement, stored);
-            }
-            replacement.commit();
-            return new Result(stored, List.of(), List.of());
-          });
+      return Parallel.uninterrupted(() -> change.commit(replacement, stored));
     }
   }
 

@@ -262,15 +262,14 @@ class FilesTest {
   }
 
   @Test
-  void aFolderThatIsPutAgainLosesOnlyItsOwnGoneFiles() throws IOException {
+  void aFolderThatIsPutAgainDeletesNothingUnasked() throws IOException {
+    Uploads.put(store, folder("export", "a +1.csv"), "t");
     Uploads.put(store, folder("export", "a +1.csv", "b.csv"), "t");
-    Uploads.put(store, folder("export", "b.csv", "c.csv"), "t");
-    assertThat(resolve("t")).containsExactly("t/b.csv", "t/c.csv");
     Uploads.put(store, folder("other", "d.csv"), "t");
-    assertThat(resolve("t")).containsExactly("t/b.csv", "t/c.csv", "t/d.csv");
     Path export = folder("export", "e.csv");
     assertThatThrownBy(() -> Uploads.put(store, export, "t"))
-        .hasMessageContainingAll("t/b.csv", "t/d.csv", "--add", "--replace");
+        .hasMessageContainingAll("t/a +1.csv", "--add", "--replace");
+    assertThat(resolve("t")).containsExactly("t/a +1.csv", "t/b.csv", "t/d.csv");
     assertThat(Uploads.put(store, export, "t", Uploads.Others.KEEP).kept()).hasSize(3);
     Uploads.put(store, export, "t", Uploads.Others.DELETE);
     assertThat(resolve("t")).containsExactly("t/e.csv");

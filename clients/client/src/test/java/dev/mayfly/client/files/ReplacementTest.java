@@ -10,7 +10,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -38,7 +37,7 @@ class ReplacementTest {
                 : method.invoke(memory, arguments);
     Class<?>[] types = {ObjectStore.class};
     var store = (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(), types, loses);
-    try (var replacement = new Replacement(store, "", Set.of("a"))) {
+    try (var replacement = new Replacement(store, "", "a"::equals)) {
       replacement.stage("a", () -> new ByteArrayInputStream(new byte[] {1, 2}));
       replacement.commit();
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.client.Profile;
 import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.HttpProxy;
 import dev.mayfly.system.fixture.TestCluster;
 import java.nio.file.Files;
@@ -16,9 +17,11 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A put never acknowledges a file that an earlier put's delete could still remove. */
+/** A put that is killed, or whose requests are held up, loses no file and shows none too soon. */
 class PutTest {
   private static final String DOUBTS = "_mayfly/puts/deleting/";
+  private static final String SUM =
+      "CREATE EXTERNAL TABLE t (n INT) LOCATION 'in'; SELECT sum(n) AS total FROM t";
 
   @TempDir Path folder;
 
@@ -51,6 +54,37 @@ class PutTest {
     }
   }
 
+  @Test
+  void aQueryNeverSeesPartOfAKilledPut() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder);
+        HttpProxy storage = new HttpProxy()) {
+      Path profile = profileThrough(storage, cluster);
+      Path local = Files.createDirectory(folder.resolve("local"));
+      for (String name : List.of("a.csv", "b.csv", "c.csv")) {
+        Files.writeString(local.resolve(name), "n\n1\n");
+      }
+      CountDownLatch killed = new CountDownLatch(1);
+      storage.follow(
+          request -> {
+            if (!request.matches("POST .*in/c.csv.uploadId=.*")) {
+              return HttpProxy.Fate.PASS;
+            }
+            killed.await();
+            return HttpProxy.Fate.LOSE_REQUEST;
+          });
+      Process put = Command.start(profile, folder.resolve("put.out"), Map.of(), "put", local, "in");
+      Eventually.until("two files have appeared", () -> cluster.keys("in/").size() == 2);
+      assertThat(put.destroyForcibly().waitFor()).isEqualTo(137);
+      killed.countDown();
+
+      Object[] query = {"sql", Files.writeString(folder.resolve("sum.sql"), SUM), "--output=sum"};
+      Command.run(cluster.folder(), query).assertFailedWith("has not finished");
+      Command.run(cluster.folder(), "put", local, "in").assertSucceeded();
+      Command.run(cluster.folder(), query).assertSucceeded();
+      assertThat(cluster.lines("sum")).containsExactly("total", "3");
+    }
+  }
+
   private Path profileThrough(HttpProxy storage, TestCluster cluster) throws Exception {
     Profile direct = cluster.nodes().profile();
     Map<String, String> proxied = new HashMap<>(direct.environment());
@@ -63,7 +97,7 @@ class PutTest {
 
   private static Command putOnly(String name, Path local, Path profile) throws Exception {
     Path file = Files.writeString(local.resolve(name), "n\n1\n");
-    Command put = Command.run(profile, "put", local, "in");
+    Command put = Command.run(profile, "put", local, "in", "--replace");
     Files.delete(file);
     return put;
   }
