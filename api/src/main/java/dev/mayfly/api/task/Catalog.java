@@ -36,4 +36,9 @@ public interface Catalog {
 
   /** How many workers the cluster may run at once, to size tasks by. */
   int slots();
+
+  /** The cluster's link and store, as a job that has them to itself would find them. */
+  default Speeds speeds() {
+    return Speeds.CLOUD;
+  }
 }

@@ -117,4 +117,16 @@ public interface TaskContext {
   default Duration lifetime() {
     return UNLIMITED;
   }
+
+  /** The link and the store, and this job's share of the store when the attempt began. */
+  default Speeds speeds() {
+    return Speeds.CLOUD;
+  }
+
+  /**
+   * Says how long a successor would take, after its restore, to get back to where this attempt is
+   * now. A task that would have to read input again says so as it goes, and is then the last to be
+   * asked for its slot.
+   */
+  default void resumeWouldTake(Duration time) {}
 }

@@ -5,10 +5,12 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.file.Bookmark;
+import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
 import dev.mayfly.formats.file.Share;
+import dev.mayfly.formats.text.TextFile;
 import java.io.Closeable;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -32,6 +34,7 @@ public final class Scan implements Closeable {
   private static final int STATE_VERSION = 2;
 
   private final List<InputFile> files = new ArrayList<>();
+  private final TableFormat format;
   private final Prefetcher readers;
   private final Findings findings;
   private final Batch batch;
@@ -45,6 +48,13 @@ public final class Scan implements Closeable {
   private Bookmark restored = Bookmark.NONE;
   private @Nullable RowReader reader;
 
+  /** Whether the current file can only be read on from a mark. */
+  private boolean whole;
+
+  // The last mark in such a file, as an offset in its text, and when the reader was there.
+  private long markedText;
+  private long markedAtNanos;
+
   Scan(
       TableFormat format,
       FileSource source,
@@ -54,6 +64,7 @@ public final class Scan implements Closeable {
       long end,
       @Nullable DataInput state)
       throws IOException {
+    this.format = format;
     this.findings = new Findings(format);
     this.batch = format.newBatch();
     this.position = position;
@@ -118,8 +129,7 @@ public final class Scan implements Closeable {
       return null;
     }
     try {
-      RowReader current = reader == null ? readers.next() : reader;
-      reader = current;
+      RowReader current = reader == null ? openNext() : reader;
       if (current.read(batch, maxRows)) {
         cursor = current.cursor();
         if (cursor != FileRange.UNKNOWN) {
@@ -138,6 +148,29 @@ public final class Scan implements Closeable {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  private RowReader openNext() throws IOException {
+    FileKind kind = FileKind.of(files.get(index).key(), format.options());
+    whole =
+        kind.syntax() != FileKind.Syntax.PARQUET && !TextFile.isSeekable(kind, format.options());
+    markedText = restored.mark().text();
+    markedAtNanos = System.nanoTime();
+    reader = readers.next();
+    return reader;
+  }
+
+  /** How long it has read since the last place at which it could resume. Ask after each batch. */
+  public Duration sinceResumable() {
+    if (reader == null || !whole) {
+      return Duration.ZERO;
+    }
+    long text = reader.bookmark().mark().text();
+    if (text != markedText) {
+      markedText = text;
+      markedAtNanos = System.nanoTime();
+    }
+    return Duration.ofNanos(System.nanoTime() - markedAtNanos);
   }
 
   /** Starts a bounded first part of the reads, for a task that has yet to be granted. */

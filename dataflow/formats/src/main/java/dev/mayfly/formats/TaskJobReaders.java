@@ -59,6 +59,7 @@ public final class TaskJobReaders implements TableReader.Factory {
     public @Nullable Batch next() throws IOException {
       Batch batch = scan.next(Batch.ROWS);
       scan.takeFindings().forEach(context::report);
+      context.resumeWouldTake(scan.sinceResumable());
       if (scan.isNearlyFetched()) {
         reader.openAhead(context);
       }

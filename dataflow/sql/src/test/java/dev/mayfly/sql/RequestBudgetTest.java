@@ -7,6 +7,7 @@ import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.Segment;
+import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.api.task.TaskGraph;
@@ -177,6 +178,7 @@ final class RequestBudgetTest {
             switch (method.getName()) {
               case "input" -> written.get(stage.inputs().get((int) arguments[0]));
               case "note" -> ByteBuffer.wrap(notes.get((Segment) arguments[0]));
+              case "speeds" -> Speeds.CLOUD;
               case "memoryBudget" -> 900L << 20;
               default -> throw new AssertionError("Planning needs no " + method.getName());
             };

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.planner;
 
+import dev.mayfly.api.task.Speeds;
 import dev.mayfly.operators.exchange.Fetcher;
 import java.io.Serializable;
 
@@ -24,14 +25,32 @@ public record Costs(
     double perStage,
     long guessedBytes)
     implements Serializable {
-  /** A function with 2 GB and S3, of whose 5,500 reads a second a job should not need all. */
-  public static final Costs CLOUD =
-      new Costs(1 / 78e6, 100e-9, 400e-9, 1 / 3000.0, 0.03, 0.4, 1L << 30);
+  /** A function with 2 GB and S3. */
+  public static final Costs CLOUD = of(Speeds.CLOUD);
 
   /**
    * For tests and training. With such slow links and cores, a few rows are planned as terabytes.
    */
   public static final Costs AS_IF_LARGE = new Costs(1e-3, 1e-3, 1e-3, 0.02, 0.03, 0.4, 0);
+
+  /** The costs on a cluster's link and store. */
+  public static Costs of(Speeds speeds) {
+    double latency = (double) speeds.latency().toMillis() / 1000;
+    return new Costs(
+        1 / speeds.linkBytesPerSecond(),
+        100e-9,
+        400e-9,
+        1 / speeds.readsPerSecond(),
+        latency,
+        0.4,
+        1L << 30);
+  }
+
+  /** The same for a job that other jobs leave only this share of the store's request rate. */
+  Costs sharing(double share) {
+    return new Costs(
+        perByte, perRow, perResult, perRequest / share, latency, perStage, guessedBytes);
+  }
 
   /** The bytes that take a task as long as these bytes and their rows do. */
   long weight(long bytes, long rows) {

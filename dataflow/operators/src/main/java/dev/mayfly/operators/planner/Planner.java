@@ -24,7 +24,7 @@ public final class Planner {
    * @throws IllegalArgumentException if the engine lacks a function or a cast that the plan needs
    */
   public static TaskGraph plan(Output output, Catalog catalog) throws IOException {
-    return plan(output, catalog, Costs.CLOUD);
+    return plan(output, catalog, Costs.of(catalog.speeds()));
   }
 
   /** Plans for workers and a store with other costs. */

@@ -65,7 +65,9 @@ final class Round implements PlanningTask {
       Map<Integer, Measured> measured, int mostTasks, long taskMemory, BooleanSupplier mayPause) {
     Stages stages = new Stages(history, measured, mostTasks);
     Sizes sizes = new Sizes(job.scans(), job.tuning());
-    Levels levels = new Levels(job.costs(), sizes.slots(), taskMemory / OPERATOR_PARTS);
+    // Only decisions that later rounds remember may depend on the load of the moment.
+    Costs loaded = job.costs().sharing(context == null ? 1 : context.speeds().share());
+    Levels levels = new Levels(loaded, sizes.slots(), taskMemory / OPERATOR_PARTS);
     Exchanges exchanges = new Exchanges(stages, sizes, job.costs(), levels, mayPause);
     Joins joins = new Joins(stages, exchanges, sizes, job.costs(), taskMemory);
     try {

@@ -33,6 +33,7 @@ public final class TableSource implements Source {
   public @Nullable Batch next(int wanted) throws IOException {
     Batch batch = scan.next(wanted);
     scan.takeFindings().forEach(context::report);
+    context.resumeWouldTake(scan.sinceResumable());
     return batch;
   }
 

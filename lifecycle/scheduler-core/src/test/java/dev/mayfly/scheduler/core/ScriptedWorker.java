@@ -29,6 +29,10 @@ final class ScriptedWorker {
   long starvedMs;
   boolean awaitsStorage;
   boolean savesPaused;
+
+  /** A successor would have to read again all that this attempt has read. */
+  boolean rereads;
+
   long position;
   long positionsPerBeat;
   long bytesPerBeat = 1;
@@ -39,6 +43,7 @@ final class ScriptedWorker {
   private final String host;
   private CheckpointId head;
   private long progress;
+  private long beats;
 
   ScriptedWorker(Rig rig, String host, long invocation) {
     this.rig = rig;
@@ -74,6 +79,7 @@ final class ScriptedWorker {
       head = grant.getHead().getId();
       position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
       progress = 0;
+      beats = 0;
       working = true;
       savesPaused = grant.getBackup();
     } else if (message.hasPauseSaves()) {
@@ -106,6 +112,7 @@ final class ScriptedWorker {
           .setPhase(Heartbeat.Phase.RUNNING)
           .setPosition(position)
           .setProgress(progress)
+          .setStopMs(rereads ? 1000 * ++beats : 0)
           .setStarvedMs(starvedMs)
           .setAwaitsStorage(awaitsStorage);
     }
@@ -144,6 +151,13 @@ final class ScriptedWorker {
     working &= kind == Commit.Kind.PERIODIC;
     send(commit);
     return commit.getCheckpoint().getSegments(0).getKey();
+  }
+
+  /** Commits a checkpoint that is the same as the last. */
+  void commitNothing(Commit.Kind kind) {
+    Commit.Builder commit = prepare(kind, grant.hasHead() ? grant.getHead().getPosition() : 0);
+    working &= kind == Commit.Kind.PERIODIC;
+    send(commit.setCheckpoint(commit.getCheckpoint().toBuilder().clearSegments()));
   }
 
   String finish() {

@@ -66,6 +66,7 @@ final class HeldLease {
   private Heartbeat.Phase phase = Heartbeat.Phase.FETCHING;
   private long position;
   private long progress;
+  private Duration replay = Duration.ZERO;
   private Duration checkAt;
   private int stalledChecks;
   private @Nullable String stalledKey;
@@ -152,6 +153,10 @@ final class HeldLease {
     progress = newProgress;
   }
 
+  void replayTakes(Duration time) {
+    replay = time;
+  }
+
   void stalledOn(@Nullable String key) {
     stalledKey = key;
   }
@@ -160,12 +165,14 @@ final class HeldLease {
     account.hindered(soFar, now);
   }
 
-  Heartbeat.Builder describe() {
+  Heartbeat.Builder describe(Duration now) {
+    Duration restoring = DurationMath.min(restoredAt, now).minus(grantedAt);
     return Heartbeat.newBuilder()
         .setToken(token())
         .setPhase(stage.compareTo(Stage.RELEASING) >= 0 ? Heartbeat.Phase.SAVING : phase)
         .setPosition(position)
         .setProgress(progress)
+        .setStopMs(pacer.saveTime().plus(restoring).plus(replay).toMillis())
         .setStarvedMs(account.starved().toMillis())
         .setAwaitsStorage(stalledKey != null);
   }

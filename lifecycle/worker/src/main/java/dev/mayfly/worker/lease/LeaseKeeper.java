@@ -149,6 +149,11 @@ public final class LeaseKeeper {
     ifHeld(token, held -> held.progressed(phase, position, progress));
   }
 
+  /** How long a successor would take, after its restore, to get back to where the attempt is. */
+  public void replayTakes(long token, Duration time) {
+    ifHeld(token, held -> held.replayTakes(time));
+  }
+
   /** Notes the key for which storage is keeping the attempt waiting, or null for none. */
   public void stalledOn(long token, @Nullable String key) {
     ifHeld(token, held -> held.stalledOn(key));
@@ -226,7 +231,7 @@ public final class LeaseKeeper {
     endIfDue(now);
     link.tick(now);
     if (link.isHeartbeatDue(now)) {
-      Heartbeat.Builder heartbeat = held == null ? Heartbeat.newBuilder() : held.describe();
+      Heartbeat.Builder heartbeat = held == null ? Heartbeat.newBuilder() : held.describe(now);
       link.heartbeat(heartbeat.setTimeLeftMs(timeLeft(now).toMillis()), now);
     }
   }

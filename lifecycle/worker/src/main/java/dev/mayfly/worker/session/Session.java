@@ -117,6 +117,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
         Hindrance lost = new Hindrance(attempt.storageDelay(), starvation.until(now, late));
         keeper.hindered(run.token(), lost, now);
         keeper.progressed(run.token(), attempt.phase(), attempt.position(), attempt.progress());
+        keeper.replayTakes(run.token(), attempt.replay());
         keeper.stalledOn(run.token(), attempt.stalledKey());
       }
       news.accept(now());

@@ -25,6 +25,7 @@ final class Activity {
   private final Map<Thread, Wait> awaited = new ConcurrentHashMap<>();
   private final StorageDelay delay;
   private volatile boolean ended;
+  private volatile Duration replay = Duration.ZERO;
   private long lastSentBytes;
   private long sentAtNanos = System.nanoTime();
 
@@ -99,6 +100,14 @@ final class Activity {
   void wrote() {
     delay.requested();
     writes.incrementAndGet();
+  }
+
+  void replayTakes(Duration time) {
+    replay = time;
+  }
+
+  Duration replay() {
+    return replay;
   }
 
   long progress() {

@@ -270,6 +270,11 @@ public final class Attempt implements AutoCloseable {
     return activity.progress() + sandbox.store().sentBytes();
   }
 
+  /** How long a successor would take to read its way back to here, as the task last said. */
+  public Duration replay() {
+    return activity.replay();
+  }
+
   /** The key of an object for which storage is keeping it waiting, if any. */
   public @Nullable String stalledKey() {
     return activity.stalledKey(sandbox.store().sentBytes());

@@ -7,9 +7,11 @@ import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.InputOpener;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.api.task.Segment;
+import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.SpeedProfile;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -118,6 +120,25 @@ record AttemptContext(
   @Override
   public <T extends AutoCloseable> Optional<T> openedAhead(String name, Class<T> type) {
     return relay.take(name, type);
+  }
+
+  @Override
+  public Speeds speeds() {
+    SpeedProfile told = grant.getSpeeds();
+    return grant.hasSpeeds()
+        ? new Speeds(
+            told.getLinkBytesPerSecond(),
+            told.getStoreBytesPerSecond(),
+            told.getReadsPerSecond(),
+            told.getWritesPerSecond(),
+            Duration.ofMillis(told.getLatencyMs()),
+            told.getShare())
+        : Speeds.CLOUD;
+  }
+
+  @Override
+  public void resumeWouldTake(Duration time) {
+    reads.activity.replayTakes(time);
   }
 
   @Override

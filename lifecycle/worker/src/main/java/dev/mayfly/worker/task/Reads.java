@@ -38,7 +38,7 @@ final class Reads {
 
   private final ObjectStore store;
   private final String jobFolder;
-  private final Activity activity;
+  final Activity activity;
   private final CheckedInput inputs = new CheckedInput(this::openUnchecked);
   private final Set<Stream> open = ConcurrentHashMap.newKeySet();
 

@@ -2,6 +2,7 @@ package dev.mayfly.benchmarks.join;
 
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.Speeds;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
@@ -25,5 +26,10 @@ record RepeatingCatalog(Catalog stored, String repeated, int times) implements C
   @Override
   public int slots() {
     return stored.slots();
+  }
+
+  @Override
+  public Speeds speeds() {
+    return stored.speeds();
   }
 }

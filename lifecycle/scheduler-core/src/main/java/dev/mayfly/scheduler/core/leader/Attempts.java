@@ -6,18 +6,18 @@ import dev.mayfly.proto.Committed;
 import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.GrantLease;
+import dev.mayfly.proto.SpeedProfile;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.state.Change;
+import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import dev.mayfly.scheduler.core.state.Verdict;
-import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.Objects;
 
 /** Follows the log's decisions about leases, and tells the workers concerned. */
@@ -48,7 +48,7 @@ final class Attempts {
   private void backupChanged(Task task) {
     Lease holder = task.lease();
     if (holder != null) {
-      workforce.executors.holder(holder).tellWhetherToSave();
+      workforce.executors.holder(holder).repeatRequests();
     }
   }
 
@@ -72,12 +72,24 @@ final class Attempts {
             .setBackup(attempt.lease.isBackup())
             .setHasSlack(waiting(task.stage()) >= context.settings.slots())
             .setFastestBytesPerSecond(workforce.writes.fastestBytesPerSecond())
+            .setSpeeds(speedsFor(task.job()))
             .setWhole(!task.canBeCut())
             .setMeanTimeToLossMs(workforce.budgets.meanTimeToLossMs());
     if (task.head() != null) {
       grant.setHead(task.head());
     }
     proxy.sendGrant(grant);
+  }
+
+  private SpeedProfile.Builder speedsFor(Job job) {
+    ClusterSpeeds speeds = ClusterSpeeds.DEFAULTS;
+    return SpeedProfile.newBuilder()
+        .setLinkBytesPerSecond(speeds.linkBytesPerSecond())
+        .setStoreBytesPerSecond(speeds.storeBytesPerSecond())
+        .setReadsPerSecond(speeds.readsPerSecond())
+        .setWritesPerSecond(speeds.writesPerSecond())
+        .setLatencyMs(speeds.latencyMs())
+        .setShare(workforce.queue.shareOfCluster(job));
   }
 
   private static int waiting(Stage stage) {
@@ -130,22 +142,7 @@ final class Attempts {
     LiveAttempt attempt = workforce.executors.holder(lease).attempt();
     if (attempt != null) {
       attempt.saved(context.nowMs());
-    }
-    Task task = lease.task();
-    Duration limit =
-        Collections.max(
-            List.of(
-                context.settings.workerLifetime().multipliedBy(3).dividedBy(2),
-                context.settings.stuckAfter()));
-    if (!task.finished() && task.stalled().compareTo(limit) > 0) {
-      context.failJob(
-          task.job(),
-          "task %s of stage '%s' took steps for %s s at position %s without moving or changing its state"
-              .formatted(
-                  task.index(),
-                  task.stage().spec().getName(),
-                  task.stalled().toSeconds(),
-                  task.position()));
+      workforce.budgets.checkpointed(attempt, lease.task().stalled().isZero());
     }
   }
 
@@ -182,6 +179,7 @@ final class Attempts {
     workforce.update(proxy);
     if (attempt != null) {
       workforce.writes.ended(attempt);
+      workforce.budgets.ended(attempt, end.ending());
       workforce.stragglers.attemptEnded(attempt, end.ending(), workforce.spare());
     }
     workforce.placement.requeue(lease.task());

@@ -121,10 +121,7 @@ final class Reception {
     if (attempt.lease.token() != claimed) {
       attempts.sendGrant(proxy, attempt);
     }
-    proxy.tellWhetherToSave();
-    if (attempt.state() == LiveAttempt.State.YIELDING) {
-      proxy.requestYield();
-    }
+    proxy.repeatRequests();
   }
 
   private boolean endedByHolder(LeaseRef claim) {
@@ -169,7 +166,7 @@ final class Reception {
     }
     if (attempt != null && attempt.state() == LiveAttempt.State.WORKING && proxy.grantIsOverdue()) {
       attempts.sendGrant(proxy, attempt);
-      proxy.tellWhetherToSave();
+      proxy.repeatRequests();
     }
   }
 
@@ -207,7 +204,7 @@ final class Reception {
   private void commit(ExecutorProxy proxy, Commit commit) {
     LiveAttempt attempt = proxy.attempt(commit.getLease().getToken());
     if (attempt != null && attempt.lease.isBackup() && attempt.running()) {
-      workforce.stragglers.overtake(attempt.lease);
+      workforce.recalls.overtake(attempt.lease);
     }
     proxy.commit(commit);
     proxy.reportTimeLeft(commit.getTimeLeftMs());

@@ -5,6 +5,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
+import dev.mayfly.scheduler.core.leader.executors.Recalls;
 import dev.mayfly.scheduler.core.leader.failures.Budgets;
 import dev.mayfly.scheduler.core.leader.failures.Expiry;
 import dev.mayfly.scheduler.core.leader.failures.Setbacks;
@@ -13,7 +14,7 @@ import dev.mayfly.scheduler.core.leader.placement.Hosts;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.placement.StageOpener;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
-import dev.mayfly.scheduler.core.leader.sharing.Preemption;
+import dev.mayfly.scheduler.core.leader.sharing.Shares;
 import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import dev.mayfly.scheduler.core.leader.stragglers.Stragglers;
@@ -32,6 +33,7 @@ final class Workforce {
   private static final int MOST_FOR_A_NEXT_STAGE = 512;
 
   final Executors executors;
+  final Recalls recalls;
   final FairQueue queue;
   final StageOpener stages;
   final Hosts hosts;
@@ -44,7 +46,6 @@ final class Workforce {
   final WriteAdmission writes;
 
   private final LeaderContext context;
-  private final Preemption preemption;
 
   /** Busy workers that are about to hand off. */
   private int retiringSoon;
@@ -54,18 +55,18 @@ final class Workforce {
   Workforce(LeaderContext context, Chores chores, StragglerPolicy policy) {
     this.context = context;
     executors = new Executors(context);
+    recalls = new Recalls(context, executors);
     queue = new FairQueue(context);
     stages = new StageOpener(queue, chores);
     hosts = new Hosts(context);
 
     placement = new Placement(context, queue, stages, hosts);
     setbacks = new Setbacks(context, placement, hosts);
-    budgets = new Budgets(hosts, setbacks);
+    budgets = new Budgets(context, hosts, setbacks);
     fleet = new Fleet(context);
     expiry = new Expiry(context, budgets);
-    stragglers = new Stragglers(context, executors, placement, policy);
+    stragglers = new Stragglers(context, executors, recalls, placement, policy);
     writes = new WriteAdmission(context);
-    preemption = new Preemption(context, queue, executors);
   }
 
   /** Call after anything about a proxy has changed. Drops it once it has no further use. */
@@ -150,7 +151,8 @@ final class Workforce {
     dismiss(placement.surplus(reserve(), wantedByNextStages()), "there is no work");
     queue.tick();
     writes.tick();
-    preemption.rebalance(fleet.capacity(alive()));
+    int capacity = fleet.capacity(alive());
+    recalls.reclaim(Shares.rebalance(queue, capacity), queue.urgent(), capacity);
     if (context.since(reviewedAtMs) >= REVIEW_MS) {
       budgets.worked(queue.held() * context.since(reviewedAtMs));
       reviewedAtMs = context.nowMs();
@@ -185,6 +187,7 @@ final class Workforce {
     placement.jobEnded(job);
     stragglers.jobEnded(job);
     setbacks.jobEnded(job);
+    budgets.jobEnded(job);
     hosts.jobEnded(job);
   }
 }

@@ -324,27 +324,23 @@ public final class ExecutorProxy implements Executor {
     }
   }
 
-  /** Tells it whether to pause its periodic checkpoints, as it must while its task has a backup. */
-  public void tellWhetherToSave() {
-    if (attempt != null) {
-      PauseSaves.Builder pause =
-          PauseSaves.newBuilder()
-              .setToken(attempt.lease.token())
-              .setPaused(attempt.lease.task().backup() != null);
-      send(ToWorker.newBuilder().setPauseSaves(pause));
+  /** Tells it whether its periodic checkpoints must pause for a backup, and whether to yield. */
+  public void repeatRequests() {
+    if (attempt == null) {
+      return;
+    }
+    long token = attempt.lease.token();
+    boolean paused = attempt.lease.task().backup() != null;
+    send(
+        ToWorker.newBuilder()
+            .setPauseSaves(PauseSaves.newBuilder().setToken(token).setPaused(paused)));
+    if (attempt.state() == LiveAttempt.State.YIELDING) {
+      send(ToWorker.newBuilder().setYield(Yield.newBuilder().setToken(token)));
     }
   }
 
   public void tellToWrite(LiveAttempt writer) {
     send(ToWorker.newBuilder().setWriteNow(WriteNow.newBuilder().setToken(writer.lease.token())));
-  }
-
-  /** Asks for a checkpoint, after which the task is given back. */
-  public void requestYield() {
-    if (attempt != null) {
-      attempt.enter(LiveAttempt.State.YIELDING, context.nowMs());
-      send(ToWorker.newBuilder().setYield(Yield.newBuilder().setToken(attempt.lease.token())));
-    }
   }
 
   /** Asks the log to end the lease without a checkpoint, at no cost to the task's budget. */

@@ -110,11 +110,6 @@ public final class Headway {
     return worstLagMs;
   }
 
-  /** How long it was seen to fetch before its first step. */
-  public long restoreMs() {
-    return first == null ? 0 : Math.max(0, first.atMs() - start.atMs() - heartbeatMs);
-  }
-
   /** Its pace from its grant to its last heartbeat. */
   public Pace pace() {
     double millis = (double) Math.max(1, latest.atMs() - start.atMs());

@@ -16,12 +16,18 @@ public final class LiveAttempt {
     REVOKED
   }
 
+  /** What any stop costs besides what its worker measures: a commit, a grant and a first byte. */
+  private static final long LEAST_PRICE_MS = 250;
+
   public final Lease lease;
   public final long startedAtMs;
   public final Headway headway;
 
   /** Whether the worker had most of its life before it. */
   public final boolean hadFreshWorker;
+
+  /** When it began, or a checkpoint last advanced its task. */
+  public long advancedAtMs;
 
   private State state = State.WORKING;
   private long enteredAtMs;
@@ -30,7 +36,8 @@ public final class LiveAttempt {
   private long starvedMs;
   private long starvedAtProgressMs;
   private long writingSinceMs = Long.MAX_VALUE;
-  private long worstWriteMs;
+  private long stopMs;
+  private long heardAtMs;
   private long savedAtMs;
 
   private long worstSilenceMs;
@@ -44,6 +51,8 @@ public final class LiveAttempt {
     this.headway = headway;
     startedAtMs = nowMs;
     savedAtMs = nowMs;
+    advancedAtMs = nowMs;
+    heardAtMs = nowMs;
   }
 
   public State state() {
@@ -65,6 +74,10 @@ public final class LiveAttempt {
     return enteredAtMs;
   }
 
+  public boolean working() {
+    return state == State.WORKING;
+  }
+
   /** Whether nothing that will end it is in the log's queue. */
   public boolean running() {
     return state.compareTo(State.YIELDING) <= 0;
@@ -74,7 +87,8 @@ public final class LiveAttempt {
   public void observe(Heartbeat heartbeat, long nowMs, Headway.Pace usual, boolean heldUp) {
     boolean writing = heldUp || heartbeat.getPhase() == Heartbeat.Phase.SAVING;
     writingSinceMs = writing ? Math.min(writingSinceMs, nowMs) : Long.MAX_VALUE;
-    worstWriteMs = Math.max(worstWriteMs, nowMs - writingSinceMs);
+    stopMs = Math.max(heartbeat.getStopMs(), nowMs - writingSinceMs);
+    heardAtMs = nowMs;
     phase = heartbeat.getPhase();
     awaitsStorage = heartbeat.getAwaitsStorage();
     starvedMs = heartbeat.getStarvedMs();
@@ -120,9 +134,17 @@ public final class LiveAttempt {
     return commitsInLog > 0;
   }
 
-  /** The longest that it has been seen to save, or to be held up by a full store. */
-  public long worstWriteMs() {
-    return worstWriteMs;
+  /**
+   * The work that is lost by stopping it, by its last heartbeat: a save, a restore and any reading
+   * again. One that is blocked in a call can't save, and so also loses all that it has not saved.
+   */
+  public long priceMs() {
+    return LEAST_PRICE_MS + stopMs + (blockedMs() > 0 ? Math.max(0, heardAtMs - savedAtMs) : 0);
+  }
+
+  /** Whether it has run for twice its price, so that its task has gained if it is stopped now. */
+  public boolean hasPaidItsWay() {
+    return heardAtMs - startedAtMs >= 2 * priceMs();
   }
 
   void commitProposed() {

@@ -2,10 +2,15 @@ package dev.mayfly.scheduler.core.leader.failures;
 
 import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.Failure;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.placement.Hosts;
+import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.Task;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Decides whose fault a failure is, and so what it costs of the task's budget, in thousandths. Only
@@ -30,12 +35,18 @@ public final class Budgets {
   /** Until losses are seen, assume that a worker lasts this long. */
   private static final long ASSUMED_TIME_TO_LOSS_MS = 3_600_000;
 
+  private final LeaderContext context;
   private final Hosts hosts;
   private final Setbacks setbacks;
+
+  /** For each task, the whole lives that it has spent since a checkpoint last advanced it. */
+  private final Map<Task, Long> wastedMs = new HashMap<>();
+
   private long workedMs;
   private long losses;
 
-  public Budgets(Hosts hosts, Setbacks setbacks) {
+  public Budgets(LeaderContext context, Hosts hosts, Setbacks setbacks) {
+    this.context = context;
     this.setbacks = setbacks;
     this.hosts = hosts;
   }
@@ -103,6 +114,37 @@ public final class Budgets {
       return 0;
     }
     return sameHost && hosts.several() ? charge / SAME_HOST_DISCOUNT : charge;
+  }
+
+  /** Fails the job of a task that has had time enough, and whose checkpoints stay the same. */
+  public void checkpointed(LiveAttempt attempt, boolean advanced) {
+    Task task = attempt.lease.task();
+    if (advanced || task.finished()) {
+      wastedMs.remove(task);
+      attempt.advancedAtMs = context.nowMs();
+    }
+    long stalledMs = wastedMs.getOrDefault(task, 0L) + context.since(attempt.advancedAtMs);
+    if (stalledMs > context.settings.workerLifetime().toMillis() * 3 / 2
+        && stalledMs > context.settings.stuckAfter().toMillis()) {
+      context.failJob(
+          task.job(),
+          "task %s of stage '%s' took steps for %s s at position %s without moving or changing its state"
+              .formatted(
+                  task.index(), task.stage().spec().getName(), stalledMs / 1000, task.position()));
+    }
+  }
+
+  /** An attempt that was cut short, or began late in a life, may only have been catching up. */
+  public void ended(LiveAttempt attempt, Ending ending) {
+    if (ending == Ending.HANDED_OFF
+        && attempt.hadFreshWorker
+        && attempt.advancedAtMs == attempt.startedAtMs) {
+      wastedMs.merge(attempt.lease.task(), context.since(attempt.startedAtMs), Long::sum);
+    }
+  }
+
+  public void jobEnded(Job job) {
+    wastedMs.keySet().removeIf(task -> task.job().equals(job));
   }
 
   public void worked(long millis) {

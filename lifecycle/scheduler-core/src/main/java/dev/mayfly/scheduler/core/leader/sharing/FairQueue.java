@@ -48,7 +48,7 @@ public final class FairQueue {
   }
 
   /** Whether a task with a head start has no worker. */
-  boolean urgent() {
+  public boolean urgent() {
     return headStarts.firstWaiting().isPresent();
   }
 
@@ -65,6 +65,13 @@ public final class FairQueue {
   /** The number of workers that count against a job. */
   public int held() {
     return held;
+  }
+
+  /** The part of the slots that other jobs leave to this one, or that it could take from them. */
+  public double shareOfCluster(Job job) {
+    JobQueue own = jobs.get(job);
+    double others = held - (own == null ? 0 : own.held);
+    return Math.max(1 - others / context.settings.slots(), 1.0 / Math.max(1, jobs.size()));
   }
 
   Collection<Analyst> analysts() {

@@ -1,12 +1,19 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
+import dev.mayfly.protocol.OwnCode;
+import dev.mayfly.scheduler.core.state.Job;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Max-min fair shares in whole slots. */
-final class Shares {
+public final class Shares {
   /**
    * What an analyst or a job asks for.
    *
@@ -24,11 +31,62 @@ final class Shares {
 
   private Shares() {}
 
+  /** Sets each job's share of {@code capacity} slots, and returns how many each must give up. */
+  public static Map<Job, Integer> rebalance(FairQueue queue, int capacity) {
+    if (queue.waiting() == 0 || queue.held() + queue.waiting() <= capacity) {
+      queue.analysts().forEach(each -> each.jobs.forEach(job -> job.share = Integer.MAX_VALUE));
+      return Map.of();
+    }
+    Map<JobQueue, Integer> shares = divide(queue, Math.max(capacity, queue.held()));
+    // A slot that is not in hand may be a cold start away, or held by a zombie.
+    Map<JobQueue, Integer> inHand = queue.urgent() ? divide(queue, queue.held()) : shares;
+    Map<Job, Integer> excess = new LinkedHashMap<>();
+    shares.forEach(
+        (job, share) -> {
+          job.share = share;
+          // A dedicated worker that yields can only be replaced, which is a cold start too.
+          int kept = OwnCode.isIn(job.job.spec().getJar()) ? share : inHand.getOrDefault(job, 0);
+          if (job.held > kept) {
+            excess.put(job.job, job.held - kept);
+          }
+        });
+    return excess;
+  }
+
+  /** Shares slots among analysts, and then among each one's jobs in order of priority. */
+  private static Map<JobQueue, Integer> divide(FairQueue queue, int slots) {
+    List<List<JobQueue>> analysts = queue.analysts().stream().map(each -> each.jobs).toList();
+    List<Claim> totals =
+        analysts.stream()
+            .map(jobs -> jobs.stream().map(queue::claim).reduce(Claim::plus).orElseThrow())
+            .toList();
+    int[] shares = of(slots, totals);
+    Map<JobQueue, Integer> byJob = new LinkedHashMap<>();
+    for (int i = 0; i < shares.length; i++) {
+      int left = shares[i];
+      for (List<JobQueue> equals : byPriority(analysts.get(i))) {
+        int[] jobShares = of(left, equals.stream().map(queue::claim).toList());
+        for (int j = 0; j < jobShares.length; j++) {
+          byJob.put(equals.get(j), jobShares[j]);
+          left = Math.max(0, left - jobShares[j]);
+        }
+      }
+    }
+    return byJob;
+  }
+
+  private static Collection<List<JobQueue>> byPriority(List<JobQueue> jobs) {
+    return jobs.stream()
+        .collect(Collectors.groupingBy(JobQueue::priority, TreeMap::new, Collectors.toList()))
+        .descendingMap()
+        .values();
+  }
+
   /**
    * Raises all claims to one level. What does not divide evenly stays with those who hold the most,
    * so that no slot moves between equals.
    */
-  static int[] of(int slots, List<Claim> claims) {
+  private static int[] of(int slots, List<Claim> claims) {
     int level = 0;
     for (int step = Integer.highestOneBit(slots); step > 0; step /= 2) {
       int higher = level + step;

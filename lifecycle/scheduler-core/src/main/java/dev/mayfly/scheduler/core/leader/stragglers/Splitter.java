@@ -6,6 +6,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.executors.Recalls;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Has a stage's slots finish together. Just before the first of them would idle, it cuts from each
@@ -31,6 +33,7 @@ final class Splitter {
 
   private final LeaderContext context;
   private final Executors executors;
+  private final Recalls recalls;
   private final Placement placement;
 
   /** The cuts to make once each attempt has given its task back. */
@@ -38,7 +41,8 @@ final class Splitter {
 
   private int promised;
 
-  Splitter(LeaderContext context, Executors executors, Placement placement) {
+  Splitter(LeaderContext context, Executors executors, Recalls recalls, Placement placement) {
+    this.recalls = recalls;
     this.context = context;
     this.executors = executors;
     this.placement = placement;
@@ -84,6 +88,7 @@ final class Splitter {
       double seconds = stage.secondsLeft(attempt);
       if (seconds > late
           && holder.responsive()
+          && attempt.hasPaidItsWay()
           && attempt.headway.speed() > 0
           && attempt.headway.stillMs() == 0
           && !planned.containsKey(attempt)) {
@@ -92,7 +97,7 @@ final class Splitter {
         if (!cuts.isEmpty()) {
           planned.put(attempt, cuts);
           promised += cuts.size();
-          holder.requestYield();
+          recalls.makeRoom(Stream.of(attempt));
         }
       }
     }

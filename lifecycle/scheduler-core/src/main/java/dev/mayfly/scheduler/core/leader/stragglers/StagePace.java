@@ -21,11 +21,7 @@ final class StagePace {
 
   private record Sample(Headway.Pace pace, long worstLagMs, long worstSilenceMs, long overheadMs) {
     Sample(LiveAttempt attempt, Headway.Pace pace) {
-      this(
-          pace,
-          attempt.headway.worstLagMs(),
-          attempt.worstSilenceMs(),
-          attempt.headway.restoreMs() + attempt.worstWriteMs());
+      this(pace, attempt.headway.worstLagMs(), attempt.worstSilenceMs(), attempt.priceMs());
     }
   }
 
@@ -104,6 +100,6 @@ final class StagePace {
    * it. At a full store that is so much that nothing is worth cutting or moving.
    */
   double moveSeconds() {
-    return 1 + (double) overheadMs / 1000;
+    return 0.75 + (double) overheadMs / 1000;
   }
 }

@@ -3,17 +3,16 @@ package dev.mayfly.scheduler.core.leader.stragglers;
 import dev.mayfly.proto.Ending;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.Headway;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.executors.Recalls;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy.Remedy;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,18 +32,24 @@ public final class Stragglers {
 
   private final LeaderContext context;
   private final Executors executors;
+  private final Recalls recalls;
   private final Placement placement;
   private final StragglerPolicy policy;
   private final Splitter splitter;
   private final Map<Stage, Watch> watches = new HashMap<>();
 
   public Stragglers(
-      LeaderContext context, Executors executors, Placement placement, StragglerPolicy policy) {
+      LeaderContext context,
+      Executors executors,
+      Recalls recalls,
+      Placement placement,
+      StragglerPolicy policy) {
     this.context = context;
     this.executors = executors;
+    this.recalls = recalls;
     this.placement = placement;
     this.policy = policy;
-    splitter = new Splitter(context, executors, placement);
+    splitter = new Splitter(context, executors, recalls, placement);
   }
 
   /** Workers that splits in the making will need. */
@@ -145,21 +150,13 @@ public final class Stragglers {
               || doubtMs > context.settings.lease().toMillis();
       Estimate estimate = estimate(attempt, sign, forecast, even);
       Remedy remedy = urgent ? policy.choose(estimate) : Remedy.WAIT;
-      if (apply(remedy, lease, silent)) {
+      if (apply(remedy, attempt, silent)) {
         bets.place(lease, doubtMs);
         if (remedy == Remedy.BACK_UP && estimate.crowded()) {
-          makeRoom(forecast);
+          recalls.makeRoom(forecast.running().stream().filter(this::runsWell));
         }
       }
     }
-  }
-
-  /** A peer that saves and waits loses no work, and is held up no longer than the straggler is. */
-  private void makeRoom(StageForecast forecast) {
-    forecast.running().stream()
-        .filter(each -> runsWell(each) && each.state() == LiveAttempt.State.WORKING)
-        .min(Comparator.comparingDouble(forecast::secondsLeft))
-        .ifPresent(peer -> executors.holder(peer.lease).requestYield());
   }
 
   private static Estimate.Sign signOf(LiveAttempt attempt) {
@@ -179,7 +176,10 @@ public final class Stragglers {
   private Estimate estimate(
       LiveAttempt attempt, Estimate.Sign sign, StageForecast forecast, double even) {
     Task task = attempt.lease.task();
-    double move = forecast.pace().moveSeconds();
+    double move =
+        Math.max(
+            forecast.pace().moveSeconds(),
+            sign == Estimate.Sign.SLOW ? (double) attempt.priceMs() / 1000 : 0);
     double redo = forecast.secondsLeft(task);
     // A lease that this leader inherited may only be slow to find it.
     boolean mayEnd = executors.holder(attempt.lease).invocation() != 0;
@@ -203,13 +203,12 @@ public final class Stragglers {
   }
 
   /** Returns whether it did anything. */
-  private boolean apply(Remedy remedy, Lease lease, boolean silent) {
-    ExecutorProxy holder = executors.holder(lease);
+  private boolean apply(Remedy remedy, LiveAttempt attempt, boolean silent) {
+    Lease lease = attempt.lease;
     if (remedy == Remedy.MOVE) {
-      holder.enter(ExecutorProxy.State.RETIRING);
-      holder.requestYield();
+      recalls.move(attempt);
     } else if (remedy == Remedy.GIVE_UP) {
-      holder.revoke(silent ? Ending.EXPIRED : Ending.STUCK, "its stage was waiting for it");
+      recalls.end(lease, silent ? Ending.EXPIRED : Ending.STUCK, "its stage was waiting for it");
     }
     return remedy == Remedy.BACK_UP ? placement.requestBackup(lease) : remedy != Remedy.WAIT;
   }
@@ -224,22 +223,14 @@ public final class Stragglers {
             && (double) context.since(backup.startedAtMs) / 1000
                 > unsavedSeconds(holder, pace) + pace.moveSeconds();
     boolean ahead = runsWell(holder) && backup.headway.progress() > holder.headway.progress();
-    ExecutorProxy runner = executors.holder(backup.lease);
     if (level && (past || ahead)) {
-      overtake(backup.lease);
+      recalls.overtake(backup.lease);
     } else if (runsWell(holder)) {
-      runner.revoke(Ending.WITHDRAWN, "the task's holder has recovered");
+      recalls.end(backup.lease, Ending.WITHDRAWN, "the task's holder has recovered");
     } else if (2 * doubtMs(backup, pace) > Math.max(0, doubtMs(holder, pace))) {
       // Neither may save while they race. If what holds up both passes, the next backup will tell.
-      runner.revoke(Ending.WITHDRAWN, "the backup fell behind too");
+      recalls.end(backup.lease, Ending.WITHDRAWN, "the backup fell behind too");
     }
-  }
-
-  /** Asks the log to end the lease that a backup runs beside, which gives the backup its place. */
-  public void overtake(Lease backup) {
-    executors
-        .holder(Objects.requireNonNull(backup.task().lease()))
-        .revoke(Ending.OVERTAKEN, "its backup got further");
   }
 
   /** A backup has become its task's lease, and may save from now on. */

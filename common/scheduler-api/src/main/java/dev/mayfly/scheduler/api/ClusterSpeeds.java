@@ -1,0 +1,37 @@
+package dev.mayfly.scheduler.api;
+
+/**
+ * The profile of the workers' links and of the store, by which jobs are planned and paced.
+ *
+ * @param linkMbit of one worker, each way
+ * @param storeMbit for all workers together, each way, or zero where only their links limit them
+ * @param readsPerSecond the requests that all jobs together may make
+ * @param writesPerSecond likewise
+ * @param latencyMs until a read's first byte
+ */
+public record ClusterSpeeds(
+    int linkMbit, int storeMbit, int readsPerSecond, int writesPerSecond, int latencyMs) {
+  /** Functions with 2 GB, and four fifths of the requests that S3 serves under one prefix. */
+  public static final ClusterSpeeds DEFAULTS = new ClusterSpeeds(625, 0, 4400, 2800, 30);
+
+  private static final double BYTES_PER_MBIT = 125_000;
+
+  public ClusterSpeeds {
+    if (linkMbit < 1 || readsPerSecond < 1 || writesPerSecond < 1) {
+      throw new IllegalArgumentException(
+          "the link's speed and the store's request rates must be positive");
+    }
+    if (storeMbit < 0 || latencyMs < 0) {
+      throw new IllegalArgumentException("the store's speed and latency can't be negative");
+    }
+  }
+
+  public double linkBytesPerSecond() {
+    return linkMbit * BYTES_PER_MBIT;
+  }
+
+  /** Infinite where only the links limit it. */
+  public double storeBytesPerSecond() {
+    return storeMbit == 0 ? Double.POSITIVE_INFINITY : storeMbit * BYTES_PER_MBIT;
+  }
+}

@@ -1,0 +1,130 @@
+package dev.mayfly.scheduler.core.leader.executors;
+
+import dev.mayfly.proto.Ending;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.Stage;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Takes tasks away from workers that have not failed, by each attempt's {@link LiveAttempt#priceMs
+ * price}. Nothing that it does costs a task any of its failure budget.
+ */
+public final class Recalls {
+  /** How long an attempt runs at least, so that short tasks give up their slots by finishing. */
+  private static final long TURN_MS = 500;
+
+  /** The same while a job with a head start waits. In a burst, most attempts are young. */
+  private static final long URGENT_TURN_MS = 100;
+
+  private static final Comparator<LiveAttempt> CHEAPEST_FIRST =
+      Comparator.comparingLong(LiveAttempt::priceMs).thenComparingLong(each -> -each.lease.token());
+
+  private final LeaderContext context;
+  private final Executors executors;
+
+  public Recalls(LeaderContext context, Executors executors) {
+    this.context = context;
+    this.executors = executors;
+  }
+
+  /**
+   * Takes so many slots from each job. So that every job advances, its oldest attempt is spared
+   * until it has done more than stopping it would undo. While a job with a head start waits, the
+   * spared hold at most half of the slots, and the oldest of them stay.
+   */
+  public void reclaim(Map<Job, Integer> excess, boolean urgent, int slots) {
+    if (excess.isEmpty()) {
+      return;
+    }
+    Set<Long> spared =
+        context.state.activeJobs().stream()
+            .flatMap(job -> leases(job).map(Lease::token).min(Long::compare).stream())
+            .sorted()
+            .limit(urgent ? Math.ceilDiv(slots, 2) : Long.MAX_VALUE)
+            .collect(Collectors.toSet());
+    excess.forEach((job, count) -> shrink(job, count, urgent, spared));
+  }
+
+  private static Stream<Lease> leases(Job job) {
+    return job.stages().stream().flatMap(Stage::attempts);
+  }
+
+  private void shrink(Job job, int excess, boolean urgent, Set<Long> spared) {
+    List<LiveAttempt> attempts =
+        leases(job)
+            .map(executors::holder)
+            .filter(holder -> holder.responsive() && holder.worksFor() != null)
+            .map(ExecutorProxy::attempt)
+            .filter(Objects::nonNull)
+            .toList();
+    long leaving = attempts.stream().filter(each -> !each.working()).count();
+    attempts.stream()
+        .filter(
+            each ->
+                each.working() && (each.hasPaidItsWay() || !spared.contains(each.lease.token())))
+        .filter(each -> context.since(each.startedAtMs) >= (urgent ? URGENT_TURN_MS : TURN_MS))
+        .sorted(CHEAPEST_FIRST)
+        .limit(Math.max(0, excess - leaving))
+        .forEach(this::askToYield);
+    attempts.stream()
+        .filter(each -> !spared.contains(each.lease.token()) && outstays(each, urgent))
+        .limit(Math.max(0, excess - attempts.stream().filter(each -> !each.running()).count()))
+        .forEach(
+            each ->
+                end(
+                    each.lease,
+                    Ending.EVICTED,
+                    "another job needed its slot while it was in a long call"));
+  }
+
+  /**
+   * Whether a blocked attempt has been waited for as long as its price, or for a lease. A small job
+   * does not wait for one that was blocked before it was asked.
+   */
+  private boolean outstays(LiveAttempt attempt, boolean urgent) {
+    if (attempt.state() != LiveAttempt.State.YIELDING || attempt.blockedMs() < TURN_MS) {
+      return false;
+    }
+    long waitedMs = context.since(attempt.enteredAtMs());
+    long worthMs = Math.min(attempt.priceMs() - waitedMs, context.settings.lease().toMillis());
+    return Math.min(waitedMs, attempt.blockedMs()) >= worthMs
+        || (urgent && waitedMs >= URGENT_TURN_MS && attempt.blockedMs() > waitedMs);
+  }
+
+  /** Frees the slot of the cheapest of these attempts, if one can be stopped without a setback. */
+  public void makeRoom(Stream<LiveAttempt> peers) {
+    peers
+        .filter(each -> each.working() && each.hasPaidItsWay())
+        .min(CHEAPEST_FIRST)
+        .ifPresent(this::askToYield);
+  }
+
+  /** Has the attempt save, and gives its worker no other task. */
+  public void move(LiveAttempt attempt) {
+    executors.holder(attempt.lease).enter(ExecutorProxy.State.RETIRING);
+    askToYield(attempt);
+  }
+
+  /** Asks the log to end a lease or a backup, which loses what it has not saved. */
+  public void end(Lease lease, Ending ending, String reason) {
+    executors.holder(lease).revoke(ending, reason);
+  }
+
+  /** Ends the lease that a backup runs beside, which gives the backup its place. */
+  public void overtake(Lease backup) {
+    end(Objects.requireNonNull(backup.task().lease()), Ending.OVERTAKEN, "its backup got further");
+  }
+
+  private void askToYield(LiveAttempt attempt) {
+    attempt.enter(LiveAttempt.State.YIELDING, context.nowMs());
+    executors.holder(attempt.lease).repeatRequests();
+  }
+}
