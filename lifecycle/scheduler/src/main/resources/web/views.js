@@ -11,6 +11,9 @@ const jobLink = (id, text, properties) =>
 export function fleet(cluster) {
   return [
     cluster.fleetProblem && notice(`Workers are not arriving: ${cluster.fleetProblem}`),
+    ...cluster.functions
+      .filter((each) => each.broken && each.problem !== cluster.fleetProblem)
+      .map((each) => notice(`The function ${each.name} gives no workers: ${each.problem}`)),
     tiles([
       ['active jobs', count(cluster.activeJobs)],
       ['queued tasks', count(cluster.queuedTasks)],

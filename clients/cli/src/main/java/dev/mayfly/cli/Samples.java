@@ -38,7 +38,7 @@ final class Samples {
   }
 
   static ClusterStatus cluster() {
-    return new ClusterStatus(1, 0, 0, 0, 0, 0, 0, 0, 0, null);
+    return new ClusterStatus(1, 0, 0, 0, 0, 0, 0, 0, 0, null, List.of());
   }
 
   static ReserveRequest reservation() {

@@ -131,6 +131,11 @@ final class PlatformCommand implements Callable<Integer> {
     overrides.put("faultDuration", value);
   }
 
+  @Option(names = "--broken-functions", split = ",", paramLabel = "NAME=missing|pending|inactive")
+  void brokenFunctions(Map<String, String> value) {
+    overrides.put("brokenFunctions", value);
+  }
+
   @Option(names = "--seed", paramLabel = "N")
   void seed(long value) {
     overrides.put("seed", value);

@@ -134,6 +134,18 @@ final class InvokeTest extends SharedRig {
   }
 
   @Test
+  void aBrokenFunctionRefusesItsCallsUntilItIsMended() throws Exception {
+    for (var state : Map.of("missing", 404, "pending", 409, "inactive", 502).entrySet()) {
+      rig.admin.changeProfile(Map.of("brokenFunctions", Map.of("worker", state.getKey())));
+      assertThatThrownBy(() -> rig.invoke("hello"))
+          .isInstanceOfSatisfying(
+              LambdaException.class, e -> assertThat(e.statusCode()).isEqualTo(state.getValue()));
+    }
+    rig.admin.changeProfile(Map.of("brokenFunctions", Map.of("another", "pending")));
+    assertThat(rig.answerTo("hello")).isEqualTo("hello");
+  }
+
+  @Test
   void theStartRateThrottlesColdStarts() throws Exception {
     rig.admin.changeProfile(Map.of("startRate", 1));
     rig.admin.dropWarm();

@@ -11,6 +11,7 @@ import dev.mayfly.cluster.NodeStatus;
 import dev.mayfly.http.Durations;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.FunctionStatus;
 import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.storage.Patience;
 import dev.mayfly.storage.StorageSettings;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -69,6 +71,7 @@ public final class DoctorCommand extends ReportingCommand {
         if (check("probe job", () -> probe.run(limit))) {
           check("worker JVM", probe::jvm);
         }
+        check("functions", () -> functions(client.api().cluster().functions()));
       }
     }
     report(checks, List.of());
@@ -137,6 +140,21 @@ public final class DoctorCommand extends ReportingCommand {
                   + " and is billed; add a lifecycle rule with NoncurrentVersionExpiration for "
                   + Layout.ROOT);
     };
+  }
+
+  private static String functions(List<FunctionStatus> functions) throws IOException {
+    List<String> broken =
+        functions.stream().filter(FunctionStatus::broken).map(FunctionStatus::describe).toList();
+    if (!broken.isEmpty()) {
+      throw new IOException(
+          String.join("; ", broken)
+              + (broken.size() < functions.size()
+                  ? ". The others are invoked instead, so a large fleet starts more slowly"
+                  : ""));
+    }
+    return functions.stream()
+        .map(each -> each.name() + (each.problem() == null ? "" : " (" + each.problem() + ")"))
+        .collect(Collectors.joining(", "));
   }
 
   private static String fleet(ClusterStatus cluster) {

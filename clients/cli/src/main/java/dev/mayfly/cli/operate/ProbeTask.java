@@ -12,13 +12,15 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.api.task.TaskJob;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The least job that needs a worker to dial in, fetch a JAR from storage and write to it. Each line
- * that it writes is a finding about the worker's JVM.
+ * that it writes is a finding about the worker's JVM. Its arguments name the worker functions, and
+ * it has a task for each, so that each is invoked.
  */
 public final class ProbeTask implements ResumableTask, TaskJob {
   private static final long serialVersionUID = 1;
@@ -31,9 +33,8 @@ public final class ProbeTask implements ResumableTask, TaskJob {
 
   @Override
   public TaskGraph plan(Catalog catalog, List<String> arguments) {
-    var stage =
-        new TaskGraph.Stage(
-            "probe", new ProbeTask(), List.of(), List.of(new TaskGraph.Task(0, 1)), 0);
+    var tasks = Collections.nCopies(Math.max(1, arguments.size()), new TaskGraph.Task(0, 1));
+    var stage = new TaskGraph.Stage("probe", new ProbeTask(), List.of(), tasks, 0);
     return new TaskGraph(List.of(stage), "txt", List.of());
   }
 

@@ -10,6 +10,7 @@ import dev.mayfly.client.submit.Submission;
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.FunctionStatus;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 
-/** Runs a one-task job, and works out where it got stuck if it does not finish. */
+/** Runs a tiny job, and works out where it got stuck if it does not finish. */
 final class TrialJob {
   private static final Duration POLL = Duration.ofSeconds(1);
 
@@ -43,9 +44,10 @@ final class TrialJob {
   String run(Duration limit) throws IOException {
     ClusterStatus before = client.api().cluster();
     Path jar = Installation.find().jar("cli");
+    List<String> functions = before.functions().stream().map(FunctionStatus::name).toList();
     JobStatus job =
         client.submit(
-            Submission.of(jar, ProbeTask.class.getName(), List.of(), newPath()).named("doctor"));
+            Submission.of(jar, ProbeTask.class.getName(), functions, newPath()).named("doctor"));
     long start = System.nanoTime();
     while (!job.state().ended()) {
       ClusterStatus now = client.api().cluster();

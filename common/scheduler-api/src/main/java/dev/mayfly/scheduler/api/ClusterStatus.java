@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.api;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,4 +21,9 @@ public record ClusterStatus(
     long invoked,
     long throttled,
     long neverDialled,
-    @Nullable String fleetProblem) {}
+    @Nullable String fleetProblem,
+    List<FunctionStatus> functions) {
+  public ClusterStatus {
+    functions = functions == null ? List.of() : List.copyOf(functions);
+  }
+}

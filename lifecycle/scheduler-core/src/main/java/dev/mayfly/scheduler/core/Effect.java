@@ -27,8 +27,8 @@ public sealed interface Effect {
   /** Closes a connection once what was sent is flushed. */
   record Close(long connection) implements Effect {}
 
-  /** Invokes the worker function once, with no retry, with a ticket for this number. */
-  record Invoke(long invocation) implements Effect {}
+  /** Invokes a worker function once, with no retry, with a ticket for this number. */
+  record Invoke(long invocation, String function) implements Effect {}
 
   /** A request is durable. */
   record Answer(long request, JobStatus status) implements Effect {}

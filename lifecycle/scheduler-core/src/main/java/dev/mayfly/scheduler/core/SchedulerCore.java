@@ -193,7 +193,8 @@ public final class SchedulerCore {
   /** Shows no fleet unless this member leads. */
   public ClusterStatus cluster() {
     return leader == null
-        ? new ClusterStatus(settings.slots(), 0, 0, 0, state.activeJobs().size(), 0, 0, 0, 0, null)
+        ? new ClusterStatus(
+            settings.slots(), 0, 0, 0, state.activeJobs().size(), 0, 0, 0, 0, null, List.of())
         : leader.cluster();
   }
 

@@ -1,11 +1,13 @@
 package dev.mayfly.scheduler.core;
 
 import java.time.Duration;
+import java.util.List;
 
 /**
  * What an operator can tune. Only the leader reads these, so members may differ.
  *
  * @param slots the most workers to run at once
+ * @param functions copies of the worker function, since Lambda's start rate is for each function
  * @param workerLifetime the platform's cap, after which no zombie can still write
  * @param idleTimeout how long a worker with nothing to do is kept, and billed
  * @param dialTimeout how long an invocation has to dial in before it is replaced; tickets last this
@@ -21,6 +23,7 @@ import java.time.Duration;
  */
 public record Settings(
     int slots,
+    List<String> functions,
     Duration heartbeat,
     Duration lease,
     Duration workerLifetime,
@@ -39,6 +42,7 @@ public record Settings(
   public static final Settings DEFAULTS =
       new Settings(
           3000,
+          List.of("mayfly-worker"),
           Duration.ofSeconds(1),
           Duration.ofSeconds(10),
           Duration.ofMinutes(10),
@@ -54,6 +58,10 @@ public record Settings(
           1_000_000);
 
   public Settings {
+    functions = List.copyOf(functions);
+    if (functions.isEmpty() || functions.stream().anyMatch(String::isBlank)) {
+      throw new IllegalArgumentException("--function needs one or more names, between commas");
+    }
     if (slots < 1 || !heartbeat.isPositive() || lease.compareTo(heartbeat.multipliedBy(3)) < 0) {
       throw new IllegalArgumentException(
           "a scheduler needs at least one slot, and a lease of at least three heartbeats");
@@ -61,8 +69,17 @@ public record Settings(
   }
 
   public Settings withSlots(int count) {
+    return withFleet(count, functions);
+  }
+
+  public Settings withFunctions(List<String> names) {
+    return withFleet(slots, names);
+  }
+
+  private Settings withFleet(int count, List<String> names) {
     return new Settings(
         count,
+        names,
         heartbeat,
         lease,
         workerLifetime,

@@ -66,6 +66,7 @@ final class Rig {
     settings =
         new Settings(
             slots,
+            base.functions(),
             base.heartbeat(),
             base.lease(),
             base.workerLifetime(),
@@ -235,7 +236,7 @@ final class Rig {
       case Effect.Send send ->
           on(send.connection()).forEach(worker -> worker.receive(send.message()));
       case Effect.Close close -> on(close.connection()).forEach(worker -> worker.connection = 0);
-      case Effect.Invoke(long invocation) -> invocations.add(invocation);
+      case Effect.Invoke(long invocation, _) -> invocations.add(invocation);
       case Effect.Answer answer -> answers.put(answer.request(), answer);
       case Effect.Vouched vouched -> answers.put(vouched.request(), vouched);
       case Effect.Refuse refuse -> answers.put(refuse.request(), refuse);

@@ -158,7 +158,6 @@ final class Scheduler implements AutoCloseable {
     return new InvokerSettings(
         options.platform,
         options.platformRegion,
-        options.functions,
         options.invocationType == SchedulerOptions.InvocationType.EVENT,
         platformKeys,
         tls.serviceTrust());

@@ -67,12 +67,6 @@ final class SchedulerOptions {
   String platformRegion = "us-east-1";
 
   @Option(
-      names = "--function",
-      split = ",",
-      description = "The worker function, or several copies of it to invoke in turn.")
-  List<String> functions = List.of("mayfly-worker");
-
-  @Option(
       names = "--invocation-type",
       defaultValue = "RequestResponse",
       description = "RequestResponse, or Event, with which the platform reports no deaths.")

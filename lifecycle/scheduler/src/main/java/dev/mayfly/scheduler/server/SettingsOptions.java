@@ -4,12 +4,19 @@ import static dev.mayfly.scheduler.core.Settings.DEFAULTS;
 
 import dev.mayfly.scheduler.core.Settings;
 import java.time.Duration;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** An option for each of the core's {@link Settings}. */
 final class SettingsOptions {
   @Option(names = "--slots", description = "The most workers to run at once.")
   int slots = DEFAULTS.slots();
+
+  @Option(
+      names = "--function",
+      split = ",",
+      description = "The worker function, or several copies of it to invoke in turn.")
+  List<String> functions = DEFAULTS.functions();
 
   @Option(names = "--heartbeat", description = "How often a worker reports.")
   Duration heartbeat = DEFAULTS.heartbeat();
@@ -55,6 +62,7 @@ final class SettingsOptions {
   Settings toSettings() {
     return new Settings(
         slots,
+        functions,
         heartbeat,
         lease,
         lifetime,

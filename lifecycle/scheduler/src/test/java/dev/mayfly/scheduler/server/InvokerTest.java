@@ -48,7 +48,7 @@ class InvokerTest {
   void threeThousandCallsStayOpenTogetherAndEachIsReportedOnce() throws Exception {
     start(new Credentials("a", "s"));
     for (int i = 0; i < 3000; i++) {
-      invoker.invoke(new Effect.Invoke(i), reports::add);
+      invoker.invoke(new Effect.Invoke(i, "f"), reports::add);
     }
     List<Exchange> held = new ArrayList<>();
     while (held.size() < 3000) {
@@ -132,14 +132,13 @@ class InvokerTest {
 
   private void start(Credentials keys) throws IOException {
     var settings =
-        new InvokerSettings(
-            platform.uri(), "us-east-1", List.of("f"), false, keys, Tls.NONE.trustManagers());
+        new InvokerSettings(platform.uri(), "us-east-1", false, keys, Tls.NONE.trustManagers());
     invoker =
         new LambdaInvoker(settings, Settings.DEFAULTS, _ -> new Invocation("t", List.of("a:1")));
   }
 
   private Exchange call() throws InterruptedException {
-    invoker.invoke(new Effect.Invoke(++invoked), reports::add);
+    invoker.invoke(new Effect.Invoke(++invoked, "f"), reports::add);
     return platform.nextCall();
   }
 }

@@ -21,6 +21,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param relay whether control connections can be cut even if {@code faults} has no cuts
  * @param faultWindow the working time over which an invocation's fault may fall
  * @param slowSpeed the share of the time for which a slowed worker runs
+ * @param brokenFunctions by name, those whose every call is refused
  */
 public record Profile(
     long seed,
@@ -40,7 +41,8 @@ public record Profile(
     Basis faultsPer,
     Duration faultWindow,
     Range faultDuration,
-    double slowSpeed) {
+    double slowSpeed,
+    Map<String, Breakage> brokenFunctions) {
 
   /** What the fault percentages are percentages of. */
   public enum Basis {
@@ -71,7 +73,8 @@ public record Profile(
           Basis.INVOCATION,
           /* faultWindow= */ Duration.ofMinutes(1),
           /* faultDuration= */ Range.parse("5s-60s"),
-          /* slowSpeed= */ 0.1);
+          /* slowSpeed= */ 0.1,
+          /* brokenFunctions= */ Map.of());
 
   /** Lambda's limits for a function of 2 GB. */
   public static final Profile AWS =
@@ -89,6 +92,10 @@ public record Profile(
     require(slowDownloaderMbit > 0, "slowDownloaderMbit must be above zero");
     require(slowSpeed > 0 && slowSpeed < 1, "slowSpeed must be between 0 and 1");
     retryDelays = List.copyOf(retryDelays);
+    require(
+        brokenFunctions.values().stream().allMatch(Objects::nonNull),
+        "a broken function needs a state");
+    brokenFunctions = Map.copyOf(brokenFunctions);
   }
 
   /** A copy with one field set as JSON would set it, such as {@code with("faults", "5%")}. */

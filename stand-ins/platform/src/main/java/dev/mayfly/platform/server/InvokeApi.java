@@ -7,6 +7,7 @@ import dev.mayfly.platform.dispatch.InvokeRequest;
 import dev.mayfly.platform.dispatch.ThrottleCause;
 import dev.mayfly.platform.link.Payloads;
 import dev.mayfly.platform.link.SelectorLoop;
+import dev.mayfly.platform.profile.Breakage;
 import dev.mayfly.platform.profile.PlatformJson;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -58,9 +59,18 @@ final class InvokeApi {
       answer.accept(problem);
       return;
     }
+    loop.execute(() -> dispatch(request, type, answer));
+  }
+
+  private void dispatch(InvokeRequest request, String type, Consumer<Response> answer) {
+    Breakage broken = dispatcher.profile().brokenFunctions().get(request.function());
+    if (broken != null) {
+      answer.accept(LambdaErrors.of(broken.status, broken.type, broken.message));
+      return;
+    }
     switch (type) {
-      case "RequestResponse" -> loop.execute(() -> call(request, answer));
-      case "Event" -> loop.execute(() -> enqueue(request, answer));
+      case "RequestResponse" -> call(request, answer);
+      case "Event" -> enqueue(request, answer);
       case "DryRun" -> answer.accept(Response.empty(204));
       default -> answer.accept(LambdaErrors.invalid("Unknown invocation type '" + type + "'"));
     }

@@ -132,7 +132,7 @@ final class ModelledJob {
       case Effect.Send(long connection, ToWorker message) ->
           connections.get((int) connection - 1).send().accept(message);
       case Effect.Close(long connection) -> connections.get((int) connection - 1).close().run();
-      case Effect.Invoke(long invocation) ->
+      case Effect.Invoke(long invocation, _) ->
           agenda.after(random.nextLong(200, 500), () -> start(invocation));
       default -> {}
     }

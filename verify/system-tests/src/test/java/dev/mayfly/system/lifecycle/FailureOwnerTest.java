@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.HttpProxy;
@@ -74,6 +75,28 @@ class FailureOwnerTest {
           "many have given up", () -> cluster.client().api().cluster().neverDialled() >= 6);
       proxy.fromWorkers((_, _) -> true);
       job.awaitExact(counting);
+    }
+  }
+
+  @Test
+  void aFunctionThatRefusesIsPassedOverAndReportedUntilItIsMended() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(
+            folder,
+            spec ->
+                spec.schedulerOption("function", "a,b,c")
+                    .platformOption("broken-functions", "b=pending"))) {
+      Command doctor = Command.run(cluster.folder(), "doctor");
+      assertThat(doctor.status()).isOne();
+      assertThat(doctor.out())
+          .containsPattern("ok +probe job")
+          .containsPattern("FAIL +functions +the function b .* 409 ResourceConflictException");
+      cluster.runExactly(Counting.of(folder, 8));
+
+      cluster.platform().changeProfile(Map.of("brokenFunctions", Map.of()));
+      Eventually.until(
+          "the doctor finds nothing wrong",
+          () -> Command.run(cluster.folder(), "doctor").status() == 0);
     }
   }
 

@@ -80,7 +80,7 @@ public final class Leader {
   }
 
   private void emitted(Effect effect) {
-    if (effect instanceof Effect.Invoke(long invocation)) {
+    if (effect instanceof Effect.Invoke(long invocation, _)) {
       billing.invoked(invocation);
     }
   }

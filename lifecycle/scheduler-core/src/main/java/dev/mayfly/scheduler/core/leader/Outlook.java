@@ -61,14 +61,16 @@ final class Outlook implements LiveView {
           ? null
           : chores.problem(job).map(problem -> "storage: " + problem).orElse(null);
     }
-    if (queue.held > 0) {
-      return null;
-    }
-    if (workforce.fleet.problem() != null) {
+    if (queue.held == 0 && workforce.fleet.problem() != null) {
       return "workers: " + workforce.fleet.problem();
     }
-    return workforce.queue.held() >= context.settings.slots()
-        ? "a slot: all " + context.settings.slots() + " are in use"
-        : "workers to start";
+    if (workforce.queue.held() >= context.settings.slots()) {
+      return queue.held > 0 ? null : "a slot: all " + context.settings.slots() + " are in use";
+    }
+    return workforce
+        .fleet
+        .brokenFunction()
+        .map(broken -> "workers: " + broken)
+        .orElse(queue.held > 0 ? null : "workers to start");
   }
 }

@@ -12,14 +12,12 @@ import io.netty.channel.socket.nio.NioChannelOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import jdk.net.ExtendedSocketOptions;
@@ -43,7 +41,7 @@ import software.amazon.awssdk.services.lambda.model.InvocationType;
 import software.amazon.awssdk.services.lambda.model.InvokeResponse;
 
 /**
- * Invokes the worker functions in turn, once for each request: the core decides what to retry.
+ * Invokes a worker function, once for each request: the core decides what to retry.
  *
  * <p>A synchronous call stays open for as long as its worker lives. That costs a socket a worker,
  * and in return the platform reports a death at once, and throttles where the scheduler can see it.
@@ -73,7 +71,6 @@ public final class LambdaInvoker implements AutoCloseable {
 
   private final InvokerSettings platform;
   private final LongFunction<Invocation> payloads;
-  private final AtomicLong turn = new AtomicLong();
 
   /** Signing and encoding happen on the caller's thread. The core bounds the queue by its slots. */
   private final ExecutorService callers =
@@ -93,7 +90,7 @@ public final class LambdaInvoker implements AutoCloseable {
     this.payloads = payloads;
     client = CompletableFuture.supplyAsync(() -> connect(platform, settings), callers);
     // A dry run loads the rest of the call's path, and shows a wrong address or key early.
-    platform.functions().forEach(this::dryRun);
+    settings.functions().forEach(this::dryRun);
   }
 
   private void dryRun(String function) {
@@ -162,14 +159,13 @@ public final class LambdaInvoker implements AutoCloseable {
   /** Starts a worker, and reports how the call ended. An accepted event is not reported. */
   public void invoke(Effect.Invoke invoke, Consumer<Event> report) {
     long number = invoke.invocation();
-    List<String> functions = platform.functions();
-    String function = functions.get(Math.floorMod(turn.getAndIncrement(), functions.size()));
     InvocationType type =
         platform.asEvent() ? InvocationType.EVENT : InvocationType.REQUEST_RESPONSE;
     var _ =
         client
             .thenComposeAsync(
-                lambda -> call(lambda, function, type, payloads.apply(number).toJson()), callers)
+                lambda -> call(lambda, invoke.function(), type, payloads.apply(number).toJson()),
+                callers)
             .whenComplete(
                 (response, failure) -> {
                   if (failure != null) {

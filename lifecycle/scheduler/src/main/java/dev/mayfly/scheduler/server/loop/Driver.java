@@ -5,6 +5,7 @@ import dev.mayfly.proto.LogEntry;
 import dev.mayfly.replication.AppendOutcome;
 import dev.mayfly.replication.LogListener;
 import dev.mayfly.replication.ReplicatedLog;
+import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
@@ -255,7 +256,9 @@ public final class Driver implements AutoCloseable {
     tickQueued.set(false);
     handle(new Event.Tick());
     if (leading != null && ticks++ % TICKS_PER_GAUGE_READING == 0) {
-      metrics.showCluster(core.cluster());
+      ClusterStatus cluster = core.cluster();
+      metrics.showCluster(cluster);
+      operatorLog.functions(cluster.functions());
       operatorLog.loss(core.loss().orElse(null));
     }
   }

@@ -1,19 +1,20 @@
 package dev.mayfly.scheduler.core.leader.fleet;
 
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.FunctionStatus;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Invokes workers for the work at hand, and replaces invocations that never dial in. */
@@ -30,37 +31,35 @@ public final class Fleet {
   /** The same for an earlier leader's worker, whose end is never reported to this one. */
   private static final long INHERITED_LEAVING_MS = 50;
 
-  /** After this many invocations in a row have not dialled in, only one at a time is tried. */
-  private static final int FAILURES_BEFORE_PROBING = 5;
-
-  /** A worker keeps dialling for longer than this, so a network that is mended is found at once. */
-  private static final long PROBE_MS = 10_000;
+  /**
+   * An invocation that has not dialled in.
+   *
+   * @param probe only tests a broken function, so nothing waits for it
+   */
+  private record Call(WorkerFunction function, long sentAtMs, boolean probe) {}
 
   private final LeaderContext context;
-  private final Throttle throttle;
+  private final Functions functions;
 
-  // Invocations, by when they entered each set.
-  private final SequencedMap<Long, Long> starting = new LinkedHashMap<>();
-  private final SequencedMap<Long, Long> overdue = new LinkedHashMap<>();
+  // Invocations, in the order in which they entered each set.
+  private final SequencedMap<Long, Call> starting = new LinkedHashMap<>();
+  private final SequencedMap<Long, Call> overdue = new LinkedHashMap<>();
   private final SequencedMap<Long, Long> leaving = new LinkedHashMap<>();
 
   /** The invocations whose end the platform has yet to report. */
-  private final Set<Long> unanswered = new HashSet<>();
+  private final Map<Long, WorkerFunction> unanswered = new HashMap<>();
 
   /** Follows the slowest recent dial-back: it rises at once and falls gradually. */
   private long slowDialMs;
 
   private long newestDialledSentAtMs = LeaderContext.NEVER;
-  private int failuresInARow;
-  private long invokedAtMs;
   private long invoked;
   private long throttled;
   private long neverDialled;
-  private @Nullable String problem;
 
   public Fleet(LeaderContext context) {
     this.context = context;
-    throttle = new Throttle(context);
+    functions = new Functions(context);
   }
 
   int starting() {
@@ -76,7 +75,9 @@ public final class Fleet {
   /** How many workers can be had now, given how many are alive. */
   public int capacity(int alive) {
     int slots = context.settings.slots();
-    return throttle.saturated() ? Math.min(slots, alive + starting.size() + leaving.size()) : slots;
+    return functions.saturated()
+        ? Math.min(slots, alive + starting.size() + leaving.size())
+        : slots;
   }
 
   /** Whether no more workers can be had now, given how many are alive. */
@@ -92,32 +93,48 @@ public final class Fleet {
   public void supply(int wanted, int alive) {
     int room = context.settings.slots() - alive - leaving.size();
     int missing = Math.min(wanted, room) - starting.size();
-    if (failuresInARow >= FAILURES_BEFORE_PROBING) {
-      missing = Math.min(missing, context.since(invokedAtMs) >= PROBE_MS ? 1 : 0);
+    if (missing <= 0) {
+      return;
     }
-    for (int i = missing > 0 ? throttle.take(missing) : 0; i > 0; i--) {
-      long invocation = context.uniqueNumber();
-      starting.put(invocation, context.nowMs());
-      unanswered.add(invocation);
-      invokedAtMs = context.nowMs();
-      invoked++;
-      context.count(Metric.INVOCATIONS, "sent");
-      context.emit(new Effect.Invoke(invocation));
+    for (; missing > 0; missing--) {
+      WorkerFunction function = functions.take();
+      if (function == null) {
+        break;
+      }
+      starting.put(invoke(function), new Call(function, context.nowMs(), false));
+    }
+    WorkerFunction doubted = room > starting.size() ? functions.dueForProbe() : null;
+    if (doubted != null) {
+      overdue.put(invoke(doubted), new Call(doubted, context.nowMs(), true));
     }
   }
 
+  private long invoke(WorkerFunction function) {
+    long invocation = context.uniqueNumber();
+    unanswered.put(invocation, function);
+    function.invoked();
+    invoked++;
+    context.count(Metric.INVOCATIONS, "sent");
+    context.emit(new Effect.Invoke(invocation, function.name));
+    return invocation;
+  }
+
   public void dialled(long invocation) {
-    Long sentAtMs = starting.remove(invocation);
-    if (sentAtMs != null) {
-      slowDialMs = Math.max(context.since(sentAtMs), slowDialMs - slowDialMs / 100);
-      newestDialledSentAtMs = Math.max(newestDialledSentAtMs, sentAtMs);
-    } else if (overdue.remove(invocation) != null) {
-      // Patience ran out too soon. One very late start must not make it endless, though.
-      slowDialMs =
-          Math.min(slowDialMs + slowDialMs / 4 + 100, context.settings.dialTimeout().toMillis());
+    Call call = starting.remove(invocation);
+    if (call != null) {
+      slowDialMs = Math.max(context.since(call.sentAtMs()), slowDialMs - slowDialMs / 100);
+      newestDialledSentAtMs = Math.max(newestDialledSentAtMs, call.sentAtMs());
+    } else {
+      call = overdue.remove(invocation);
+      if (call != null && !call.probe()) {
+        // Patience ran out too soon. One very late start must not make it endless, though.
+        slowDialMs =
+            Math.min(slowDialMs + slowDialMs / 4 + 100, context.settings.dialTimeout().toMillis());
+      }
     }
-    failuresInARow = 0;
-    problem = null;
+    if (call != null) {
+      call.function().dialled(call.sentAtMs());
+    }
   }
 
   public void left(long invocation) {
@@ -126,50 +143,53 @@ public final class Fleet {
 
   public void ended(Event.InvocationEnded end) {
     context.count(Metric.INVOCATIONS, end.result().name().toLowerCase(Locale.ROOT));
-    unanswered.remove(end.invocation());
+    WorkerFunction function = unanswered.remove(end.invocation());
     leaving.remove(end.invocation());
-    boolean awaited = starting.remove(end.invocation()) != null;
-    boolean late = overdue.remove(end.invocation()) != null;
-    if (!awaited && !late) {
-      throttle.placeFreed();
+    Call call =
+        (starting.containsKey(end.invocation()) ? starting : overdue).remove(end.invocation());
+    if (call == null) {
+      functions.placeFreed(function);
       return;
     }
-    throttle.refused();
     switch (end.result()) {
       case THROTTLED -> {
         throttled++;
-        problem = "the platform has no more capacity: " + end.detail();
+        call.function().throttled("the platform has no more capacity: " + end.detail());
       }
-      case UNKNOWN -> problem = "the platform cannot be invoked: " + end.detail();
-      case RETURNED, DIED -> failed("a worker ended without dialling back: " + end.detail());
+      case UNKNOWN -> call.function().refused("the platform cannot be invoked: " + end.detail());
+      case RETURNED, DIED -> {
+        call.function().throttle.refused();
+        failed(call, "a worker ended without dialling back: " + end.detail());
+      }
     }
   }
 
   public void tick() {
-    throttle.tick();
+    functions.tick();
     for (var each = leaving.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<Long, Long> left = each.next();
-      boolean own = unanswered.contains(left.getKey());
+      boolean own = unanswered.containsKey(left.getKey());
       if (context.since(left.getValue()) >= (own ? LEAVING_MS : INHERITED_LEAVING_MS)) {
         each.remove();
         if (!own) {
-          throttle.placeFreed();
+          functions.placeFreed(null);
         }
       }
     }
-    while (!starting.isEmpty() && late(starting.firstEntry().getValue())) {
-      Map.Entry<Long, Long> oldest = starting.pollFirstEntry();
+    while (!starting.isEmpty() && late(starting.firstEntry().getValue().sentAtMs())) {
+      Map.Entry<Long, Call> oldest = starting.pollFirstEntry();
       overdue.put(oldest.getKey(), oldest.getValue());
-      if (problem == null && oldest.getValue() > newestDialledSentAtMs) {
-        problem = "invoked workers have not dialled back; check that they can reach the schedulers";
-      }
+      oldest.getValue().function().late(oldest.getValue().sentAtMs());
     }
     long timeoutMs = context.settings.dialTimeout().toMillis();
-    while (!overdue.isEmpty() && context.since(overdue.firstEntry().getValue()) >= timeoutMs) {
-      overdue.pollFirstEntry();
+    while (!overdue.isEmpty()
+        && context.since(overdue.firstEntry().getValue().sentAtMs()) >= timeoutMs) {
+      Call call = overdue.pollFirstEntry().getValue();
       failed(
+          call,
           Objects.requireNonNullElse(
-              problem, "an invocation did not dial back in " + timeoutMs / 1000 + " s"));
+              call.function().problem(),
+              "an invocation did not dial back in " + timeoutMs / 1000 + " s"));
     }
   }
 
@@ -182,14 +202,22 @@ public final class Fleet {
         >= Math.min(patienceMs, context.settings.dialTimeout().toMillis());
   }
 
-  private void failed(String how) {
+  private void failed(Call call, String how) {
     neverDialled++;
-    problem = how;
-    failuresInARow++;
+    call.function().failed(call.sentAtMs(), how);
   }
 
+  /** Why no workers are arriving, if that is known. */
   public @Nullable String problem() {
-    return problem;
+    return functions.problem();
+  }
+
+  /** Why workers may arrive more slowly than they could. */
+  public Optional<String> brokenFunction() {
+    return functions.statuses().stream()
+        .filter(FunctionStatus::broken)
+        .map(FunctionStatus::describe)
+        .findFirst();
   }
 
   public ClusterStatus status(int workers, FairQueue queue) {
@@ -203,6 +231,7 @@ public final class Fleet {
         invoked,
         throttled,
         neverDialled,
-        problem);
+        problem(),
+        functions.statuses());
   }
 }

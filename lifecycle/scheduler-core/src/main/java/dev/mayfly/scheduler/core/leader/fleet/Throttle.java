@@ -3,9 +3,9 @@ package dev.mayfly.scheduler.core.leader.fleet;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 
 /**
- * How many invocations may be sent. There is no limit until the platform refuses one. Then a probe
- * goes out after each pause and doubles while none is refused, and a worker that ends frees a
- * place.
+ * How many invocations of a function may be sent. There is no limit until the platform refuses one.
+ * Then a probe goes out after each pause and doubles while none is refused, and a worker that ends
+ * frees a place.
  */
 final class Throttle {
   private static final long SHORTEST_PAUSE_MS = 100;
@@ -41,6 +41,12 @@ final class Throttle {
     credit = 0;
   }
 
+  /** What was refusing calls has been mended, so the pauses so far say nothing. */
+  void reset() {
+    limited = false;
+    refusedAtMs = LeaderContext.NEVER;
+  }
+
   void placeFreed() {
     if (limited) {
       credit = Math.min(credit + 1, context.settings.slots());
@@ -66,13 +72,12 @@ final class Throttle {
     nextRoundAtMs = context.nowMs() + pauseMs;
   }
 
-  /** Returns how many of the wanted invocations may go now. */
-  int take(int wanted) {
-    if (!limited) {
-      return wanted;
+  /** Returns whether one more invocation may go now. */
+  boolean take() {
+    if (limited && credit > 0) {
+      credit--;
+      return true;
     }
-    int allowed = Math.min(wanted, credit);
-    credit -= allowed;
-    return allowed;
+    return !limited;
   }
 }
