@@ -7,6 +7,7 @@ import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.cluster.Secrets;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.storage.StoreKind;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -49,7 +50,8 @@ final class CommandTraining {
     ByteArrayOutputStream notes = new ByteArrayOutputStream();
     try {
       Files.writeString(folder.resolve(QUERY_FILE), PlanTraining.QUERY);
-      new Profile(urls, "token", Secrets.newStore(urls).toEnvironment()).write(folder);
+      new Profile(urls, "token", Secrets.newStore(urls, StoreKind.BUNDLED).toEnvironment())
+          .write(folder);
       Terminal silent = new Terminal(OutputStream.nullOutputStream(), notes, 0);
       for (List<String> line : sql ? queryLines(folder) : commandLines(folder)) {
         List<String> words = new ArrayList<>(line);

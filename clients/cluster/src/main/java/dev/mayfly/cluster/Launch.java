@@ -7,6 +7,7 @@ import dev.mayfly.client.Profile;
 import dev.mayfly.storage.Patience;
 import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.StoreKind;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
@@ -77,7 +78,8 @@ record Launch(Path folder, ClusterSpec spec) {
     StorageSettings storage =
         external == null
             ? Secrets.newStore(
-                front == null ? topology.urls(Role.STORAGE) : List.of(URI.create(front)))
+                front == null ? topology.urls(Role.STORAGE) : List.of(URI.create(front)),
+                spec.storageNodes() > 1 ? StoreKind.MINIO : StoreKind.BUNDLED)
             : Secrets.existingStore(external);
     if (topology.nodes(Role.STORAGE).size() > 1 && folder.toUri().getRawPath().contains("%")) {
       // Its nodes name each other's folders by URL, and never find one that needs escaping.

@@ -4,6 +4,7 @@ import dev.mayfly.client.Profile;
 import dev.mayfly.client.files.PrivateFiles;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.Tls;
 import java.io.IOException;
 import java.net.URI;
@@ -23,6 +24,9 @@ public final class Secrets {
 
   /** The bucket of a store that the cluster runs itself. */
   public static final String BUCKET = "mayfly";
+
+  /** As long as one of AWS's. */
+  private static final int ACCESS_KEY_LENGTH = 20;
 
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -67,12 +71,18 @@ public final class Secrets {
         : Optional.empty();
   }
 
-  /** Settings with fresh keys, for a store that has yet to start. */
-  public static StorageSettings newStore(List<URI> endpoints) {
-    return new StorageSettings(endpoints, BUCKET, new Credentials("mayfly", random()));
+  /**
+   * Settings with fresh keys, for a store that has yet to start. The key's name is a secret too,
+   * since MinIO takes some writes from anyone who knows it.
+   */
+  public static StorageSettings newStore(List<URI> endpoints, StoreKind kind) {
+    Credentials keys = new Credentials(random().substring(0, ACCESS_KEY_LENGTH), random());
+    return new StorageSettings(endpoints, BUCKET, keys).withKind(kind);
   }
 
-  /** Settings for someone else's store, with the keys in this process's environment. */
+  /**
+   * Settings for someone else's store, with the keys and the kind in this process's environment.
+   */
   public static StorageSettings existingStore(ClusterSpec.ExternalStore store) {
     return new StorageSettings(
         store.endpoints().stream().map(URI::create).toList(),
@@ -80,7 +90,8 @@ public final class Secrets {
         store.region(),
         Credentials.fromEnvironment(System.getenv(), StorageSettings.PREFIX),
         null,
-        Tls.NONE);
+        Tls.NONE,
+        StoreKind.fromEnvironment(System.getenv()));
   }
 
   /** Whether a folder has them. */

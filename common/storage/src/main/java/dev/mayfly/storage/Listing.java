@@ -2,24 +2,45 @@ package dev.mayfly.storage;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lists a prefix. Each page names the next, so a long listing is cut into stretches of keys that
  * are listed at once. The cuts are guesses from the keys seen so far: a bad one costs a request,
  * never a key.
+ *
+ * <p>In version 2 of the call, MinIO drops expired objects from a page after it has stopped reading
+ * its disks, and takes the short page for the last. Version 1 keeps them, so that is used on any
+ * store that is not trusted, and each object that a rule may have expired is then looked up.
  */
 final class Listing {
   private static final int WIDTH = 24;
+
+  /** A store refuses requests from a clock that is further off. */
+  private static final Duration CLOCK_SKEW = Duration.ofMinutes(15);
+
+  /** Describes an object, if it exists. */
+  interface Finder {
+    Optional<ObjectInfo> head(String key) throws IOException;
+  }
 
   /** The keys above {@code after} and up to {@code last}, from a page's token on. */
   private record Stretch(String after, @Nullable String last, @Nullable String token) {
@@ -33,8 +54,16 @@ final class Listing {
   private final S3Transport transport;
   private final String prefix;
   private final @Nullable String quorumKey;
+  private final Finder finder;
 
-  Listing(S3Transport transport, String prefix, @Nullable String quorumKey) {
+  /** Read with the first page that has an object. Guarded by this. */
+  private @Nullable List<LifecycleRule> rules;
+
+  /** The listed objects that may have expired. */
+  private final Set<ObjectInfo> doubtful = ConcurrentHashMap.newKeySet();
+
+  Listing(S3Transport transport, String prefix, @Nullable String quorumKey, Finder finder) {
+    this.finder = finder;
     this.quorumKey = quorumKey;
     this.transport = transport;
     this.prefix = prefix;
@@ -47,30 +76,19 @@ final class Listing {
   List<ObjectInfo> all() throws IOException {
     Page first = fetch(new Stretch("", null, null));
     List<ObjectInfo> objects = new ArrayList<>(first.objects());
-    if (first.rest() != null) {
-      addRest(first, objects);
+    if (first.rest() != null || !doubtful.isEmpty()) {
+      complete(first, objects);
     }
     objects.sort((left, right) -> Keys.compare(left.key(), right.key()));
     return objects;
   }
 
-  private void addRest(Page first, List<ObjectInfo> objects) throws IOException {
+  private void complete(Page first, List<ObjectInfo> objects) throws IOException {
     ExecutorService threads =
-        Executors.newCachedThreadPool(Thread.ofPlatform().name("listing").daemon().factory());
+        Executors.newFixedThreadPool(WIDTH, Thread.ofPlatform().name("listing").daemon().factory());
     try {
-      CompletionService<Page> pages = new ExecutorCompletionService<>(threads);
-      int open = 0;
-      for (Page page = first; ; open--) {
-        for (Stretch stretch : divideRest(page, WIDTH - open - 1)) {
-          var _ = pages.submit(() -> fetch(stretch));
-          open++;
-        }
-        if (open == 0) {
-          return;
-        }
-        page = pages.take().get();
-        objects.addAll(page.objects());
-      }
+      addRest(first, objects, new ExecutorCompletionService<>(threads));
+      objects.removeAll(expired(threads));
     } catch (ExecutionException e) {
       throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     } catch (InterruptedException e) {
@@ -81,14 +99,72 @@ final class Listing {
     }
   }
 
-  private Page fetch(Stretch stretch) throws IOException {
-    S3Request request = S3Store.listing(prefix);
-    request.quorumKey = quorumKey;
-    if (stretch.token() != null) {
-      request.parameter("continuation-token", stretch.token());
-    } else if (!stretch.after().isEmpty()) {
-      request.parameter("start-after", stretch.after());
+  private void addRest(Page first, List<ObjectInfo> objects, CompletionService<Page> pages)
+      throws ExecutionException, InterruptedException {
+    int open = 0;
+    for (Page page = first; ; open--) {
+      for (Stretch stretch : divideRest(page, WIDTH - open - 1)) {
+        var _ = pages.submit(() -> fetch(stretch));
+        open++;
+      }
+      if (open == 0) {
+        return;
+      }
+      page = pages.take().get();
+      objects.addAll(page.objects());
     }
+  }
+
+  private Set<ObjectInfo> expired(ExecutorService threads)
+      throws ExecutionException, InterruptedException {
+    Map<ObjectInfo, Future<Optional<ObjectInfo>>> found = new HashMap<>();
+    doubtful.forEach(object -> found.put(object, threads.submit(() -> finder.head(object.key()))));
+    Set<ObjectInfo> gone = new HashSet<>();
+    for (var each : found.entrySet()) {
+      if (each.getValue().get().isEmpty()) {
+        gone.add(each.getKey());
+      }
+    }
+    return gone;
+  }
+
+  private S3Request request(Stretch stretch) {
+    if (!transport.kind.isTrusted()) {
+      String marker = stretch.token() == null ? stretch.after() : stretch.token();
+      S3Request request = S3Store.underPrefix(prefix);
+      return marker.isEmpty() ? request : request.parameter("marker", marker);
+    }
+    S3Request request = S3Store.listing(prefix);
+    if (stretch.token() != null) {
+      return request.parameter("continuation-token", stretch.token());
+    }
+    return stretch.after().isEmpty() ? request : request.parameter("start-after", stretch.after());
+  }
+
+  private boolean mayHaveExpired(String key, String entry) throws IOException {
+    for (LifecycleRule rule : rules()) {
+      if (rule.mayExpire(key, Xml.text(entry, "LastModified"), Instant.now().plus(CLOCK_SKEW))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private synchronized List<LifecycleRule> rules() throws IOException {
+    if (rules == null) {
+      try {
+        rules = transport.kind.isTrusted() ? List.of() : LifecycleRule.allOf(transport);
+      } catch (S3Exception refused) {
+        // An expired object then stays in the listing, and fails whoever reads it.
+        rules = List.of();
+      }
+    }
+    return rules;
+  }
+
+  private Page fetch(Stretch stretch) throws IOException {
+    S3Request request = request(stretch);
+    request.quorumKey = quorumKey;
     String page = transport.call(request).text();
     boolean encoded = S3Store.isUrlEncoded(page);
     List<ObjectInfo> objects = new ArrayList<>();
@@ -99,12 +175,21 @@ final class Listing {
       } else if (Keys.compare(key, stretch.after()) > 0) {
         long size = Reply.number(Xml.required(entry, "Size"), 10);
         objects.add(new ObjectInfo(key, size, Xml.text(entry, "ETag")));
+        if (mayHaveExpired(key, entry)) {
+          doubtful.add(objects.getLast());
+        }
       }
     }
     if (!S3Store.isTruncated(page)) {
       return new Page(objects, null);
     }
-    String token = Xml.required(page, "NextContinuationToken");
+    String token;
+    if (transport.kind.isTrusted()) {
+      token = Xml.required(page, "NextContinuationToken");
+    } else {
+      token =
+          objects.isEmpty() ? S3Store.key(page, "NextMarker", encoded) : objects.getLast().key();
+    }
     return new Page(objects, new Stretch(stretch.after(), stretch.last(), token));
   }
 

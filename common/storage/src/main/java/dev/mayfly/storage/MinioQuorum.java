@@ -26,46 +26,26 @@ final class MinioQuorum {
 
   private final Asker asker;
   private final Map<Endpoint, Long> confirmedAtNanos = new ConcurrentHashMap<>();
-  private volatile boolean isMinio;
-  private volatile boolean knowsServer;
 
   MinioQuorum(Asker asker) {
     this.asker = asker;
   }
 
-  /** Whether any request has been answered. Until then, none can be checked beforehand. */
-  boolean knowsServer() {
-    return knowsServer;
-  }
-
-  /** Throws if the endpoint may not have the request. Returns whether that could be told. */
-  boolean admit(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
-    boolean known = isMinio;
-    if (known && needsQuorum(request, retries)) {
+  /** Throws if the endpoint may not have the request. */
+  void before(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
+    if (needsQuorum(request, retries)) {
       Long at = confirmedAtNanos.get(endpoint);
       if (request.isDelete() || at == null || System.nanoTime() - at > TRUSTED_NANOS) {
         require(endpoint, request, retries);
       }
     }
-    return known;
   }
 
-  /** Whether a successful reply stands. If not, the request is to be sent again. */
-  boolean accept(Reply reply, S3Request request, Retries retries, boolean admitted)
-      throws IOException {
-    boolean fromMinio = reply.header("server").startsWith("MinIO");
-    if (fromMinio) {
-      isMinio = true;
+  /** Throws if the endpoint's success does not stand, since its peers may have gone meanwhile. */
+  void after(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
+    if (needsQuorum(request, retries) && request.isDelete()) {
+      require(endpoint, request, retries);
     }
-    knowsServer = true;
-    if (!fromMinio || !needsQuorum(request, retries)) {
-      return true;
-    }
-    if (admitted && request.isDelete()) {
-      // Its peers may have gone meanwhile.
-      require(reply.endpoint, request, retries);
-    }
-    return admitted;
   }
 
   private static boolean needsQuorum(S3Request request, Retries retries) {

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A bucket on any S3 server, addressed by path. Making one opens no connection. */
 public final class S3Store implements ObjectStore, AutoCloseable {
-  /** What the bundled store calls itself in the {@code Server} header of an object. */
-  public static final String BUNDLED_SERVER = "Mayfly";
-
   /** On a HEAD, it asks the bundled store to read the object. The reply has the CRC32C in it. */
   public static final String DISK_CHECKSUM = "x-mayfly-disk-crc32c";
 
@@ -176,12 +173,12 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   @Override
   public List<ObjectInfo> list(String prefix) throws IOException {
-    return new Listing(transport, prefix, listingQuorumKey).all();
+    return new Listing(transport, prefix, listingQuorumKey, this::head).all();
   }
 
   @Override
   public List<ObjectInfo> listSome(String prefix) throws IOException {
-    return new Listing(transport, prefix, listingQuorumKey).firstPage();
+    return new Listing(transport, prefix, listingQuorumKey, this::head).firstPage();
   }
 
   @Override
@@ -191,10 +188,6 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   @Override
   public boolean deleteCleanly(List<String> keys) throws IOException {
-    if (!keys.isEmpty() && !transport.quorum.knowsServer()) {
-      // A second delete does not always finish what MinIO left of an unchecked one.
-      transport.call(listing(Keys.check(keys.getFirst())).parameter("max-keys", "1"));
-    }
     boolean clean = true;
     List<String> batch = new ArrayList<>();
     for (String key : keys) {
@@ -273,7 +266,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     return underPrefix("").parameter("uploads", "").parameter("key-marker", key);
   }
 
-  private static S3Request underPrefix(String prefix) {
+  static S3Request underPrefix(String prefix) {
     return new S3Request("GET", "").parameter("encoding-type", "url").parameter("prefix", prefix);
   }
 

@@ -18,9 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class S3Transport {
   private static final int MOST_COPIES = 3;
 
-  final MinioQuorum quorum = new MinioQuorum(this::callOnce);
   final Patience patience;
+  final StoreKind kind;
 
+  private final MinioQuorum quorum = new MinioQuorum(this::callOnce);
   private final StorageSettings settings;
   private final SigV4 signer;
   private final EndpointDialer dialer;
@@ -45,6 +46,7 @@ final class S3Transport {
   S3Transport(StorageSettings settings, Patience patience) {
     this.settings = settings;
     this.patience = patience;
+    this.kind = settings.kind();
     this.signer = new SigV4(settings.credentials(), settings.region(), "s3");
     this.dialer = new EndpointDialer(settings, patience);
     for (URI uri : settings.endpoints()) {
@@ -74,6 +76,18 @@ final class S3Transport {
     return send(request, retries, true).reply();
   }
 
+  /** Returns the XML of a bucket's setting, which is empty if it or the store has no such thing. */
+  String setting(String name) throws IOException {
+    try {
+      return call(S3Request.setting(name)).text();
+    } catch (S3Exception e) {
+      if (e.is("NotImplemented") || e.is("NoSuchLifecycleConfiguration")) {
+        return "";
+      }
+      throw e;
+    }
+  }
+
   void close() {
     endpoints.forEach(Endpoint::close);
   }
@@ -84,13 +98,16 @@ final class S3Transport {
       Endpoint endpoint = choose(refuser);
       dialer.prepare(endpoint);
       try {
-        boolean admitted = quorum.admit(endpoint, request, retries);
+        if (!kind.isTrusted()) {
+          quorum.before(endpoint, request, retries);
+        }
         Reply reply = race(endpoint, request, retries);
         Answer answer = interpret(request, reply, streamed);
-        if (quorum.accept(reply, request, retries, admitted)) {
-          reply.endpoint.succeeded();
-          return answer;
+        if (!kind.isTrusted()) {
+          quorum.after(reply.endpoint, request, retries);
         }
+        reply.endpoint.succeeded();
+        return answer;
       } catch (S3Exception e) {
         if (e.isPassing()) {
           retries.afterFailure(endpoint, e);

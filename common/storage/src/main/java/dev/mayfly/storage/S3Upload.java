@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Buffers one part at a time. An object that fits in one is a single PUT. Used by one thread. */
@@ -18,13 +17,9 @@ final class S3Upload extends ObjectStore.Upload {
   private static final long COMPLETION_BYTES_PER_MILLI = 50_000;
 
   /**
-   * The servers on which a completion that is cut off stores all or nothing. MinIO can leave the
-   * object on too few disks, and then serves it, the old one or a mixture by turns.
-   */
-  private static final Set<String> COMPLETE_ATOMICALLY = Set.of("AmazonS3", S3Store.BUNDLED_SERVER);
-
-  /**
-   * On the others, it is awaited this many stalls longer. That outlasts MinIO's wait for a peer.
+   * A completion that is cut off can leave the object on too few of MinIO's disks, which then
+   * serves it, the old one or a mixture by turns. So there it is awaited this many stalls longer,
+   * which outlasts MinIO's wait for a peer.
    */
   private static final int COMPLETION_STALLS = 7;
 
@@ -42,7 +37,6 @@ final class S3Upload extends ObjectStore.Upload {
   private boolean ended;
 
   private boolean staged;
-  private boolean completesAtomically;
 
   S3Upload(S3Transport transport, String key) {
     this.transport = transport;
@@ -160,9 +154,7 @@ final class S3Upload extends ObjectStore.Upload {
     if (id == null) {
       S3Request create = new S3Request("POST", key).parameter("uploads", "");
       create.header("x-amz-checksum-algorithm", "CRC32C").header(S3Put.MARK_HEADER, mark);
-      S3Transport.Answer created = transport.call(create);
-      completesAtomically = COMPLETE_ATOMICALLY.contains(created.reply().header("server"));
-      id = Xml.required(created.text(), "UploadId");
+      id = Xml.required(transport.call(create).text(), "UploadId");
       uploadId = id;
     }
     S3Request part = new S3Request("PUT", key).data(bytes, length);
@@ -189,7 +181,7 @@ final class S3Upload extends ObjectStore.Upload {
     S3Request complete = new S3Request("POST", key).parameter("uploadId", id);
     complete.xml("CompleteMultipartUpload", partList).workMillis =
         sentBytes / COMPLETION_BYTES_PER_MILLI;
-    if (!completesAtomically) {
+    if (!transport.kind.isTrusted()) {
       complete.workMillis += COMPLETION_STALLS * transport.patience.stall().toMillis();
     }
     try {
@@ -220,7 +212,8 @@ final class S3Upload extends ObjectStore.Upload {
   private Optional<String> storedEtag() throws IOException {
     try {
       return Optional.of(transport.call(new S3Request("HEAD", key)).reply())
-          .filter(reply -> completesAtomically && reply.header(S3Put.MARK_HEADER).equals(mark))
+          .filter(
+              reply -> transport.kind.isTrusted() && reply.header(S3Put.MARK_HEADER).equals(mark))
           .map(reply -> reply.header("etag"));
     } catch (S3Exception refused) {
       return Optional.empty();

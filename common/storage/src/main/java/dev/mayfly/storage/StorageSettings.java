@@ -21,7 +21,8 @@ public record StorageSettings(
     String region,
     Credentials credentials,
     @Nullable String proxy,
-    Tls tls) {
+    Tls tls,
+    StoreKind kind) {
   public static final String DEFAULT_REGION = "us-east-1";
 
   /** The start of the names of the variables that hold the store's credentials. */
@@ -46,9 +47,9 @@ public record StorageSettings(
     }
   }
 
-  /** Settings for the default region, with no proxy and no truststore. */
+  /** Settings for the default region, with no proxy, no truststore and every safeguard. */
   public StorageSettings(List<URI> endpoints, String bucket, Credentials credentials) {
-    this(endpoints, bucket, DEFAULT_REGION, credentials, null, Tls.NONE);
+    this(endpoints, bucket, DEFAULT_REGION, credentials, null, Tls.NONE, StoreKind.MINIO);
   }
 
   /**
@@ -68,11 +69,17 @@ public record StorageSettings(
         region == null ? DEFAULT_REGION : region,
         Credentials.fromEnvironment(environment, PREFIX),
         Variables.first(environment, PROXY),
-        Tls.fromEnvironment(environment));
+        Tls.fromEnvironment(environment),
+        StoreKind.fromEnvironment(environment));
   }
 
   StorageSettings withBucket(String name) {
-    return new StorageSettings(endpoints, name, region, credentials, proxy, tls);
+    return new StorageSettings(endpoints, name, region, credentials, proxy, tls, kind);
+  }
+
+  /** The same bucket, on a store of a known kind. */
+  public StorageSettings withKind(StoreKind known) {
+    return new StorageSettings(endpoints, bucket, region, credentials, proxy, tls, known);
   }
 
   /** The variables that let another process reach the bucket. They never name a keystore. */
@@ -83,6 +90,7 @@ public record StorageSettings(
     environment.put(ENDPOINTS, urls.toString());
     environment.put(BUCKET, bucket);
     environment.put(REGION, region);
+    environment.put(StoreKind.VARIABLE, kind.toString());
     environment.put(PREFIX + "_ACCESS_KEY", credentials.accessKey());
     environment.put(PREFIX + "_SECRET_KEY", credentials.secretKey());
     if (credentials.sessionToken() != null) {

@@ -18,12 +18,12 @@ public enum Versioning {
       throws IOException {
     S3Transport transport = new S3Transport(settings, patience);
     try {
-      if (!Xml.text(setting(transport, "versioning"), "Status").equals("Enabled")) {
+      if (!Xml.text(transport.setting("versioning"), "Status").equals("Enabled")) {
         return OFF;
       }
       boolean expires =
-          Xml.all(setting(transport, "lifecycle"), "Rule").stream()
-              .anyMatch(rule -> expires(rule, prefix));
+          LifecycleRule.allOf(transport).stream()
+              .anyMatch(rule -> rule.removesOldVersionsUnder(prefix));
       return expires ? EXPIRING : KEEPING;
     } catch (S3Exception e) {
       if (e.is("AccessDenied")) {
@@ -33,26 +33,5 @@ public enum Versioning {
     } finally {
       transport.close();
     }
-  }
-
-  /** Returns a setting's XML, which is empty if the bucket or the store has no such setting. */
-  private static String setting(S3Transport transport, String name) throws IOException {
-    try {
-      return transport.call(S3Request.setting(name)).text();
-    } catch (S3Exception e) {
-      if (e.is("NotImplemented") || e.is("NoSuchLifecycleConfiguration")) {
-        return "";
-      }
-      throw e;
-    }
-  }
-
-  /** A key is written once, so a rule that spares the newest old versions removes nothing. */
-  private static boolean expires(String rule, String prefix) {
-    return Xml.text(rule, "Status").equals("Enabled")
-        && prefix.startsWith(Xml.text(rule, "Prefix"))
-        && !Xml.all(rule, "NoncurrentVersionExpiration").isEmpty()
-        && Xml.text(rule, "NewerNoncurrentVersions").isEmpty()
-        && Xml.all(rule, "Tag").isEmpty();
   }
 }

@@ -40,8 +40,11 @@ class ListingTest {
     server.createContext("/", this::answer);
     server.start();
     URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    try (var store =
-        new S3Store(new StorageSettings(List.of(uri), "b", new Credentials("a", "s")))) {
+    var settings = new StorageSettings(List.of(uri), "b", new Credentials("a", "s"));
+    try (var store = new S3Store(settings.withKind(StoreKind.S3));
+        var careful = new S3Store(settings)) {
+      assertThat(careful.bucket("other").list("t/").stream().map(ObjectInfo::key).toList())
+          .isEqualTo(List.copyOf(keys));
       assertThat(store.list("t/").stream().map(ObjectInfo::key).toList())
           .isEqualTo(List.copyOf(keys));
       assertThat(stretches.get()).isGreaterThan(5);
@@ -69,7 +72,10 @@ class ListingTest {
     UrlText.parseQuery(exchange.getRequestURI().getRawQuery())
         .forEach(pair -> query.put(pair.getKey(), pair.getValue()));
     stretches.addAndGet(query.containsKey("start-after") ? 1 : 0);
-    String after = query.getOrDefault("continuation-token", query.getOrDefault("start-after", ""));
+    String after =
+        query.getOrDefault(
+            "continuation-token",
+            query.getOrDefault("start-after", query.getOrDefault("marker", "")));
     List<String> page = keys.tailSet(after, false).stream().limit(PAGE).toList();
     StringBuilder xml = new StringBuilder("<ListBucketResult>");
     for (String key : page) {

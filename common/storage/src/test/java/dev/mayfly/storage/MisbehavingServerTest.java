@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,8 +31,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replies that S3 may give but that no real server gives on demand. */
 @Timeout(60)
@@ -52,7 +51,7 @@ class MisbehavingServerTest {
   private final List<String> seen = new CopyOnWriteArrayList<>();
   private final Set<InetSocketAddress> connections = ConcurrentHashMap.newKeySet();
   private volatile String mark = "";
-  private volatile String serverName = "AmazonS3";
+  private StoreKind kind = StoreKind.S3;
   private HttpServer server;
   private S3Store store;
 
@@ -78,17 +77,16 @@ class MisbehavingServerTest {
     assertThat(store.requests()).isEqualTo(new RequestCounts(1, 6));
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"MinIO", "nginx"})
-  void anUnansweredCompletionIsNotTrustedWhereItMayBeHalfDone(String name) {
-    serverName = name;
+  @Test
+  void anUnansweredCompletionIsNotTrustedWhereItMayBeHalfDone() {
+    beCareful();
 
     assertThatThrownBy(this::completeOnAnUnansweredTry).isInstanceOf(LostUploadException.class);
   }
 
   @Test
   void aSlowCompletionIsNotCutOffWhereThatWouldLoseTheUpload() throws IOException {
-    serverName = "MinIO";
+    beCareful();
     Duration stall = Duration.ofSeconds(4);
     ok(BEGUN, "");
     String done = "<CompleteMultipartUploadResult><ETag>e</ETag></CompleteMultipartUploadResult>";
@@ -132,10 +130,9 @@ class MisbehavingServerTest {
 
   @Test
   void aDeleteCountsOnlyIfMinioHadAQuorumBeforeAndAfterIt() throws IOException {
-    serverName = "MinIO";
+    beCareful();
     Scripted tooFewDisks = new Scripted(503, "");
     String deleted = "<DeleteResult></DeleteResult>";
-    ok(NOTHING);
     script.add(tooFewDisks);
     ok(BEGUN, "", deleted);
     script.add(tooFewDisks);
@@ -147,10 +144,10 @@ class MisbehavingServerTest {
 
   @Test
   void aMinioThatIsFullStillDeletes() throws IOException {
-    serverName = "MinIO";
+    beCareful();
     Scripted full = new Scripted(507, "<Error><Code>XMinioStorageFull</Code></Error>");
     Scripted deleted = new Scripted(200, "<DeleteResult></DeleteResult>");
-    script.addAll(List.of(new Scripted(200, NOTHING), full, deleted, full));
+    script.addAll(List.of(full, deleted, full));
 
     store.delete(List.of("k"));
     assertThat(script).isEmpty();
@@ -158,11 +155,9 @@ class MisbehavingServerTest {
 
   @Test
   void aListingCountsOnlyIfMinioHadAQuorum() throws IOException {
-    serverName = "MinIO";
-    String listing = "<ListBucketResult><IsTruncated>false</IsTruncated>%s</ListBucketResult>";
-    ok(listing.formatted("<Contents><Key>deleted</Key><Size>1</Size></Contents>"));
+    beCareful();
     script.add(new Scripted(503, ""));
-    ok(BEGUN, "", listing.formatted(""));
+    ok(BEGUN, "", NOTHING);
 
     assertThat(store.list("")).isEmpty();
     assertThat(script).isEmpty();
@@ -170,8 +165,6 @@ class MisbehavingServerTest {
 
   @Test
   void aMinioThatHasLostItsQuorumIsListedInTheEnd() throws IOException {
-    serverName = "MinIO";
-    ok(NOTHING);
     script.addAll(Collections.nCopies(12, new Scripted(503, "")));
     ok(NOTHING);
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
@@ -214,12 +207,9 @@ class MisbehavingServerTest {
 
   @Test
   void aKeyThatFailsInABatchIsDeletedAlone() throws IOException {
-    ok(
-        NOTHING,
-        "<DeleteResult><Error><Key>a</Key><Code>InternalError</Code></Error></DeleteResult>",
-        "");
+    ok("<DeleteResult><Error><Key>a</Key><Code>InternalError</Code></Error></DeleteResult>", "");
     store.delete(List.of("a", "b"));
-    assertThat(seen).containsExactly("GET", "POST", "DELETE");
+    assertThat(seen).containsExactly("POST", "DELETE");
   }
 
   @Test
@@ -287,6 +277,13 @@ class MisbehavingServerTest {
     }
   }
 
+  /** Takes the kind that is the default, whatever the server calls itself. */
+  private void beCareful() {
+    kind = StoreKind.fromEnvironment(Map.of());
+    store.close();
+    store = client(Duration.ofSeconds(10), server.getAddress().getPort());
+  }
+
   private void ok(String... bodies) {
     Stream.of(bodies).forEach(body -> script.add(new Scripted(200, body)));
   }
@@ -302,7 +299,7 @@ class MisbehavingServerTest {
               .getOrDefault("x-amz-meta-mayfly-upload", List.of(mark))
               .getFirst();
       exchange.getResponseHeaders().add("x-amz-meta-mayfly-upload", mark);
-      exchange.getResponseHeaders().add("server", serverName);
+      exchange.getResponseHeaders().add("server", "AmazonS3");
       Scripted next = script.remove();
       Thread.sleep(next.delay());
       // An object must come with its length. The other replies are chunked, as S3's may be.
@@ -316,11 +313,11 @@ class MisbehavingServerTest {
     }
   }
 
-  private static S3Store client(Duration stall, int... ports) {
+  private S3Store client(Duration stall, int... ports) {
     List<URI> endpoints =
         IntStream.of(ports).mapToObj(port -> URI.create("http://127.0.0.1:" + port)).toList();
     return new S3Store(
-        new StorageSettings(endpoints, "bucket", new Credentials("a", "s")),
+        new StorageSettings(endpoints, "bucket", new Credentials("a", "s")).withKind(kind),
         new Patience(stall, Duration.ZERO));
   }
 }

@@ -4,6 +4,7 @@ import dev.mayfly.cli.Subcommand;
 import dev.mayfly.client.Profile;
 import dev.mayfly.cluster.Secrets;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.StoreKind;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -52,7 +53,11 @@ public final class InitCommand extends Subcommand {
       throw new IllegalArgumentException("give either --storage or --storage-endpoint");
     }
     StorageSettings storage =
-        external.store().map(Secrets::existingStore).orElseGet(() -> Secrets.newStore(ownStore));
+        external
+            .store()
+            .map(Secrets::existingStore)
+            .orElseGet(
+                () -> Secrets.newStore(ownStore, StoreKind.fromEnvironment(System.getenv())));
     List<String> hosts = new ArrayList<>();
     if (schedulers.stream().anyMatch(url -> "https".equals(url.getScheme()))) {
       Stream.concat(schedulers.stream(), ownStore.stream()).map(URI::getHost).forEach(hosts::add);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -28,15 +29,8 @@ class AwsClientsTest {
   @Test
   void theJavaSdkWorks() throws IOException {
     byte[] bytes = Fixtures.random(400_000);
-    var keys = AwsBasicCredentials.create(Fixtures.KEYS.accessKey(), Fixtures.KEYS.secretKey());
     try (var server = Fixtures.server(folder, "{}");
-        S3Client s3 =
-            S3Client.builder()
-                .endpointOverride(server.uri())
-                .region(Region.EU_WEST_1)
-                .forcePathStyle(true)
-                .credentialsProvider(StaticCredentialsProvider.create(keys))
-                .build()) {
+        S3Client s3 = sdk(server.uri())) {
       s3.createBucket(r -> r.bucket("sdk"));
       for (String key : List.of("a/1", "a/2", "b é+", "c/1")) {
         s3.putObject(r -> r.bucket("sdk").key(key).ifNoneMatch("*"), RequestBody.fromBytes(bytes));
@@ -63,7 +57,20 @@ class AwsClientsTest {
       assertThat(pages.commonPrefixes().stream().map(CommonPrefix::prefix))
           .containsExactly("a/", "c/");
       assertThat(pages.contents().stream().map(S3Object::key)).containsExactly("b é+");
+      var first = s3.listObjects(r -> r.bucket("sdk").marker("a/1").maxKeys(2));
+      assertThat(first.contents().stream().map(S3Object::key)).containsExactly("a/2", "b é+");
+      assertThat(first.nextMarker()).isEqualTo("b é+");
     }
+  }
+
+  static S3Client sdk(URI endpoint) {
+    var keys = AwsBasicCredentials.create(Fixtures.KEYS.accessKey(), Fixtures.KEYS.secretKey());
+    return S3Client.builder()
+        .endpointOverride(endpoint)
+        .region(Region.EU_WEST_1)
+        .forcePathStyle(true)
+        .credentialsProvider(StaticCredentialsProvider.create(keys))
+        .build();
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.Patience;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.server.faults.FaultProfile;
 import java.io.File;
 import java.io.IOException;
@@ -31,7 +32,7 @@ final class Fixtures {
   private Fixtures() {}
 
   static StorageSettings settings(URI... endpoints) {
-    return new StorageSettings(List.of(endpoints), BUCKET, KEYS);
+    return new StorageSettings(List.of(endpoints), BUCKET, KEYS).withKind(StoreKind.BUNDLED);
   }
 
   static StorageServer server(Path folder, String profile) throws IOException {

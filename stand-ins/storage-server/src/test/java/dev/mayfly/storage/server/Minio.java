@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.StoreKind;
 import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
 import java.net.URI;
@@ -35,7 +36,8 @@ final class Minio {
     for (int node = 0; node < nodes; node++) {
       start(node);
     }
-    S3Store store = new S3Store(Fixtures.settings(endpoints.toArray(URI[]::new)));
+    S3Store store =
+        new S3Store(Fixtures.settings(endpoints.toArray(URI[]::new)).withKind(StoreKind.MINIO));
     store.ensureBucket();
     return store;
   }

@@ -1,13 +1,24 @@
 package dev.mayfly.storage.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.S3Store;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ExpirationStatus;
+import software.amazon.awssdk.services.s3.model.LifecycleRule;
 
 /** The contract on one MinIO node with four disks. */
 class MinioContractTest extends StoreContract {
@@ -34,6 +45,30 @@ class MinioContractTest extends StoreContract {
   @Test
   void abortingRemovesOnlyThePartsUnderThePrefix() throws IOException {
     checkThatAbortingRemovesOnlyThePartsUnderThePrefix();
+  }
+
+  /** More than a page expires at once, and MinIO has not yet removed any of it. */
+  @Test
+  void expiredObjectsDoNotEndAListing() throws IOException {
+    List<String> live = List.of("logs/day2/a", "logs/day2/b");
+    try (var threads = Executors.newFixedThreadPool(8)) {
+      Stream.concat(IntStream.range(0, 1_100).mapToObj(n -> "logs/day1/" + n), live.stream())
+          .map(key -> threads.submit(() -> store.put(key, new byte[1])))
+          .toList()
+          .forEach(put -> assertThat(put).succeedsWithin(Duration.ofMinutes(2)));
+    }
+    LifecycleRule due =
+        LifecycleRule.builder()
+            .status(ExpirationStatus.ENABLED)
+            .filter(filter -> filter.prefix("logs/day1/"))
+            .expiration(expiration -> expiration.date(Instant.parse("2020-01-01T00:00:00Z")))
+            .build();
+    try (S3Client sdk = AwsClientsTest.sdk(minio.endpoints.getFirst())) {
+      sdk.putBucketLifecycleConfiguration(
+          request -> request.bucket(Fixtures.BUCKET).lifecycleConfiguration(all -> all.rules(due)));
+    }
+
+    assertThat(Fixtures.keys(store, "logs/")).isEqualTo(live);
   }
 
   @Test

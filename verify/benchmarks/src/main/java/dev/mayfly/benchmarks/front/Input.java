@@ -9,11 +9,13 @@ import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one connection's reads and listings of the pool's tables. It checks no signature. */
@@ -91,9 +93,11 @@ record Input(
   private static String page(Table table, Request request) {
     String prefix = request.subject();
     String after =
-        request
-            .query()
-            .getOrDefault("continuation-token", request.query().getOrDefault("start-after", ""));
+        Stream.of("continuation-token", "start-after", "marker")
+            .map(request.query()::get)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse("");
     int most =
         Math.clamp(Long.parseLong(request.query().getOrDefault("max-keys", "" + PAGE)), 1, PAGE);
     int first = first(table, key -> key.compareTo(prefix) >= 0 && key.compareTo(after) > 0);

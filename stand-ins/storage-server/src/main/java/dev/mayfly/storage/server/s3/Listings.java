@@ -50,7 +50,11 @@ final class Listings {
     }
     boolean truncated = pageSize > 0 && next != null && next.getKey().startsWith(prefix);
     if (truncated) {
-      reply.add("NextContinuationToken", UrlText.encode(last));
+      if (call.has("list-type")) {
+        reply.add("NextContinuationToken", UrlText.encode(last));
+      } else {
+        reply.add("NextMarker", call.listed(last));
+      }
     }
     if (!delimiter.isEmpty()) {
       reply.add("Delimiter", call.listed(delimiter));
@@ -92,7 +96,7 @@ final class Listings {
     try {
       return call.has("continuation-token")
           ? UrlText.decode(call.parameter("continuation-token"))
-          : call.parameter("start-after");
+          : call.parameter(call.has("list-type") ? "start-after" : "marker");
     } catch (IllegalArgumentException e) {
       throw S3Error.invalid("The continuation token is not one that this store gave.");
     }

@@ -1,7 +1,6 @@
 package dev.mayfly.storage.server.s3;
 
 import dev.mayfly.http.Response;
-import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.SigV4;
 import dev.mayfly.storage.server.disk.Description;
 import dev.mayfly.storage.server.disk.MultipartUploads.Upload;
@@ -24,11 +23,7 @@ final class MultipartOperations {
 
   static Response create(BucketCall call) throws IOException {
     Upload upload = call.bucket().uploads().start(call.key(), call.metadata());
-    // The name tells Mayfly's client that it may repeat a completion whose reply is lost.
-    return about(call, "InitiateMultipartUploadResult")
-        .add("UploadId", upload.id())
-        .ok()
-        .withHeader("Server", S3Store.BUNDLED_SERVER);
+    return about(call, "InitiateMultipartUploadResult").add("UploadId", upload.id()).ok();
   }
 
   static Operation putPart(BucketCall call) throws S3Error {

@@ -30,6 +30,7 @@ record Router(DataFolder data) {
           "max-keys",
           "continuation-token",
           "start-after",
+          "marker",
           "fetch-owner",
           "max-uploads",
           "key-marker",
@@ -74,7 +75,7 @@ record Router(DataFolder data) {
   private static Operation onBucket(String action, BucketCall call) throws S3Error {
     return switch (action) {
       case "HEAD" -> new Operation("headBucket", READ, _ -> Response.empty(200));
-      case "GET list-type" -> new Operation("list", OTHER, _ -> Listings.objects(call));
+      case "GET", "GET list-type" -> new Operation("list", OTHER, _ -> Listings.objects(call));
       case "GET uploads" -> new Operation("listUploads", OTHER, _ -> Listings.uploads(call));
       case "POST delete" ->
           new Operation("deleteBatch", OTHER, body -> ObjectOperations.deleteBatch(call, body));

@@ -1,0 +1,34 @@
+package dev.mayfly.storage.server;
+
+import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.StoreKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The contract on the bundled store, for a cluster whose settings name no kind of store. */
+class CarefulContractTest extends StoreContract {
+  @TempDir static Path folder;
+  static StorageServer server;
+  static S3Store store;
+
+  @BeforeAll
+  static void start() throws IOException {
+    server = Fixtures.server(folder, "{}");
+    store = new S3Store(Fixtures.settings(server.uri()).withKind(StoreKind.MINIO));
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    store.close();
+    server.close();
+  }
+
+  @Override
+  ObjectStore store() {
+    return store;
+  }
+}
