@@ -21,8 +21,25 @@ both frees their parts and fences their completions.
 A folder that is exported again under new file names doubled its table. Deleting whatever the folder
 lacks would destroy the data of everyone who puts one day after another under one prefix, which the
 manual allowed. So the bucket records which keys each local folder stored, and only those are deleted.
-One folder that is refilled each day looks the same as one that is exported again. A prefix that such a
-script has already filled also holds unrecorded files, so `put` refuses that mixture and asks.
+One folder that is refilled each day looks the same as one that is exported again. At first the recorded
+files were deleted unless the prefix held others too, and so the second day's put deleted the first day's
+files. No guess is safe, so the record now only tells `put` when to ask.
+
+## A put that is killed
+
+After `kill -9`, a query succeeded on 18 of a put's 2,000 files.
+
+| Option | |
+|---|---|
+| Store under fresh keys, and name them in a manifest | As above, other tools would not find the files |
+| A marker file in the folder | A query of one subfolder or of a glob would not list it |
+| Record the uploads' ids, and let the next reader complete them | No refusal is ever needed. But readers would write, and MinIO loses uploads in a crash |
+| Name the keys in `_mayfly/` first, and refuse queries that cover them | Chosen, and the only one built |
+
+One look at the entries is not enough, since a whole put can fall between two pages of a long listing. So an
+entry that has ended stays for 35 minutes, and a reader compares the entries before and after. That costs a
+plan one listing, and one more for each table. An entry ends only when a later put covers all its keys.
+Ending it on any put of the same folder would let the next day's `--add` hide half a day.
 
 ## A late delete
 
