@@ -38,15 +38,28 @@ final class Oracle {
 
   private static List<String> ledger(Work work) {
     long[] hashes = new long[Work.ACCOUNTS];
-    Map<String, Long> totals = new HashMap<>();
+    long[] events = new long[Work.ACCOUNTS];
+    Map<List<Long>, Long> totals = new HashMap<>();
     for (long id = 0, end = work.totalRows(); id < end; id++) {
       int account = (int) work.account(id);
-      if (account < Work.ACCOUNTS - 1) {
+      if (account < Work.ACCOUNTS - 1 && !work.isDamaged(id)) {
+        events[account]++;
         long cost = work.value(id) * (account + 1);
         hashes[account] = (hashes[account] * 31 + cost) % LedgerJob.MODULUS;
-        totals.merge(account + "," + id / LedgerJob.BLOCK, hashes[account], Long::sum);
+        totals.merge(List.of((long) account, id / LedgerJob.BLOCK), hashes[account], Long::sum);
       }
     }
-    return totals.entrySet().stream().map(e -> e.getKey() + "," + e.getValue()).toList();
+    List<String> lines = new ArrayList<>();
+    totals.forEach(
+        (key, total) ->
+            lines.add(
+                key.getFirst()
+                    + ","
+                    + key.getLast()
+                    + ","
+                    + total
+                    + ","
+                    + events[key.getFirst().intValue()]));
+    return lines;
   }
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.chaos.jobs;
 
+import static dev.mayfly.api.dataflow.Measure.count;
 import static dev.mayfly.api.dataflow.Measure.sum;
 import static dev.mayfly.api.dataflow.Term.column;
 import static java.util.stream.Collectors.joining;
@@ -25,7 +26,8 @@ import java.util.stream.LongStream;
  * aggregate. Its one argument is the prefix of its {@link #inputs}.
  *
  * <p>For each account it writes a running hash of the costs in order, then sums those hashes by
- * block of ids. The output is {@code account,block,total}.
+ * block of ids. The output is {@code account,block,total,events}, where the last is the account's
+ * number of events from a second scan. Both scans set aside the damaged events.
  */
 public final class LedgerJob implements Job {
   /** The ids in a block. */
@@ -41,7 +43,7 @@ public final class LedgerJob implements Job {
       files.put(
           "events/" + task + ".csv",
           LongStream.range(work.firstId(task), work.firstId(task + 1))
-              .mapToObj(id -> id + "," + work.account(id) + "," + work.value(id) + "\n")
+              .mapToObj(id -> id + "," + work.account(id) + "," + amount(work, id) + "\n")
               .collect(joining("", "id,account,amount\n", "")));
     }
     files.put(
@@ -52,13 +54,23 @@ public final class LedgerJob implements Job {
     return files;
   }
 
+  private static String amount(Work work, long id) {
+    return work.isDamaged(id) ? "oops" : Long.toString(work.value(id));
+  }
+
   @Override
   public Output define(List<String> arguments) {
     String prefix = arguments.getFirst();
     Dataflow rates =
         Dataflow.read(prefix + "rates.csv", Schema.parse("account BIGINT, rate BIGINT"));
-    return Dataflow.read(
-            prefix + "events/", Schema.parse("id BIGINT, account BIGINT, amount BIGINT"))
+    Dataflow events =
+        Dataflow.read(
+            prefix + "events/",
+            Schema.parse("id BIGINT, account BIGINT, amount BIGINT"),
+            Map.of("max_bad_records", "10000"));
+    // This scan has no use for the amounts, and must leave out the damaged events all the same.
+    Dataflow counts = events.groupBy("account").aggregate(count().as("events"));
+    return events
         .filter(LedgerJob::pace)
         .join(rates, On.columns("account"))
         .groupBy("account")
@@ -68,6 +80,7 @@ public final class LedgerJob implements Job {
             new RunningHash())
         .groupBy("account", "block")
         .aggregate(sum(column("hash")).as("total"))
+        .join(counts, On.columns("account"))
         .write("csv", Map.of("header", "false"))
         .tuned(new Tuning(Tuning.TASK_PER_FILE, 3));
   }

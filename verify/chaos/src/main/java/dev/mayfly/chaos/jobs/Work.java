@@ -39,6 +39,11 @@ public record Work(Kind kind, long seed, List<Integer> rows) implements Serializ
     return new SplittableRandom(seed + id).nextLong(1_000_000);
   }
 
+  /** Whether a ledger's event has an amount that can't be read, and so is a bad record. */
+  public boolean isDamaged(long id) {
+    return value(id) % 23 == 0;
+  }
+
   /** The account of a ledger's event. Low numbers are hot. */
   public long account(long id) {
     return Math.min(value(id) % ACCOUNTS, value(id) / ACCOUNTS % ACCOUNTS + 10);
