@@ -127,7 +127,8 @@ public final class StoreCatalog implements Catalog {
                     place.takes(file.key()) || (hidden == HiddenFiles.DATA && place.doubts(file)))
             .toList();
     // One file that is named in full is just that file, whatever lies around it.
-    if (!listed.getFirst().key().equals(name)) {
+    boolean isOneFile = listed.getFirst().key().equals(name);
+    if (!isOneFile) {
       ManagedTables.refuse(store, place.spelled(), nearby, found);
     }
     Optional<ObjectInfo> doubtful = listed.stream().filter(place::doubts).findFirst();
@@ -146,8 +147,10 @@ public final class StoreCatalog implements Catalog {
     if (version.isPresent() && !isGlob) {
       return dataFiles(new Manifests(store).read(version.get()));
     }
+    List<ObjectInfo> data =
+        isOneFile ? found : CommitMarkers.committed(store, place.spelled(), nearby, found);
     return pinAll(
-        TableMembers.of(found, isGlob ? alternatives(name, found) : List.of(_ -> true)), name);
+        TableMembers.of(data, isGlob ? alternatives(name, found) : List.of(_ -> true)), name);
   }
 
   private List<InputFile> resolveIn(BucketKey url, HiddenFiles hidden) throws IOException {

@@ -157,7 +157,13 @@ class FilesTest {
   @ParameterizedTest
   @ValueSource(strings = {"in/_2027-01-04.csv", "in/_old/a.parquet", "in/.a.csv", "in/_20270104"})
   void aHiddenFileThatMayHoldRowsNeedsAChoice(String key) throws IOException {
-    put("in/b.csv", "in/._b.csv", "in/_manifest.json", "in/_committed_12", "in/.git/a.json", key);
+    put(
+        "in/b.csv",
+        "in/._b.csv",
+        "in/_manifest.json",
+        "in/_committed_vacuum12",
+        "in/.git/a.json",
+        key);
     assertThatThrownBy(() -> resolve("in")).hasMessageContainingAll(key, "hidden_files");
     StoreCatalog catalog = new StoreCatalog(store, 1);
     assertThat(catalog.resolve("in", HiddenFiles.SKIP))
