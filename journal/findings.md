@@ -22,6 +22,14 @@ named by its file and offset. Adding it twice changes nothing, and no roll-back 
 price is that the scheduler holds every one until the job ends, hence the limit of 10,000, and that a
 misspelled column fails the job only after its scan.
 
+## Two scans of one table
+
+A scan parses only the columns that it uses, so `count(*)` counted a record that `sum(amount)` in the
+same query had set aside. Checking every declared column would fix that, but a job that reads 3 columns
+of 100 would parse them all, and lose rows for faults in columns that it never looks at. So the planner
+gives each scan the columns that any scan of the table uses. A text reader parses those too and drops
+them. Parquet has no bad records, and reads no more than before.
+
 ## Splitting a damaged file
 
 The old search for a split's first record could be wrong about a malformed file, which was safe

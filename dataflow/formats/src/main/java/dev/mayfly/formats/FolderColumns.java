@@ -7,7 +7,7 @@ import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
-import dev.mayfly.formats.file.Bookmark;
+import dev.mayfly.formats.file.ForwardingReader;
 import dev.mayfly.formats.file.RowReader;
 import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.ValueParser;
@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 /** The declared columns whose values one file takes from the {@code key=value} folders above it. */
 public final class FolderColumns {
   private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
+  private static final String DUCKDB_NULL = "NULL";
 
   private final InputFile file;
   private final TableFormat format;
@@ -62,12 +63,12 @@ public final class FolderColumns {
 
   /** Appends the value that a folder gives a column, or null if none does. */
   public void append(int column, Vector out) {
-    String text = texts.getOrDefault(column, "");
-    if (text.isEmpty() || text.equals(HIVE_NULL) || text.equals(format.options().nullText())) {
+    String text = texts.getOrDefault(column, HIVE_NULL);
+    Schema.Column declared = format.declared().columns().get(column);
+    if (isNull(text, out.isText())) {
       out.appendNull();
       return;
     }
-    Schema.Column declared = format.declared().columns().get(column);
     byte[] bytes = text.getBytes(UTF_8);
     try {
       ValueParser.of(declared, TableOptions.DEFAULT, true).append(bytes, 0, bytes.length, out);
@@ -80,6 +81,19 @@ public final class FolderColumns {
     }
   }
 
+  private boolean isNull(String text, boolean isText) {
+    String nullText = format.options().nullText();
+    if (text.isEmpty()) {
+      return !isText;
+    }
+    if (text.equals(DUCKDB_NULL) && isText && nullText == null) {
+      throw new BadInputException(
+          "the folder %s: NULL is how older versions of DuckDB write a null, but may be text. Set the table option null_text = 'NULL' to read it as null, or null_text = '' to read it as text."
+              .formatted(file.folder()));
+    }
+    return text.equals(HIVE_NULL) || text.equals(nullText) || (text.equals(DUCKDB_NULL) && !isText);
+  }
+
   /** What is left for the file itself to give. */
   TableFormat rest() {
     if (texts.isEmpty()) {
@@ -89,13 +103,7 @@ public final class FolderColumns {
         IntStream.range(0, format.declared().size()).filter(each -> !has(each)).boxed().toList();
     int[] needed =
         Arrays.stream(format.needed()).filter(each -> !has(each)).map(stored::indexOf).toArray();
-    return new TableFormat(
-        format.location(),
-        format.declared().select(stored),
-        needed,
-        format.options(),
-        format.jsonPaths(),
-        format.filter());
+    return format.withColumns(format.declared().select(stored), needed);
   }
 
   /** Completes the rows from a reader of {@link #rest}. */
@@ -103,8 +111,7 @@ public final class FolderColumns {
     return texts.isEmpty() ? reader : new Completed(reader);
   }
 
-  private final class Completed implements RowReader {
-    private final RowReader stored;
+  private final class Completed extends ForwardingReader {
     private final int[] needed = format.needed();
     private final int[] fromFile =
         IntStream.range(0, needed.length).filter(index -> !has(needed[index])).toArray();
@@ -115,7 +122,7 @@ public final class FolderColumns {
     private int[] firstRow = {};
 
     Completed(RowReader stored) {
-      this.stored = stored;
+      super(stored);
       for (int index = 0; index < needed.length; index++) {
         append(needed[index], values.column(index));
       }
@@ -135,31 +142,6 @@ public final class FolderColumns {
       }
       batch.setSize(part.size());
       return more;
-    }
-
-    @Override
-    public long cursor() {
-      return stored.cursor();
-    }
-
-    @Override
-    public Bookmark bookmark() {
-      return stored.bookmark();
-    }
-
-    @Override
-    public long progress() {
-      return stored.progress();
-    }
-
-    @Override
-    public String place(int row) {
-      return stored.place(row);
-    }
-
-    @Override
-    public void close() throws IOException {
-      stored.close();
     }
   }
 }

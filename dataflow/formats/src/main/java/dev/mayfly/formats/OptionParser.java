@@ -60,6 +60,7 @@ final class OptionParser {
             differs("decimal_separator", ".", ",") ? ',' : '.',
             character("thousands_separator", null),
             differs("excess_digits", "error", "round"),
+            differs("infinite_times", "error", "clamp"),
             differs("missing_columns", "error", "null"),
             differs("blank_lines", "auto", "skip"),
             choice("empty_rows", Treatment.values()).orElse(Treatment.AUTO),

@@ -1,13 +1,19 @@
 package dev.mayfly.formats;
 
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.csv.CsvReader;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Syntax;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
+import dev.mayfly.formats.file.ForwardingReader;
 import dev.mayfly.formats.file.RowReader;
 import dev.mayfly.formats.json.JsonLinesReader;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Chooses the reader of a file. */
 final class Readers {
@@ -17,15 +23,27 @@ final class Readers {
     return FileKind.of(range.file().key(), format.options()).syntax();
   }
 
+  /** Also parses the columns that only other scans read, since they decide what is a bad record. */
   static RowReader openText(FileRange range, TableFormat format, Findings findings) {
-    return open(
-        range,
-        format,
-        findings,
-        stored ->
-            syntax(range, format) == Syntax.JSONL
-                ? JsonLinesReader.open(range, stored, findings)
-                : CsvReader.open(range, stored, findings));
+    int[] parsed =
+        IntStream.concat(
+                Arrays.stream(format.needed()),
+                format.others().columns().stream()
+                    .mapToInt(Integer::intValue)
+                    .filter(
+                        column -> Arrays.stream(format.needed()).noneMatch(own -> own == column)))
+            .toArray();
+    TableFormat wide = format.withColumns(format.declared(), parsed);
+    RowReader reader =
+        open(
+            range,
+            wide,
+            findings,
+            stored ->
+                syntax(range, format) == Syntax.JSONL
+                    ? JsonLinesReader.open(range, stored, findings)
+                    : CsvReader.open(range, stored, findings));
+    return parsed.length == format.needed().length ? reader : new Narrowed(reader, wide.newBatch());
   }
 
   /** Adds the columns that the file's folders name to a reader of the rest. */
@@ -43,5 +61,26 @@ final class Readers {
       }
     }
     return folders.addTo(stored.apply(folders.rest()));
+  }
+
+  /** Yields only the first columns of a reader. */
+  private static final class Narrowed extends ForwardingReader {
+    private final Batch spare;
+
+    Narrowed(RowReader stored, Batch spare) {
+      super(stored);
+      this.spare = spare;
+    }
+
+    @Override
+    public boolean read(Batch batch, int maxRows) throws IOException {
+      spare.clear();
+      Vector[] columns = new Vector[spare.width()];
+      Arrays.setAll(columns, index -> (index < batch.width() ? batch : spare).column(index));
+      Batch wide = new Batch(columns, 0);
+      boolean more = stored.read(wide, maxRows);
+      batch.setSize(wide.size());
+      return more;
+    }
   }
 }

@@ -57,17 +57,18 @@ public final class TableFiles {
    * @throws BadInputException if a file's name gives no format, or a file is there twice
    */
   public static TableFiles of(List<InputFile> listed, TableOptions options) {
-    refuseCompressedCopies(listed);
+
     List<InputFile> files = new ArrayList<>();
     for (InputFile file : listed) {
       FileKind kind = FileKind.of(file.key(), options);
       if (file.size() > 0) {
         files.add(file);
-      } else if (kind.syntax() == Syntax.PARQUET || kind.compression() != Compression.NONE) {
+      } else if (kind.syntax() == Syntax.PARQUET) {
         throw new BadInputException(
-            file.key() + ": has no bytes, which a complete file of its format never does.");
+            file.key() + ": has no bytes, which a complete Parquet file never does.");
       }
     }
+    refuseCompressedCopies(files);
     return new TableFiles(files, options, 1);
   }
 

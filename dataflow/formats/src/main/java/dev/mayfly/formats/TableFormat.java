@@ -29,11 +29,18 @@ public record TableFormat(
     int[] needed,
     TableOptions options,
     Map<String, List<JsonPath>> jsonPaths,
-    RowFilter filter)
+    RowFilter filter,
+    OtherScans others)
     implements Serializable {
   /** Reads every row and whole values. */
   public TableFormat(String location, Schema declared, int[] needed, TableOptions options) {
-    this(location, declared, needed, options, Map.of(), new RowFilter.KeepsAll());
+    this(location, declared, needed, options, Map.of(), new RowFilter.KeepsAll(), OtherScans.NONE);
+  }
+
+  /** The same, for other columns. */
+  TableFormat withColumns(Schema newDeclared, int[] newNeeded) {
+    return new TableFormat(
+        location, newDeclared, newNeeded, options, jsonPaths, filter, OtherScans.NONE);
   }
 
   /**

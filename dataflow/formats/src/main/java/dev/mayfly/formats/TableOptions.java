@@ -39,6 +39,7 @@ public record TableOptions(
     char decimalSeparator,
     @Nullable Character thousandsSeparator,
     boolean roundExcessDigits,
+    boolean clampInfiniteTimes,
     boolean missingColumnsAreNull,
     boolean skipBlankLines,
     Treatment emptyRows,

@@ -13,10 +13,10 @@ import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JacksonException;
@@ -71,7 +71,7 @@ class JsonSyntaxTest {
                 "missing_columns",
                 "null")
             .with("a.jsonl", file.toByteArray());
-    assertThat(expected).hasSizeBetween(8000, 11_000);
+    assertThat(expected).hasSizeBetween(8000, 13_000);
     assertThat(table.rows()).containsExactlyElementsOf(expected);
   }
 
@@ -92,7 +92,7 @@ class JsonSyntaxTest {
   /** The line's row, or none if it is bad. */
   private static List<Row> reference(byte[] line) {
     Object[] values = new Object[COLUMNS.size()];
-    Set<Integer> seen = new HashSet<>();
+    Map<Integer, String> spellings = new HashMap<>();
     String text = new String(line, UTF_8);
     try (JsonParser json = JACKSON.createParser(ObjectReadContext.empty(), text)) {
       boolean good = decodes(line) && json.nextToken() == JsonToken.START_OBJECT;
@@ -105,8 +105,10 @@ class JsonSyntaxTest {
                 : json.getString();
         int column = COLUMNS.indexOf(name.strip());
         if (column >= 0) {
-          values[column] = token == JsonToken.VALUE_NULL ? null : value;
-          good = seen.add(column) && UTF_8.newEncoder().canEncode(value);
+          values[column] =
+              token == JsonToken.VALUE_NULL ? null : value.replaceAll("\\p{Cs}", "\ufffd");
+          String spelling = text.substring(from, (int) json.currentLocation().getCharOffset());
+          good = spellings.computeIfAbsent(column, _ -> spelling).equals(spelling);
         }
       }
       return good && json.nextToken() == null ? List.of(Row.of(values)) : List.of();

@@ -69,7 +69,13 @@ final class MemoryTable implements FileSource {
     var paths = Map.of(column, List.of(JsonPath.parse(path)));
     format =
         new TableFormat(
-            "t", format.declared(), format.needed(), format.options(), paths, format.filter());
+            "t",
+            format.declared(),
+            format.needed(),
+            format.options(),
+            paths,
+            format.filter(),
+            format.others());
     return this;
   }
 

@@ -80,7 +80,7 @@ class NestedValuesTest {
     return rows;
   }
 
-  private static Object extract(Object json, String path, boolean plain) {
+  static Object extract(Object json, String path, boolean plain) {
     if (json == null) {
       return null;
     }

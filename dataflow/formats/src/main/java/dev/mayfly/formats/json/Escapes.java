@@ -7,6 +7,7 @@ import java.util.HexFormat;
 /** Turns the inside of a JSON string into the UTF-8 that it stands for, in a reused buffer. */
 final class Escapes {
   private static final int UNICODE_LENGTH = 6;
+  private static final int REPLACEMENT = 0xfffd;
 
   private byte[] out = {};
   private int length;
@@ -36,7 +37,10 @@ final class Escapes {
     return new String(out, 0, length, UTF_8);
   }
 
-  /** Returns false for an unknown escape, a control character or half of a surrogate pair. */
+  /**
+   * Returns false for an unknown escape or a control character. Half of a surrogate pair, which is
+   * what cutting a string in mid-emoji leaves, becomes U+FFFD.
+   */
   boolean decode(byte[] bytes, int from, int to) {
     if (out.length < to - from) {
       out = new byte[2 * (to - from)];
@@ -66,7 +70,7 @@ final class Escapes {
     char low = (char) unit(bytes, at + UNICODE_LENGTH, to);
     return Character.isSurrogatePair((char) unit, low)
         ? put(Character.toCodePoint((char) unit, low), at + 2 * UNICODE_LENGTH)
-        : -1;
+        : put(REPLACEMENT, at + UNICODE_LENGTH);
   }
 
   private static int unit(byte[] bytes, int at, int to) {

@@ -206,10 +206,6 @@ public final class JsonLinesReader extends TextReader {
   }
 
   private void appendObject(Batch batch) {
-    if (scanner.repeated() != ObjectScanner.NONE) {
-      throw new BadValueException(
-          "the object has more than one key named " + declared.name(scanner.repeated()) + ".");
-    }
     String stranger = scanner.stranger();
     if (stranger != null && declared.size() > 0 && !format.options().missingColumnsAreNull()) {
       throw new BadValueException(
@@ -218,7 +214,12 @@ public final class JsonLinesReader extends TextReader {
     }
     for (int index = 0; index < needed.length; index++) {
       int column = needed[index];
-      if (scanner.has(column)) {
+      if (scanner.isAmbiguous(column)) {
+        throw new BadValueException(
+            "the object has more than one key named "
+                + declared.name(column)
+                + ", with different values.");
+      } else if (scanner.has(column)) {
         appendValue(index, scanner.start(column), scanner.end(column), batch.column(index));
       } else {
         batch.column(index).appendNull();
@@ -237,13 +238,10 @@ public final class JsonLinesReader extends TextReader {
       append((first < '[' ? numberParsers : stringParsers)[index], bytes, from, to, vector);
     } else if (JsonValues.plainEnd(bytes, from + 1, to) == to - 1) {
       append(stringParsers[index], bytes, from + 1, to - 1, vector);
-    } else if (escapes.decode(bytes, from + 1, to - 1)) {
-      append(stringParsers[index], escapes.bytes(), 0, escapes.length(), vector);
     } else {
-      throw new BadValueException(
-          declared.columns().get(needed[index]),
-          new String(bytes, from + 1, to - from - 2, UTF_8),
-          "holds half of a surrogate pair.");
+      // The scanner has checked every escape.
+      escapes.decode(bytes, from + 1, to - 1);
+      append(stringParsers[index], escapes.bytes(), 0, escapes.length(), vector);
     }
   }
 

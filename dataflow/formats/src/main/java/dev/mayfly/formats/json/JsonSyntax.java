@@ -30,6 +30,19 @@ final class JsonSyntax {
 
   private JsonSyntax() {}
 
+  /** Whether some text, which may span lines and needs no padding, is exactly one value. */
+  static boolean isValue(byte[] text, int from, int to) {
+    int length = to - from;
+    byte[] line = new byte[length + 2 * Long.BYTES];
+    for (int at = 0; at < length; at++) {
+      byte b = text[from + at];
+      line[at] = b == '\n' || b == '\r' ? (byte) '\t' : b;
+    }
+    line[length] = '\n';
+    int after = pastValue(line, pastSpaces(line, 0), 0);
+    return after >= 0 && pastSpaces(line, after) == length;
+  }
+
   static int pastSpaces(byte[] bytes, int from) {
     int at = from;
     while (bytes[at] <= ' ' && (bytes[at] == ' ' || bytes[at] == '\t')) {

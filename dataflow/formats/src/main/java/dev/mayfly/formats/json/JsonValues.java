@@ -33,6 +33,19 @@ public final class JsonValues {
     }
   }
 
+  /**
+   * Writes text that is JSON as it is. Any other is a string, so it can't break what is around it.
+   */
+  public static void writeDocument(Vector vector, int row, TextBuffer text) throws IOException {
+    int from = vector.offsets()[row];
+    int to = vector.offsets()[row + 1];
+    if (!vector.isNull(row) && JsonSyntax.isValue(vector.bytes(), from, to)) {
+      text.append(vector.bytes(), from, to);
+    } else {
+      write(vector, row, text);
+    }
+  }
+
   /** Writes a value of any type that is not null as a string. */
   public static void writeString(Vector vector, int row, TextBuffer text) throws IOException {
     text.append('"');

@@ -65,16 +65,20 @@ final class ObjectScanner {
   /** For each declared column, the number of the last object that gave it, or zero. */
   private final long[] lastSeen;
 
+  /** The same for the last object that gave it two different values. */
+  private final long[] lastAmbiguous;
+
   private final int[] starts;
   private final int[] ends;
   private long object;
-  private int repeated;
+
   private boolean matched;
   private int lastSlot;
 
   ObjectScanner(Schema declared) {
     this.declared = declared;
     this.lastSeen = new long[declared.size()];
+    this.lastAmbiguous = new long[declared.size()];
     this.starts = new int[declared.size()];
     this.ends = new int[declared.size()];
   }
@@ -85,7 +89,7 @@ final class ObjectScanner {
       return ~open;
     }
     object++;
-    repeated = NONE;
+
     matched = false;
     lastSlot = keys.length;
     int slot = lastSlot;
@@ -108,7 +112,7 @@ final class ObjectScanner {
         return at;
       }
       if (key.column != NONE) {
-        note(key.column, value, at);
+        note(key.column, bytes, value, at);
       }
       at = JsonSyntax.pastSpaces(bytes, at);
       if (bytes[at] != ',') {
@@ -119,9 +123,10 @@ final class ObjectScanner {
     }
   }
 
-  private void note(int column, int from, int to) {
-    if (lastSeen[column] == object) {
-      repeated = column;
+  private void note(int column, byte[] bytes, int from, int to) {
+    if (lastSeen[column] == object
+        && !Arrays.equals(bytes, from, to, bytes, starts[column], ends[column])) {
+      lastAmbiguous[column] = object;
     }
     lastSeen[column] = object;
     starts[column] = from;
@@ -188,9 +193,9 @@ final class ObjectScanner {
     return ends[column];
   }
 
-  /** A column that the last object has twice, or {@link #NONE}. */
-  int repeated() {
-    return repeated;
+  /** Whether the last object gives a column two different values. */
+  boolean isAmbiguous(int column) {
+    return lastAmbiguous[column] == object;
   }
 
   /** One of the last object's keys, if it has some and none names a column. */

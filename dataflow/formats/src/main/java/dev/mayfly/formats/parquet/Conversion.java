@@ -15,17 +15,26 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.util.Map;
 import java.util.UUID;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a field's stored values into those of the declared column, exactly or not at all. */
 final class Conversion {
   /** The first whole number that a double can't tell from its neighbour. */
   private static final double INEXACT_DOUBLES = 0x1p53;
 
+  /** Timestamps within this need no check for infinity, and differences between them fit a long. */
+  private static final long FAR_FROM_INFINITY = Long.MAX_VALUE / 2;
+
   private final Column column;
+  private final @Nullable String mismatch;
+  private final @Nullable OldCalendar oldCalendar;
+  private final boolean clamp;
   private final Kind kind;
   private final StoredType stored;
   private final boolean narrow;
@@ -37,8 +46,17 @@ final class Conversion {
 
   private final long leastUnchanged;
 
-  Conversion(SchemaElement element, StoredType stored, Column column, TableOptions options) {
+  /** The keys are those of the file's footer. */
+  Conversion(
+      SchemaElement element,
+      StoredType stored,
+      Column column,
+      TableOptions options,
+      Map<String, String> keys) {
     this.column = column;
+    this.mismatch = stored.mismatch(column);
+    this.oldCalendar = OldCalendar.of(element, stored.meaning(), keys);
+    this.clamp = options.clampInfiniteTimes();
     this.kind = column.type().kind();
     this.stored = stored;
     this.narrow = element.getType() == Type.INT32 || element.getType() == Type.FLOAT;
@@ -49,11 +67,21 @@ final class Conversion {
           case BOOLEAN -> Long.MAX_VALUE;
           case EXACT, UNSIGNED -> stored.scale() == column.type().scale() ? largestExact() : -1;
           case FLOATING -> kind == Kind.DOUBLE && !narrow ? Long.MAX_VALUE : -1;
-          case DATE -> kind == Kind.DATE ? Long.MAX_VALUE : -1;
-          case TIMESTAMP -> kind == Kind.TIMESTAMP && stored.scale() == 6 ? Long.MAX_VALUE : -1;
+          case DATE -> kind == Kind.DATE ? Integer.MAX_VALUE - 1 : -1;
+          case TIMESTAMP -> kind == Kind.TIMESTAMP && stored.scale() == 6 ? FAR_FROM_INFINITY : -1;
           default -> -1;
         };
-    this.leastUnchanged = stored.meaning() == Meaning.UNSIGNED ? 0 : -largestUnchanged;
+    if (oldCalendar == null) {
+      this.leastUnchanged = stored.meaning() == Meaning.UNSIGNED ? 0 : -largestUnchanged;
+    } else {
+      this.leastUnchanged =
+          OldCalendar.AGREES_FROM * (stored.meaning() == Meaning.DATE ? 1 : Times.MICROS_PER_DAY);
+    }
+  }
+
+  /** Why no value can be read. A column that has only nulls can be read all the same. */
+  @Nullable String mismatch() {
+    return mismatch;
   }
 
   private long largestExact() {
@@ -104,7 +132,8 @@ final class Conversion {
   private int fromNanos(long[] values, int count) {
     for (int index = 0; index < count; index++) {
       long micros = values[index] / 1000;
-      if (micros * 1000 != values[index] && !(round && values[index] > 0)) {
+      if (micros * 1000 != values[index]
+          && !(round && values[index] > 0 && values[index] < Long.MAX_VALUE)) {
         return index;
       }
       values[index] = micros;
@@ -112,9 +141,10 @@ final class Conversion {
     return count;
   }
 
-  private static int fromMillis(long[] values, int count) {
+  private int fromMillis(long[] values, int count) {
+    long least = (oldCalendar == null ? Long.MIN_VALUE : leastUnchanged) / 1000;
     for (int index = 0; index < count; index++) {
-      if (values[index] > Long.MAX_VALUE / 1000 || values[index] < Long.MIN_VALUE / 1000) {
+      if (values[index] > Long.MAX_VALUE / 1000 || values[index] < least) {
         return index;
       }
       values[index] *= 1000;
@@ -143,6 +173,9 @@ final class Conversion {
         && kind == Kind.TIMESTAMP) {
       out.resize(count);
       done = FixedValues.times(bytes, from, round, out.longs(), count);
+      for (int index = 0; oldCalendar != null && index < done; index++) {
+        done = out.longs()[index] < leastUnchanged ? index : done;
+      }
       out.resize(done);
     }
     for (; done < count; done++) {
@@ -162,13 +195,22 @@ final class Conversion {
       case FLOATING ->
           appendFloating(
               narrow ? Float.intBitsToFloat((int) value) : Double.longBitsToDouble(value), out);
-      case DATE -> appendTime(value, 0, out);
-      case TIMESTAMP -> {
-        long nanosEach = Decimals.powerOfTen(9 - stored.scale());
-        long perDay = Times.NANOS_PER_DAY / nanosEach;
-        appendTime(Math.floorDiv(value, perDay), Math.floorMod(value, perDay) * nanosEach, out);
-      }
-      default -> throw mismatch();
+      case DATE, TIMESTAMP -> appendStoredTime(value, out);
+      default -> throw unsuitable();
+    }
+  }
+
+  /** DuckDB and PostgreSQL write an infinite time as the largest or least number of its width. */
+  private void appendStoredTime(long value, Vector out) {
+    long infinity = narrow ? Integer.MAX_VALUE : Long.MAX_VALUE;
+    if (value == infinity || value <= -infinity) {
+      out.appendLong(Times.infinite(value < 0, column, clamp));
+    } else if (stored.meaning() == Meaning.DATE) {
+      appendTime(value, 0, out);
+    } else {
+      long nanosEach = Decimals.powerOfTen(9 - stored.scale());
+      long perDay = Times.NANOS_PER_DAY / nanosEach;
+      appendTime(Math.floorDiv(value, perDay), Math.floorMod(value, perDay) * nanosEach, out);
     }
   }
 
@@ -192,6 +234,7 @@ final class Conversion {
           appendExact(new BigDecimal(new BigInteger(bytes, from, to - from), stored.scale()), out);
       case FLOATING ->
           appendFloating(Float.float16ToFloat(in.order(ByteOrder.LITTLE_ENDIAN).getShort()), out);
+      case BYTES -> out.appendUtf8(bytes, from, to - from);
       case UUID -> out.appendString(new UUID(in.getLong(), in.getLong()).toString());
       case TIMESTAMP -> {
         long nanos = in.order(ByteOrder.LITTLE_ENDIAN).getLong();
@@ -201,7 +244,7 @@ final class Conversion {
                 + Math.floorDiv(nanos, Times.NANOS_PER_DAY);
         appendTime(day, Math.floorMod(nanos, Times.NANOS_PER_DAY), out);
       }
-      default -> throw mismatch();
+      default -> throw unsuitable();
     }
   }
 
@@ -229,6 +272,16 @@ final class Conversion {
   }
 
   private void appendTime(long day, long nanoOfDay, Vector out) {
+    if (oldCalendar == null || day >= OldCalendar.AGREES_FROM) {
+      appendGregorian(day, nanoOfDay, out);
+    } else {
+      LocalDateTime meant =
+          oldCalendar.meaningOf(LocalDate.ofEpochDay(day).atTime(LocalTime.ofNanoOfDay(nanoOfDay)));
+      appendGregorian(meant.toLocalDate().toEpochDay(), meant.toLocalTime().toNanoOfDay(), out);
+    }
+  }
+
+  private void appendGregorian(long day, long nanoOfDay, Vector out) {
     if (kind == Kind.TIMESTAMP) {
       out.appendLong(Times.micros(day, nanoOfDay, column, round));
     } else if (nanoOfDay == 0) {
@@ -241,7 +294,7 @@ final class Conversion {
     }
   }
 
-  private IllegalArgumentException mismatch() {
+  private IllegalArgumentException unsuitable() {
     return new IllegalArgumentException("the values of " + column.name() + " don't suit its type");
   }
 }

@@ -9,21 +9,31 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A file's top-level fields, its row groups, and the order of each leaf's statistics if it says.
+ * A file's top-level fields, its row groups, the order of each leaf's statistics if it says, and
+ * the keys that its writer added.
  */
-record Footer(List<Field> fields, List<RowGroup> rowGroups, List<ColumnOrder> orders) {
+record Footer(
+    List<Field> fields,
+    List<RowGroup> rowGroups,
+    List<ColumnOrder> orders,
+    Map<String, String> keys) {
   static final String MAGIC = "PAR1";
 
   private static final int TRAILER = 8;
@@ -45,6 +55,36 @@ record Footer(List<Field> fields, List<RowGroup> rowGroups, List<ColumnOrder> or
     boolean isList() {
       return element.getConverted_type() == ConvertedType.LIST
           || (element.isSetLogicalType() && element.getLogicalType().isSetLIST());
+    }
+
+    boolean isJson() {
+      return element.getConverted_type() == ConvertedType.JSON
+          || (element.isSetLogicalType() && element.getLogicalType().isSetJSON());
+    }
+
+    /** Spark 4.0 does not annotate a variant, so its two fields of plain bytes must tell. */
+    boolean isVariant() {
+      return element.isSetLogicalType()
+          ? element.getLogicalType().isSetVARIANT()
+          : hasPlainBytes("metadata")
+              && hasPlainBytes("value")
+              && children.size() == (child("typed_value") == null ? 2 : 3);
+    }
+
+    private boolean hasPlainBytes(String name) {
+      Field child = child(name);
+      return child != null
+          && child.element.getType() == Type.BYTE_ARRAY
+          && !child.element.isSetLogicalType()
+          && !child.element.isSetConverted_type()
+          && (!name.equals("metadata") || child.definition == definition);
+    }
+
+    @Nullable Field child(@Nullable String name) {
+      return children.stream()
+          .filter(child -> child.element.getName().equals(name))
+          .findFirst()
+          .orElse(null);
     }
 
     boolean isMap() {
@@ -70,11 +110,17 @@ record Footer(List<Field> fields, List<RowGroup> rowGroups, List<ColumnOrder> or
     FileMetaData metadata =
         Util.readFileMetaData(
             new ByteArrayInputStream(tail, tail.length - TRAILER - length, length));
+    Map<String, String> keys = new HashMap<>();
+    for (KeyValue pair :
+        Objects.requireNonNullElse(metadata.getKey_value_metadata(), List.<KeyValue>of())) {
+      keys.put(pair.getKey(), Objects.requireNonNullElse(pair.getValue(), ""));
+    }
     Tree tree = new Tree(metadata.getSchema().iterator());
     return new Footer(
         tree.children(tree.schema.next(), 0, 0, 0),
         metadata.getRow_groups(),
-        Objects.requireNonNullElse(metadata.getColumn_orders(), List.of()));
+        Objects.requireNonNullElse(metadata.getColumn_orders(), List.of()),
+        keys);
   }
 
   boolean hasTypeOrder(Field leaf) {

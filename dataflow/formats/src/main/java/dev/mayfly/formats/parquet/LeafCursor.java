@@ -5,6 +5,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.json.JsonValues;
 import dev.mayfly.formats.value.TextBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 
 /** Goes through one leaf of a nested field, an entry at a time. An entry is a value or a gap. */
 final class LeafCursor {
@@ -60,6 +61,20 @@ final class LeafCursor {
       JsonValues.write(values, next, text);
     }
     pass();
+  }
+
+  /** Writes the next entry, whose text is a JSON document. */
+  void writeDocument(TextBuffer text) throws IOException {
+    require();
+    JsonValues.writeDocument(values, next, text);
+    pass();
+  }
+
+  /** The next entry's bytes, which stay valid until it is passed. */
+  ByteBuffer bytes() throws IOException {
+    require();
+    int from = values.offsets()[next];
+    return ByteBuffer.wrap(values.bytes(), from, values.offsets()[next + 1] - from).slice();
   }
 
   /** Takes a bounded step towards a row of the group, and returns true once it is there. */

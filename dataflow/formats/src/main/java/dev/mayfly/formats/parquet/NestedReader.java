@@ -12,32 +12,38 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a struct, a list or a map as JSON text. Parquet stores each leaf of such a field as a
- * column of its own, with two levels for each value: how much of its path is defined, and at which
- * list it starts a new element. Only the leaves that the job's JSON paths can reach are read.
+ * Reads a struct, a list, a map or a variant as JSON text. Parquet stores each leaf of such a field
+ * as a column of its own, with two levels for each value: how much of its path is defined, and at
+ * which list it starts a new element. Only the leaves that the job's JSON paths can reach are read.
  */
 final class NestedReader implements FieldReader {
   private static final List<JsonPath> EVERYTHING = List.of(new JsonPath(List.of()));
 
   /** Writes the next value of part of the field, and moves its leaves past that. */
-  private interface Part {
+  interface Part {
     void write() throws IOException;
   }
 
-  private final Function<Field, ColumnReader> readers;
+  private final BiFunction<Field, StoredType, ColumnReader> readers;
   private final List<LeafCursor> leaves = new ArrayList<>();
   private final LastValue target = new LastValue();
   private final TextBuffer text = new TextBuffer(target);
+
+  /** Stands for a part that no path reaches, which has no leaves. */
+  private final Part unread = () -> JsonValues.writeNull(text);
+
   private final Part root;
+  private boolean hasDocuments;
   private int rowsAtOnce = 16;
 
   /** With no paths, it reads the whole field. */
-  NestedReader(Field field, List<JsonPath> paths, Function<Field, ColumnReader> readers) {
+  NestedReader(
+      Field field, List<JsonPath> paths, BiFunction<Field, StoredType, ColumnReader> readers) {
     this.readers = readers;
     this.root = member(field, paths.isEmpty() ? EVERYTHING : paths);
   }
@@ -48,7 +54,7 @@ final class NestedReader implements FieldReader {
     }
     int from = leaves.size();
     Part content = content(field, paths);
-    if (field.children().isEmpty()) {
+    if (field.children().isEmpty() || leaves.size() == from) {
       return content;
     }
     LeafCursor[] own = leavesFrom(from);
@@ -63,10 +69,17 @@ final class NestedReader implements FieldReader {
   }
 
   /** A field's value, given that it has one. */
-  private Part content(Field field, List<JsonPath> paths) {
+  Part content(Field field, List<JsonPath> paths) {
     if (field.children().isEmpty()) {
-      LeafCursor leaf = leaf(field);
-      return () -> leaf.write(text, false);
+      return scalar(field, paths);
+    }
+    if (field.isVariant()) {
+      hasDocuments = true;
+      return new VariantField(this, field, paths, text);
+    }
+    if (field.element().isSetLogicalType() && !field.isList() && !field.isMap()) {
+      throw new IllegalArgumentException(
+          field.element().getName() + " has an unknown logical type");
     }
     Field inner = field.children().getFirst();
     boolean wraps = field.children().size() == 1 && inner.isRepeated();
@@ -88,16 +101,27 @@ final class NestedReader implements FieldReader {
     return struct(field, paths);
   }
 
+  private Part scalar(Field field, List<JsonPath> paths) {
+    if (!field.isJson() && paths.stream().noneMatch(path -> path.steps().isEmpty())) {
+      return unread;
+    }
+    LeafCursor leaf = leaf(field, StoredType.of(field.element()));
+    hasDocuments |= field.isJson();
+    return field.isJson() ? () -> leaf.writeDocument(text) : () -> leaf.write(text, false);
+  }
+
   private Part struct(Field field, List<JsonPath> paths) {
     List<byte[]> keys = new ArrayList<>();
     List<Part> parts = new ArrayList<>();
     for (Field child : field.children()) {
       List<JsonPath> rest = inside(paths, child.element().getName());
-      // One leaf is needed in any case, to tell a null from an object.
-      if (!rest.isEmpty() || (parts.isEmpty() && child.equals(field.children().getLast()))) {
+      if (!rest.isEmpty()) {
         keys.add(JsonValues.key(child.element().getName()));
         parts.add(member(child, rest));
       }
+    }
+    if (parts.isEmpty()) {
+      return unread;
     }
     byte[][] openings = keys.toArray(byte[][]::new);
     Part[] members = parts.toArray(Part[]::new);
@@ -115,7 +139,8 @@ final class NestedReader implements FieldReader {
     if (!pair.children().getFirst().children().isEmpty()) {
       throw new IllegalArgumentException("the keys of a map are nested");
     }
-    LeafCursor key = leaf(pair.children().getFirst());
+    Field keys = pair.children().getFirst();
+    LeafCursor key = leaf(keys, StoredType.of(keys.element()));
     Part value = member(pair.children().getLast(), paths);
     return () -> {
       key.write(text, true);
@@ -124,10 +149,13 @@ final class NestedReader implements FieldReader {
     };
   }
 
-  private Part repeated(Field field, char open, char close, Supplier<Part> planned) {
+  Part repeated(Field field, char open, char close, Supplier<Part> planned) {
     int from = leaves.size();
     Part element = planned.get();
     LeafCursor[] own = leavesFrom(from);
+    if (own.length == 0) {
+      return unread;
+    }
     return () -> {
       text.append(open);
       if (own[0].definition() < field.definition()) {
@@ -144,7 +172,7 @@ final class NestedReader implements FieldReader {
   }
 
   /** What is left of the paths that go into a key, or with no key, into any element. */
-  private static List<JsonPath> inside(List<JsonPath> paths, @Nullable String key) {
+  static List<JsonPath> inside(List<JsonPath> paths, @Nullable String key) {
     return paths.stream()
         .filter(
             path ->
@@ -153,16 +181,16 @@ final class NestedReader implements FieldReader {
         .toList();
   }
 
-  private LeafCursor leaf(Field field) {
-    leaves.add(new LeafCursor(readers.apply(field)));
+  LeafCursor leaf(Field field, StoredType stored) {
+    leaves.add(new LeafCursor(readers.apply(field, stored)));
     return leaves.getLast();
   }
 
-  private LeafCursor[] leavesFrom(int from) {
+  LeafCursor[] leavesFrom(int from) {
     return leaves.subList(from, leaves.size()).toArray(LeafCursor[]::new);
   }
 
-  private static void pass(LeafCursor[] own) throws IOException {
+  static void pass(LeafCursor[] own) throws IOException {
     for (LeafCursor leaf : own) {
       leaf.pass();
     }
@@ -204,6 +232,11 @@ final class NestedReader implements FieldReader {
       }
     }
     rowsAtOnce = Batch.rowsThatFit(out.usedBytes(), count);
+  }
+
+  /** Whether some leaf holds JSON or part of a variant, and not a value. */
+  boolean hasDocuments() {
+    return hasDocuments;
   }
 
   List<LeafCursor> cursors() {

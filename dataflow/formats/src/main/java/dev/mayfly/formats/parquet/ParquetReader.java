@@ -13,11 +13,11 @@ import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.RowReader;
 import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.formats.parquet.Footer.Field;
-import dev.mayfly.formats.parquet.StoredType.Meaning;
 import dev.mayfly.formats.value.BadValueException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.BufferUnderflowException;
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -107,6 +107,8 @@ public final class ParquetReader implements RowReader {
         | BufferUnderflowException
         | IllegalArgumentException
         | ArithmeticException
+        | DateTimeException
+        | UnsupportedOperationException
         | NegativeArraySizeException
         | NoSuchElementException e) {
       // Storage faults are unchecked here, so all of these come from decoding.
@@ -124,7 +126,8 @@ public final class ParquetReader implements RowReader {
     for (int index = 0; index < found.length; index++) {
       Column column = format.declared().columns().get(format.needed()[index]);
       boolean missing = found[index] == ColumnNames.MISSING;
-      FieldReader reader = missing ? null : reader(footer.fields().get(found[index]), column);
+      FieldReader reader =
+          missing ? null : reader(footer.fields().get(found[index]), column, footer);
       columns.add(reader);
       leaves.addAll(reader == null ? List.of() : reader.leaves());
     }
@@ -159,9 +162,9 @@ public final class ParquetReader implements RowReader {
     return Bounds.UNKNOWN;
   }
 
-  private FieldReader reader(Field field, Column column) {
+  private FieldReader reader(Field field, Column column, Footer footer) {
     if (field.children().isEmpty() && !field.isRepeated()) {
-      return leafReader(field, column);
+      return leafReader(field, StoredType.of(field.element()), column, footer);
     }
     if (!column.type().equals(Type.VARCHAR)) {
       throw error(
@@ -172,26 +175,21 @@ public final class ParquetReader implements RowReader {
         new NestedReader(
             field,
             paths,
-            leaf -> {
+            (leaf, stored) -> {
               String name = column.name() + "." + leaf.element().getName();
-              return leafReader(leaf, new Column(name, StoredType.of(leaf.element()).widest()));
+              return leafReader(leaf, stored, new Column(name, stored.widest()), footer);
             });
     return paths.isEmpty() ? reader : StructReader.replacing(reader, field);
   }
 
-  private ColumnReader leafReader(Field field, Column column) {
-    StoredType stored = StoredType.of(field.element());
-    if (stored.meaning() == Meaning.UNSUPPORTED) {
+  private ColumnReader leafReader(Field field, StoredType stored, Column column, Footer footer) {
+    if (!field.element().isSetType()) {
       throw error(
-          "column %s has a type that can't be read, such as a time of day. Leave it out of the query."
+          "column %s is a struct with no fields. Leave it out of the query."
               .formatted(column.name()));
     }
-    if (!stored.canBeReadAs(column.type())) {
-      throw error(
-          "column %s is declared %s, which its stored type can't be read as. Declare it %s."
-              .formatted(column.name(), column.type(), stored.meaning().natural));
-    }
-    Conversion conversion = new Conversion(field.element(), stored, column, format.options());
+    Conversion conversion =
+        new Conversion(field.element(), stored, column, format.options(), footer.keys());
     return new ColumnReader(field, column, conversion, buffers);
   }
 

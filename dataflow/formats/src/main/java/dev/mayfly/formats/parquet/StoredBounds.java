@@ -27,7 +27,9 @@ final class StoredBounds {
     Statistics statistics = chunk.getStatistics();
     Meaning meaning = StoredType.of(element).meaning();
     // Text that is parsed has another order than its values, and may stand for null.
-    if (statistics == null || (meaning == Meaning.TEXT && !conversion.keepsText())) {
+    if (statistics == null
+        || conversion.mismatch() != null
+        || (meaning == Meaning.TEXT && !conversion.keepsText())) {
       return Bounds.UNKNOWN;
     }
     long nulls = statistics.isSetNull_count() ? statistics.getNull_count() : -1;

@@ -1,9 +1,11 @@
 package dev.mayfly.formats.parquet;
 
+import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Type;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a Parquet field's values mean, from its logical type or the older converted type.
@@ -20,6 +22,8 @@ record StoredType(Meaning meaning, int scale) {
     TIMESTAMP("TIMESTAMP"),
     TEXT("VARCHAR"),
     UUID("VARCHAR"),
+    /** Part of a variant, which is held in a VARCHAR vector only until it is decoded. */
+    BYTES("VARCHAR"),
     ALWAYS_NULL(""),
     UNSUPPORTED("");
 
@@ -30,6 +34,8 @@ record StoredType(Meaning meaning, int scale) {
       this.natural = natural;
     }
   }
+
+  static final StoredType BYTES = new StoredType(Meaning.BYTES);
 
   private StoredType(Meaning meaning) {
     this(meaning, 0);
@@ -91,18 +97,29 @@ record StoredType(Meaning meaning, int scale) {
       case FLOATING -> Type.DOUBLE;
       case DATE -> Type.DATE;
       case TIMESTAMP -> Type.TIMESTAMP;
-      case TEXT, UUID, ALWAYS_NULL, UNSUPPORTED -> Type.VARCHAR;
+      case TEXT, UUID, BYTES, ALWAYS_NULL, UNSUPPORTED -> Type.VARCHAR;
     };
   }
 
-  /** Whether a column of this type may be declared for it. Each value is still checked. */
-  boolean canBeReadAs(Type declared) {
+  /** Why no value of it can be read into a column, or null if that depends on the value. */
+  @Nullable String mismatch(Column column) {
+    if (meaning == Meaning.UNSUPPORTED) {
+      return "column %s has a type that can't be read, such as a time of day. Leave it out of the query."
+          .formatted(column.name());
+    }
+    return canBeReadAs(column.type())
+        ? null
+        : "column %s is declared %s, which its stored type can't be read as. Declare it %s."
+            .formatted(column.name(), column.type(), meaning.natural);
+  }
+
+  private boolean canBeReadAs(Type declared) {
     Type.Kind kind = declared.kind();
     return switch (meaning) {
       case BOOLEAN -> kind == Type.Kind.BOOLEAN;
       case EXACT, UNSIGNED, FLOATING -> declared.isNumeric();
       case DATE, TIMESTAMP -> kind == Type.Kind.DATE || kind == Type.Kind.TIMESTAMP;
-      case UUID -> kind == Type.Kind.VARCHAR;
+      case UUID, BYTES -> kind == Type.Kind.VARCHAR;
       case TEXT, ALWAYS_NULL -> true;
       case UNSUPPORTED -> false;
     };

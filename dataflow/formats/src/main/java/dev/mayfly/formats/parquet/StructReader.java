@@ -29,10 +29,12 @@ final class StructReader implements FieldReader, StoredFields {
     this.cursors = writer.cursors();
   }
 
-  /** Takes the place of a reader of some paths, unless one of its leaves repeats. */
+  /**
+   * Takes the place of a reader of some paths, unless one of its leaves repeats or holds documents.
+   */
   static FieldReader replacing(NestedReader reader, Field field) {
     boolean flat = reader.leaves().stream().allMatch(leaf -> leaf.field().repetition() == 0);
-    return flat ? new StructReader(field, reader) : reader;
+    return flat && !reader.hasDocuments() ? new StructReader(field, reader) : reader;
   }
 
   @Override
@@ -107,11 +109,7 @@ final class StructReader implements FieldReader, StoredFields {
   private @Nullable Vector valuesAt(JsonPath path) {
     Field field = struct;
     for (JsonPath.Step step : path.steps()) {
-      field =
-          field.children().stream()
-              .filter(child -> child.element().getName().equals(step.key()))
-              .findFirst()
-              .orElse(null);
+      field = field.child(step.key());
       if (field == null) {
         return null;
       }

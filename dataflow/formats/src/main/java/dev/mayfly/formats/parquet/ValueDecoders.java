@@ -1,6 +1,7 @@
 package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.Dictionary;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -42,6 +43,9 @@ final class ValueDecoders {
   }
 
   Decoder open(Encoding encoding, ByteBuffer in, Dictionary dictionary) throws IOException {
+    if (conversion.mismatch() != null) {
+      return plain(in);
+    }
     if (!in.hasRemaining()) {
       return (_, _) -> {
         throw new IllegalArgumentException("a page has too few values");
@@ -60,6 +64,14 @@ final class ValueDecoders {
   }
 
   Decoder plain(ByteBuffer in) {
+    String mismatch = conversion.mismatch();
+    if (mismatch != null) {
+      return (count, _) -> {
+        if (count > 0) {
+          throw new BadValueException(mismatch);
+        }
+      };
+    }
     return switch (physical) {
       case BOOLEAN -> new Flags(in);
       case INT32, FLOAT ->

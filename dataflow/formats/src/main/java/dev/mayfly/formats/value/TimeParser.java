@@ -36,6 +36,7 @@ final class TimeParser extends ValueParser {
 
   private final boolean dateOnly;
   private final boolean round;
+  private final boolean clamp;
   private final @Nullable String pattern;
   private final @Nullable ZoneNames zones;
   private @Nullable DateTimeFormatter formatter;
@@ -44,6 +45,7 @@ final class TimeParser extends ValueParser {
     super(column);
     this.dateOnly = column.type().kind() == Kind.DATE;
     this.round = options.roundExcessDigits();
+    this.clamp = options.clampInfiniteTimes();
     this.pattern = dateOnly ? options.dateFormat() : options.timestampFormat();
     this.zones =
         pattern != null && ZoneNames.areIn(pattern) ? new ZoneNames(options.zones()) : null;
@@ -113,6 +115,10 @@ final class TimeParser extends ValueParser {
 
   @Override
   void appendOther(String text, Vector vector) {
+    if (text.equals("infinity") || text.equals("-infinity")) {
+      vector.appendLong(Times.infinite(text.startsWith("-"), column, clamp));
+      return;
+    }
     LocalDateTime time;
     try {
       time = parse(text);

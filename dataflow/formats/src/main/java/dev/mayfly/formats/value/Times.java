@@ -1,6 +1,7 @@
 package dev.mayfly.formats.value;
 
 import dev.mayfly.api.data.Schema.Column;
+import dev.mayfly.api.data.Type;
 import java.time.LocalDate;
 import java.time.LocalTime;
 
@@ -25,5 +26,20 @@ public final class Times {
     } catch (ArithmeticException e) {
       throw new BadValueException(column, day + " days from 1970", "is out of range.");
     }
+  }
+
+  /** Returns the first or last DATE or TIMESTAMP of the years 1 to 9999, if the table allows it. */
+  public static long infinite(boolean negative, Column column, boolean clamp) {
+    if (!clamp) {
+      throw new BadValueException(
+          column,
+          negative ? "-infinity" : "infinity",
+          "is not a time that Mayfly can hold. To read infinite times as 0001-01-01 and the end of"
+              + " 9999-12-31, set the table option infinite_times = 'clamp'.");
+    }
+    long perDay = column.type().equals(Type.DATE) ? 1 : MICROS_PER_DAY;
+    return negative
+        ? LocalDate.of(1, 1, 1).toEpochDay() * perDay
+        : LocalDate.of(10_000, 1, 1).toEpochDay() * perDay - 1;
   }
 }

@@ -65,7 +65,11 @@ final class FolderFilters {
     }
     Batch row = new Batch(scan.table().types());
     for (int column = 0; column < row.width(); column++) {
-      folders.append(column, row.column(column));
+      if (Arrays.binarySearch(columns, column) >= 0) {
+        folders.append(column, row.column(column));
+      } else {
+        row.column(column).appendNull();
+      }
     }
     row.setSize(1);
     try {

@@ -54,6 +54,7 @@ final class Scans implements Serializable {
   /** In the order in which every round meets them. */
   private final ArrayList<Use> uses = new ArrayList<>();
 
+  private final LenientTables lenient = new LenientTables();
   private boolean pinned;
 
   Scans(Listings listings, int slots, Tuning tuning) {
@@ -82,6 +83,7 @@ final class Scans implements Serializable {
     return scan -> {
       if (!pinned) {
         var _ = bytes(scan);
+        lenient.note(scan);
         uses.add(new Use(tasks(files(scan))));
       }
       Use use = uses.get(met.getAndIncrement());
@@ -92,7 +94,8 @@ final class Scans implements Serializable {
               Plans.toArray(scan.columns()),
               TableOptions.parse(scan.options()),
               jsonPaths(scan),
-              new BoundsFilter(scan.table(), scan.conditions()));
+              new BoundsFilter(scan.table(), scan.conditions()),
+              lenient.othersOf(scan));
       return new Flow(
               new TableSource.Spec(format),
               scan.schema().types(),

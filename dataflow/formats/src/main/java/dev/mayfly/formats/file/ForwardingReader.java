@@ -1,0 +1,37 @@
+package dev.mayfly.formats.file;
+
+import java.io.IOException;
+
+/** A reader that changes the columns of another's rows, and nothing else. */
+public abstract class ForwardingReader implements RowReader {
+  protected final RowReader stored;
+
+  protected ForwardingReader(RowReader stored) {
+    this.stored = stored;
+  }
+
+  @Override
+  public final long cursor() {
+    return stored.cursor();
+  }
+
+  @Override
+  public final Bookmark bookmark() {
+    return stored.bookmark();
+  }
+
+  @Override
+  public final long progress() {
+    return stored.progress();
+  }
+
+  @Override
+  public final String place(int row) {
+    return stored.place(row);
+  }
+
+  @Override
+  public final void close() throws IOException {
+    stored.close();
+  }
+}
