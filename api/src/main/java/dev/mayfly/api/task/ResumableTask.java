@@ -30,6 +30,17 @@ public interface ResumableTask extends Serializable {
   /** Saves all that {@link #restore} needs besides the position, and closes open output objects. */
   void snapshot(Snapshot snapshot) throws Exception;
 
+  /**
+   * Makes the range end earlier, at a place beyond {@link #position}, since other tasks take the
+   * rest. It is called straight after a {@link #snapshot}, and only in a stage that allows splits.
+   *
+   * @return false if the task can't do that. It is then restored from that snapshot with the new
+   *     end, which costs a little time
+   */
+  default boolean narrow(long end) throws Exception {
+    return false;
+  }
+
   /** Releases resources, however the attempt ended. */
   default void close() throws Exception {}
 }

@@ -55,6 +55,9 @@ public interface TableReader extends Serializable {
 
     /** Saves what it takes to go on after the last batch. */
     void save(DataOutput state) throws IOException;
+
+    /** Reads only up to an earlier end, for {@link ResumableTask#narrow}. */
+    void narrow(long end);
   }
 
   /** What the engine implements. */

@@ -26,7 +26,7 @@ public interface TaskContext {
   /** The first position of the range. A task made by a split starts inside its origin's range. */
   long start();
 
-  /** The end of the range, exclusive. It is fixed for an attempt, and may shrink between them. */
+  /** The end of the range when the attempt began, exclusive. See {@link ResumableTask#narrow}. */
   long end();
 
   /** The position of the last checkpoint, or {@link #start} if there is none. */

@@ -94,6 +94,21 @@ final class Prefetcher implements AutoCloseable {
     }
   }
 
+  /**
+   * Drops the last files, and ends the one before them at an offset.
+   *
+   * @return false, with nothing changed, if it has already asked for any of that file
+   */
+  boolean narrow(int dropped, long to) {
+    int last = ranges.size() - 1 - dropped;
+    if (opened + ready.size() + footers.size() > last) {
+      return false;
+    }
+    ranges.subList(last + 1, ranges.size()).clear();
+    ranges.set(last, ranges.get(last).endingAt(to));
+    return true;
+  }
+
   boolean isNearlyFetched() {
     return opened + ready.size() == ranges.size() && queue.isNearlyFetched();
   }

@@ -19,6 +19,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,10 +36,15 @@ public final class Scan implements Closeable {
 
   private final List<InputFile> files = new ArrayList<>();
   private final TableFormat format;
-  private final Prefetcher readers;
+  private final Supplier<Prefetcher> prefetch;
   private final Findings findings;
   private final Batch batch;
-  private final long end;
+  private Prefetcher readers;
+
+  /** Whether the readers have been told to read past the end, which has moved since. */
+  private boolean overshoots;
+
+  private long end;
   private long position;
 
   // The current file, the position of its first byte, and its reader's cursor.
@@ -89,13 +95,15 @@ public final class Scan implements Closeable {
         && (state == null ? base + files.get(index).size() <= position : index < savedIndex)) {
       base += files.get(index++).size();
     }
-    this.readers =
-        new Prefetcher(
-            format,
-            findings,
-            source,
-            planned.readers(),
-            unreadRanges(source, lifetime, planned.share()));
+    this.prefetch =
+        () ->
+            new Prefetcher(
+                format,
+                findings,
+                source,
+                planned.readers(),
+                unreadRanges(source, lifetime, planned.share()));
+    this.readers = prefetch.get();
   }
 
   private List<FileRange> unreadRanges(FileSource source, Duration lifetime, Share planned) {
@@ -129,6 +137,9 @@ public final class Scan implements Closeable {
       return null;
     }
     try {
+      if (overshoots && (reader == null || (!whole && end < base + files.get(index).size()))) {
+        reopen();
+      }
       RowReader current = reader == null ? openNext() : reader;
       if (current.read(batch, maxRows)) {
         cursor = current.cursor();
@@ -143,11 +154,34 @@ public final class Scan implements Closeable {
         base += files.get(index++).size();
         advance(base);
       }
-      readers.lookAhead();
+      if (!overshoots) {
+        readers.lookAhead();
+      }
       return batch;
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+  }
+
+  /** Ends the range earlier, at any place beyond the position. */
+  public void narrow(long newEnd) {
+    int last = index;
+    long start = base;
+    while (start + files.get(last).size() < newEnd) {
+      start += files.get(last++).size();
+    }
+    end = newEnd;
+    overshoots = overshoots || !readers.narrow(files.size() - 1 - last, end - start);
+    files.subList(last + 1, files.size()).clear();
+  }
+
+  /** Goes on as a resumed scan would. */
+  private void reopen() throws IOException {
+    restored = reader == null ? restored : reader.bookmark();
+    close();
+    reader = null;
+    readers = prefetch.get();
+    overshoots = false;
   }
 
   private RowReader openNext() throws IOException {

@@ -77,6 +77,11 @@ public final class TaskJobReaders implements TableReader.Factory {
     }
 
     @Override
+    public void narrow(long end) {
+      scan.narrow(end);
+    }
+
+    @Override
     public void close() throws IOException {
       scan.close();
     }

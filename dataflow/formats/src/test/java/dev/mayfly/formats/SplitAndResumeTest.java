@@ -193,6 +193,33 @@ class SplitAndResumeTest {
   }
 
   @Test
+  void aScanThatIsNarrowedUnderWayLeavesExactlyTheRestToOthers() throws IOException {
+    for (int seed = 0; seed < 600; seed++) {
+      Random random = new Random(seed);
+      Sample sample = randomCsv(random, seed % 40);
+      MemoryTable table = mixed().with("t/8.csv", sample.text());
+      List<Row> expected = new ArrayList<>(MIXED_ROWS);
+      expected.addAll(sample.rows());
+      List<Row> rows = new ArrayList<>();
+      List<Row> cutOff = new ArrayList<>();
+      long end = table.size();
+      try (Scan scan = table.open(0, end, null)) {
+        while (scan.position() < end) {
+          if (end - scan.position() > 1 && random.nextInt(1 + seed % 20) == 0) {
+            long cut = end - 1 - random.nextLong(end - scan.position() - 1) / (1 + seed % 7);
+            cutOff.addAll(0, table.rows(cut, end));
+            end = cut;
+            scan.narrow(end);
+          }
+          MemoryTable.collect(scan.next(1 + random.nextInt(3)), rows);
+        }
+      }
+      rows.addAll(cutOff);
+      assertThat(rows).as("seed %d", seed).isEqualTo(expected);
+    }
+  }
+
+  @Test
   void repeatedCutsAndResumes() throws IOException {
     for (int seed = 0; seed < 200; seed++) {
       Random random = new Random(seed);

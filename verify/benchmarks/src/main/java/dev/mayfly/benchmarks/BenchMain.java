@@ -8,6 +8,7 @@ import dev.mayfly.benchmarks.join.JoinBench;
 import dev.mayfly.benchmarks.longtask.LongBench;
 import dev.mayfly.benchmarks.night.NightBench;
 import dev.mayfly.benchmarks.nightly.Demo;
+import dev.mayfly.benchmarks.nightly.FaultsBench;
 import dev.mayfly.benchmarks.nightly.NightlyBench;
 import dev.mayfly.benchmarks.recovery.RecoveryBench;
 import dev.mayfly.benchmarks.scheduler.SchedulerBench;
@@ -32,6 +33,7 @@ public final class BenchMain {
       description = "Runs a benchmark, sized to this machine. A wrong answer fails it.",
       subcommands = {
         FullSizeBench.class,
+        FaultsBench.class,
         FinishBench.class,
         FrontCommand.class,
         JoinBench.class,

@@ -29,6 +29,11 @@ public record FileRange(
     return from == 0 && cursor == UNKNOWN;
   }
 
+  /** The same range with another end. */
+  public FileRange endingAt(long end) {
+    return new FileRange(source, lifetime, file, share, from, end, cursor, bookmark);
+  }
+
   /** The same range, with its bytes from elsewhere. */
   public FileRange readFrom(FileSource other) {
     return new FileRange(other, lifetime, file, share, from, to, cursor, bookmark);

@@ -7,6 +7,11 @@ public interface Source extends Operator {
   /** All input before this position has been delivered, or is claimed by the saved state. */
   long position();
 
+  /** Ends the range earlier, beyond the position, and returns whether it could. */
+  default boolean narrow(long end) {
+    return false;
+  }
+
   /** Starts a bounded first part of the reads, for a task that has yet to be granted. */
   default void startEarly() {}
 

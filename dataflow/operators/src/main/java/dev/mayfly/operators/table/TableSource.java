@@ -38,6 +38,12 @@ public final class TableSource implements Source {
   }
 
   @Override
+  public boolean narrow(long end) {
+    scan.narrow(end);
+    return true;
+  }
+
+  @Override
   public void startEarly() {
     scan.startEarly();
   }

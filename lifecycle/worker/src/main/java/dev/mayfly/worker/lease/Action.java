@@ -3,6 +3,7 @@ package dev.mayfly.worker.lease;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.NextTask;
+import java.util.List;
 
 /** What a {@link LeaseKeeper} asks of its driver, which must not call back while it is asked. */
 public sealed interface Action {
@@ -24,8 +25,9 @@ public sealed interface Action {
    * Take a checkpoint after the current step.
    *
    * @param last whether the attempt then takes no more steps
+   * @param cuts where the leader wants the task split, ascending
    */
-  record Save(long token, boolean last) implements Action {}
+  record Save(long token, boolean last, List<Long> cuts) implements Action {}
 
   /** Let the attempt's first queued write begin, and report {@code writeEnded} after it. */
   record Write(long token) implements Action {}

@@ -11,6 +11,7 @@ import dev.mayfly.proto.NextTask;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -58,6 +59,7 @@ final class HeldLease {
   private Duration askedAt = DurationMath.NEVER;
   private boolean periodicUnderWay;
   private boolean saveWanted;
+  private List<Long> cutsWanted = List.of();
   private boolean savesPaused;
 
   /** The outbox holds only a checkpoint that was under way at the pause, and has not been sent. */
@@ -193,7 +195,8 @@ final class HeldLease {
     }
   }
 
-  void saveNow() {
+  void saveNow(List<Long> cuts) {
+    cutsWanted = cuts.isEmpty() ? cutsWanted : cuts;
     saveWanted = true;
   }
 
@@ -391,7 +394,8 @@ final class HeldLease {
   private void askToSave(boolean last, Duration now) {
     askedAt = now;
     account.askedToSave();
-    actions.accept(new Action.Save(token(), last));
+    actions.accept(new Action.Save(token(), last, cutsWanted));
+    cutsWanted = List.of();
   }
 
   private void enqueue(FromWorker message, Duration now) {

@@ -8,6 +8,7 @@ import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.PauseSaves;
+import dev.mayfly.proto.SaveNow;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.WantNext;
 import dev.mayfly.protocol.Frames;
@@ -128,7 +129,10 @@ public final class LeaseKeeper {
       }
       case LEASE_LOST -> ifHeld(message.getLeaseLost().getToken(), _ -> dropLease(How.LOST));
       case YIELD -> ifHeld(message.getYield().getToken(), held -> held.giveBack(now));
-      case SAVE_NOW -> ifHeld(message.getSaveNow().getToken(), HeldLease::saveNow);
+      case SAVE_NOW -> {
+        SaveNow save = message.getSaveNow();
+        ifHeld(save.getToken(), held -> held.saveNow(save.getCutsList()));
+      }
       case WRITE_NOW -> ifHeld(message.getWriteNow().getToken(), held -> held.turn.granted(now));
       case NEXT_TASK -> {
         NextTask next = message.getNextTask();

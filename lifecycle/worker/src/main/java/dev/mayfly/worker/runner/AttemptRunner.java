@@ -8,6 +8,7 @@ import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Failures;
 import dev.mayfly.worker.task.HeapReserve;
 import dev.mayfly.worker.task.Sandbox;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
@@ -21,6 +22,7 @@ public final class AttemptRunner {
   private final PrintedOutput printed;
   private final AttemptListener reports;
   private final AtomicBoolean saveAsked = new AtomicBoolean();
+  private volatile List<Long> cutsAsked = List.of();
   private volatile boolean lastSaveAsked;
   private volatile boolean abandoned;
   private boolean askedForNext;
@@ -51,7 +53,10 @@ public final class AttemptRunner {
   }
 
   /** Asks for a checkpoint after the current step. */
-  public void requestSave(boolean last) {
+  public void requestSave(boolean last, List<Long> cuts) {
+    if (!cuts.isEmpty()) {
+      cutsAsked = cuts;
+    }
     if (last) {
       lastSaveAsked = true;
     } else {
@@ -91,16 +96,19 @@ public final class AttemptRunner {
     }
   }
 
-  private Sequel stepUntilDone() throws Exception {
+  private CompletableFuture<Saved> stepUntilDone() throws Exception {
     while (step()) {
       HeapReserve.check();
       if (lastSaveAsked) {
-        return Sequel.STOPS;
+        return attempt.save(Sequel.STOPS, cutsAsked);
       }
       if (saveAsked.get() && saveAsked.getAndSet(false)) {
+        CompletableFuture<Saved> saving = attempt.save(Sequel.CONTINUES, cutsAsked);
+        if (!attempt.mayStep()) {
+          return saving;
+        }
         periodic =
-            attempt
-                .save(Sequel.CONTINUES)
+            saving
                 .thenCombine(printed.flush(), (saved, _) -> saved)
                 .whenComplete(
                     (saved, thrown) -> {
@@ -112,7 +120,7 @@ public final class AttemptRunner {
                     });
       }
     }
-    return Sequel.FINISHES;
+    return attempt.save(Sequel.FINISHES);
   }
 
   private boolean step() throws Exception {
@@ -129,8 +137,7 @@ public final class AttemptRunner {
     }
   }
 
-  private void finish(Sequel sequel) throws Exception {
-    CompletableFuture<Saved> last = attempt.save(sequel);
+  private void finish(CompletableFuture<Saved> last) throws Exception {
     attempt.closeTask();
     printed.flush().get();
     periodic.get();

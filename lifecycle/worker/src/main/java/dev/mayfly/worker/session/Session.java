@@ -19,6 +19,7 @@ import dev.mayfly.worker.task.HeapReserve;
 import dev.mayfly.worker.task.Sandbox;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -161,9 +162,9 @@ final class Session implements ControlConnection.Listener, AttemptListener {
       equipment.sandbox().setLifetime(lifetime);
       run = new AttemptRunner(equipment.sandbox(), grant, workerId, equipment.console(), this);
       equipment.taskThread().start(run);
-    } else if (action instanceof Action.Save(long _, boolean last)) {
+    } else if (action instanceof Action.Save(long _, boolean last, List<Long> cuts)) {
       if (run != null) {
-        run.requestSave(last);
+        run.requestSave(last, cuts);
       }
     } else if (action instanceof Action.Write) {
       if (run != null) {

@@ -54,6 +54,8 @@ public final class Attempt implements AutoCloseable {
   private @Nullable ResumableTask task;
   private volatile Phase phase = Phase.FETCHING;
   private volatile long position;
+  private long end;
+  private boolean mayStep = true;
 
   /** Prepares an attempt, whose objects will bear the worker's id. */
   public Attempt(Sandbox sandbox, Grant grant, String workerId, WriteTurns turns) {
@@ -75,6 +77,7 @@ public final class Attempt implements AutoCloseable {
     String folder = jobFolder + Layout.attemptFolder(grant.getLease().getToken(), workerId);
     writes = new Writes(sandbox, folder, !grant.getIntermediate(), activity, turns);
     position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
+    end = grant.getEnd();
   }
 
   /** Fetches the task and restores it. Makes the job's loader this thread's context loader. */
@@ -163,17 +166,17 @@ public final class Attempt implements AutoCloseable {
     if (more) {
       notePosition();
     } else {
-      position = grant.getEnd();
+      position = end;
     }
     return more;
   }
 
   private void notePosition() {
     long now = Objects.requireNonNull(task).position();
-    if (now < position || now > grant.getEnd()) {
+    if (now < position || now > end) {
       throw new BadInputException(
           "the task's position went from %d to %d, but may only advance within [%d, %d]"
-              .formatted(position, now, grant.getStart(), grant.getEnd()));
+              .formatted(position, now, grant.getStart(), end));
     }
     position = now;
   }
@@ -183,6 +186,14 @@ public final class Attempt implements AutoCloseable {
    * The result completes when all that the checkpoint names is durable.
    */
   public CompletableFuture<Saved> save(Saved.Sequel sequel) throws Exception {
+    return save(sequel, List.of());
+  }
+
+  /**
+   * The same, and splits the task at those of the cuts that lie in its unread range. A task that
+   * can't narrow its range then stops.
+   */
+  public CompletableFuture<Saved> save(Saved.Sequel sequel, List<Long> cuts) throws Exception {
     long began = System.nanoTime();
     long bytesBefore = writes.byteCount();
     int objectsBefore = writes.objectCount();
@@ -194,6 +205,7 @@ public final class Attempt implements AutoCloseable {
       Objects.requireNonNull(task).snapshot(state);
       state.finish();
       notePosition();
+      cut(cuts, builder, sequel);
       phase = Phase.RUNNING;
     } else if (task instanceof PlanningTask planning) {
       new PlanWriter(writes, jobFolder).write(planning.stages(), builder);
@@ -212,12 +224,13 @@ public final class Attempt implements AutoCloseable {
     Duration pause = Duration.ofNanos(System.nanoTime() - began);
     long bytes = writes.byteCount() - bytesBefore;
     int objects = writes.objectCount() - objectsBefore;
+    Saved.Sequel then = mayStep ? sequel : Saved.Sequel.STOPS;
     return batch
         .durable()
         .thenApply(
             segments ->
                 new Saved(
-                    sequel,
+                    then,
                     checkpoint.toBuilder()
                         .clearSegments()
                         .addAllSegments(annotated(segments, taken))
@@ -226,6 +239,24 @@ public final class Attempt implements AutoCloseable {
                     pause,
                     bytes,
                     objects));
+  }
+
+  private void cut(List<Long> cuts, Checkpoint.Builder checkpoint, Saved.Sequel sequel)
+      throws Exception {
+    for (long cut : cuts) {
+      if (position < cut && cut < end) {
+        checkpoint.addCuts(cut);
+      }
+    }
+    if (checkpoint.getCutsCount() > 0) {
+      end = checkpoint.getCuts(0);
+      mayStep = sequel == Saved.Sequel.CONTINUES && Objects.requireNonNull(task).narrow(end);
+    }
+  }
+
+  /** False once a checkpoint has cut a range that the task can't narrow. */
+  public boolean mayStep() {
+    return mayStep;
   }
 
   private static List<ObjectRef> annotated(

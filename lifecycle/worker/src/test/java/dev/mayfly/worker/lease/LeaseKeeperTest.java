@@ -26,6 +26,7 @@ import dev.mayfly.worker.lease.Action.Save;
 import dev.mayfly.worker.lease.Action.Start;
 import dev.mayfly.worker.lease.Action.Stop;
 import java.time.Duration;
+import java.util.List;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,7 +88,7 @@ class LeaseKeeperTest {
   void yieldsAtACheckpointAndStaysAvailable() {
     Rig rig = Rig.working(LIFE, 1);
     rig.receive(YIELD);
-    assertThat(rig.all(Save.class)).containsExactly(new Save(1, true));
+    assertThat(rig.all(Save.class)).containsExactly(new Save(1, true, List.of()));
     rig.save(STOPS);
     assertThat(rig.commits().getLast().getKind()).isEqualTo(Commit.Kind.YIELDED);
     assertThat(rig.commits().getLast().getTimeLeftMs()).isPositive();
@@ -268,7 +269,7 @@ class LeaseKeeperTest {
     rig.pass(ofMinutes(5));
     assertThat(rig.all(Save.class)).isEmpty();
     rig.pauseSaves(false);
-    assertThat(rig.all(Save.class)).containsExactly(new Save(1, false));
+    assertThat(rig.all(Save.class)).containsExactly(new Save(1, false, List.of()));
   }
 
   @ParameterizedTest

@@ -18,6 +18,7 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.worker.Scripted;
+import dev.mayfly.worker.lease.Saved;
 import dev.mayfly.worker.training.Grants;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,6 +61,21 @@ class AttemptTest {
 
     Checkpoint last = finish(grants.again(grant).setHead(head));
     assertThat(store.get(last.getSegments(0).getKey())).isEqualTo(noise(size));
+  }
+
+  @Test
+  void aCheckpointCarriesOnlyCutsInTheUnreadRangeAndStopsATaskThatCannotNarrow() throws Exception {
+    Grant grant = grants.of(new Scripted(_ -> true, _ -> {}), 10, 100).build();
+    try (Attempt attempt = new Attempt(sandbox, grant, "worker", WriteTurns.AT_ONCE)) {
+      attempt.restore();
+      Saved late = attempt.save(Saved.Sequel.CONTINUES, List.of(5L, 10L, 100L)).get();
+      assertThat(late.checkpoint().getCutsList()).isEmpty();
+      assertThat(late.sequel()).isEqualTo(Saved.Sequel.CONTINUES);
+
+      Saved cut = attempt.save(Saved.Sequel.CONTINUES, List.of(10L, 40L, 70L)).get();
+      assertThat(cut.checkpoint().getCutsList()).containsExactly(40L, 70L);
+      assertThat(cut.sequel()).isEqualTo(Saved.Sequel.STOPS);
+    }
   }
 
   @Test

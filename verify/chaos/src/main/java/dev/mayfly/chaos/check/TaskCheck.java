@@ -62,7 +62,10 @@ final class TaskCheck {
     } else if (line.done()) {
       switch (line.record()) {
         case "grant" -> grant(job, task, line);
-        case "split" -> split(job, task, line);
+        case "split" -> {
+          findings.require(SAFE_RESUME, task.token == 0, "%s: the task is held", line);
+          split(job, task, line);
+        }
         default -> endLease(task, line);
       }
     }
@@ -179,6 +182,10 @@ final class TaskCheck {
       task.token = 0;
     }
     findings.count("commits: " + kind.toLowerCase(Locale.ROOT));
+    if (!line.texts("cuts").isEmpty()) {
+      split(job, task, line);
+      findings.count(task.token == 0 ? "cuts that stopped their holder" : "cuts under way");
+    }
     if (!line.plan().isEmpty()) {
       findings.require(
           EXACT_OUTPUT,
@@ -214,8 +221,7 @@ final class TaskCheck {
   }
 
   private void split(JobModel job, Task task, Line line) {
-    findings.require(
-        SAFE_RESUME, task.token == 0 && !task.finished, "%s: the task is held or done", line);
+    findings.require(SAFE_RESUME, !task.finished, "%s: the task is done", line);
     List<Long> cuts = line.texts("cuts").stream().map(Long::valueOf).toList();
     long previous = task.position;
     for (int i = 0; i < cuts.size(); i++) {

@@ -23,6 +23,7 @@ abstract class PacedTask implements ResumableTask {
   private transient @Nullable ObjectWriter segment;
   private transient long lines;
   private transient long position;
+  private transient long end;
 
   /** Creates the code of a job that {@code job} tells from every other. */
   PacedTask(String extension, String job) {
@@ -42,12 +43,13 @@ abstract class PacedTask implements ResumableTask {
   public void restore(TaskContext given) throws IOException {
     context = given;
     position = given.position();
+    end = given.end();
   }
 
   @Override
   public final boolean step() throws IOException, InterruptedException {
     TaskContext task = Objects.requireNonNull(context);
-    for (int i = 0; i < IDS_PER_STEP && position < task.end(); i++, lines++) {
+    for (int i = 0; i < IDS_PER_STEP && position < end; i++, lines++) {
       if (segment == null) {
         segment = task.createSegment(extension);
       }
@@ -56,10 +58,10 @@ abstract class PacedTask implements ResumableTask {
       position++;
     }
     Thread.sleep(IDS_PER_STEP);
-    if (position == task.end()) {
+    if (position == end) {
       finishSegment();
     }
-    return position < task.end();
+    return position < end;
   }
 
   @Override
@@ -70,6 +72,13 @@ abstract class PacedTask implements ResumableTask {
   @Override
   public void snapshot(Snapshot snapshot) throws IOException {
     finishSegment();
+  }
+
+  /** Half of the cuts are taken under way, and the others by stopping. */
+  @Override
+  public boolean narrow(long newEnd) {
+    end = newEnd;
+    return newEnd % 2 == 0;
   }
 
   private void finishSegment() throws IOException {

@@ -160,6 +160,8 @@ class CheckerTest {
         breaks(SAFE_RESUME, "follows 0.0", s -> s.at(80).put("predecessor", "0.0")),
         breaks(SAFE_RESUME, "position 9 does not fit", s -> s.at(80).put("position", 9)),
         breaks(SAFE_RESUME, "position 11 does not fit", s -> s.at(40).put("position", 11)),
+        breaks(SAFE_RESUME, "cut at 4", s -> s.at(40).putArray("cuts").add(4)),
+        breaks(SAFE_RESUME, "from 4 to 7", s -> s.at(40).putArray("cuts").add(7)),
         breaks(SAFE_RESUME, "never applied", s -> s.at(70).put("outcome", "REPEAT")),
         breaks(
             SAFE_RESUME, "cut at 3", s -> s.lease(55, "split", 0, 0, "").putArray("cuts").add(3)),
