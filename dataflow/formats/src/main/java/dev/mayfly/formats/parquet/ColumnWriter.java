@@ -113,6 +113,11 @@ final class ColumnWriter {
     return (long) pages.size() + values.position() + dictionary.entries().remaining();
   }
 
+  /** Those of its bytes that are not yet encoded. */
+  int rawBytes() {
+    return values.position();
+  }
+
   void write(Vector vector, int rows) throws IOException {
     for (int row = 0; row < rows; row++) {
       extremes.add(vector, row);
@@ -151,7 +156,10 @@ final class ColumnWriter {
     }
   }
 
-  private void endPage() throws IOException {
+  void endPage() throws IOException {
+    if (pageRows == 0) {
+      return;
+    }
     ByteBuffer indexes =
         element.getType() == Type.BOOLEAN
             ? null
@@ -200,9 +208,7 @@ final class ColumnWriter {
 
   /** Writes the collected rows as a column chunk that starts at an offset of the file. */
   ColumnChunk endChunk(OutputStream out, long offset, long rows) throws IOException {
-    if (pageRows > 0) {
-      endPage();
-    }
+    endPage();
     boolean indexed = dictionary.size() > 0;
     ByteArrayOutputStream first = new ByteArrayOutputStream();
     if (indexed) {

@@ -48,14 +48,21 @@ public final class ParquetWriter implements BatchWriter {
   @Override
   public void write(Batch batch) throws IOException {
     long buffered = 0;
+    long raw = 0;
     for (int index = 0; index < columns.size(); index++) {
       columns.get(index).write(batch.column(index), batch.size());
       buffered += columns.get(index).bufferedBytes();
+      raw += columns.get(index).rawBytes();
     }
     rows += batch.size();
     groupRows += batch.size();
-    if (buffered >= GROUP_BYTES || groupRows >= GROUP_ROWS) {
+    if (groupRows >= GROUP_ROWS || (buffered >= GROUP_BYTES && raw < GROUP_BYTES / 4)) {
       endGroup();
+    } else if (buffered >= GROUP_BYTES) {
+      // The open pages of many columns fill the memory long before the group is large.
+      for (ColumnWriter column : columns) {
+        column.endPage();
+      }
     }
   }
 
