@@ -7,11 +7,9 @@ import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.ProgressLines;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Run;
-import dev.mayfly.benchmarks.harness.Sizes;
 import dev.mayfly.benchmarks.harness.Testbed;
-import dev.mayfly.benchmarks.pool.ClickFiles;
+import dev.mayfly.benchmarks.pool.ClickTable;
 import dev.mayfly.benchmarks.pool.Format;
-import dev.mayfly.benchmarks.pool.Table;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.platform.admin.FaultReport;
@@ -26,10 +24,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,35 +39,16 @@ import tools.jackson.databind.json.JsonMapper;
     description =
         "The nightly SQL on real, unpaced bytes, with the real services' limits and faults.")
 public final class FullSizeBench implements Callable<Integer> {
-  private static final long DEFAULT_BYTES_PER_WORKER = 14_000_000_000L;
+  /** What a function of 2 GB has. The stand-in does not hold a worker to it. */
+  private static final double LAMBDA_CORES = 1.16;
 
-  @Option(
-      names = "--size",
-      converter = Sizes.class,
-      description = "Of the clicks as CSV, such as 448GB or 40TB. Default: 14GB for each worker.")
-  private @Nullable Long size;
+  @Mixin private Workload workload;
 
   @Option(names = "--workers", description = "Default: one a core, and at most 32.")
   private int workers = Machine.holds(32, 1, 2L << 30);
 
   @Option(names = "--faults", description = "Default: 5%%.")
   private String faults = "5%";
-
-  @Option(
-      names = "--shape",
-      description = "The query: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
-  private Shape shape = Shape.NIGHTLY;
-
-  @Option(
-      names = "--format",
-      description = "Of the clicks: ${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
-  private Format format = Format.CSV;
-
-  @Option(
-      names = "--file-size",
-      converter = Sizes.class,
-      description = "Of each file as CSV, from 310KB. Default: 250MB.")
-  private long fileSize = 250_000_000;
 
   @Option(names = "--lifetime", description = "Of a worker. Default: 10m.")
   private Duration lifetime = Duration.ofMinutes(10);
@@ -125,8 +102,9 @@ public final class FullSizeBench implements Callable<Integer> {
   private void measure(Testbed bed, List<URI> counting, Report report)
       throws IOException, InterruptedException {
     int slots = bed.client().api().cluster().slots();
-    long bytes = Objects.requireNonNullElse(size, slots * DEFAULT_BYTES_PER_WORKER);
-    ClickFiles clicks = ClickFiles.sized(format, shape.billing(), bytes, fileSize);
+    Shape shape = workload.shape;
+    ClickTable clicks = workload.clicks(slots);
+    Format format = clicks.format();
     Ideal ideal = Ideal.of(shape, clicks, slots);
     Report.progress(
         "%s: %.1f GB in %,d %s files on %d workers; the ideal is %.1f s",
@@ -138,10 +116,7 @@ public final class FullSizeBench implements Callable<Integer> {
     report.figure("hosts", bed.platform().meter().hosts());
 
     FaultReport faultsBefore = bed.platform().faults();
-    Fronts before =
-        Fronts.ask(
-            counting,
-            Stream.<Table>concat(Stream.of(clicks), shape.dimensions().stream()).toList());
+    Fronts before = Fronts.ask(counting, shape.tables(clicks));
     Processors idle = bed.isLocal() ? Processors.of(bed.local()) : null;
     Run run =
         Run.time(
@@ -162,9 +137,14 @@ public final class FullSizeBench implements Callable<Integer> {
     report.figure(
         "input",
         "%d bytes in %d %s files, %s"
-            .formatted(clicks.bytes(), clicks.files(), format, origin(clicks)));
+            .formatted(clicks.bytes(), clicks.files(), format, clicks.origin()));
     if (idle != null) {
-      report.figure("CPU-seconds", Processors.of(bed.local()).since(idle));
+      Map<String, Long> used = Processors.of(bed.local()).since(idle);
+      report.figure("CPU-seconds", used);
+      report.atMost(
+          "cores that a worker used",
+          LAMBDA_CORES,
+          (double) used.getOrDefault("workers", 0L) / run.billedSeconds());
     }
     report.figure("rows, all exact", bed.check(run.status().output(), new Totals(shape, clicks)));
     report.figure("faults fired", bed.platform().faults().byKindSince(faultsBefore));
@@ -173,11 +153,5 @@ public final class FullSizeBench implements Callable<Integer> {
     stages.addTo(report);
     bill.addTo(report, ideal);
     run.addHeadline(report);
-  }
-
-  private static String origin(ClickFiles clicks) {
-    return clicks.format().isPlainText()
-        ? "repeating a pool of 3.3 million rows with the keys varied"
-        : "repeating " + clicks.withoutRepeats().files() + " different ones, keys and all";
   }
 }

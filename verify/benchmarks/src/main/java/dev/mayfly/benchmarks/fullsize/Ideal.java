@@ -1,7 +1,6 @@
 package dev.mayfly.benchmarks.fullsize;
 
-import dev.mayfly.benchmarks.pool.ClickFiles;
-import dev.mayfly.benchmarks.pool.Format;
+import dev.mayfly.benchmarks.pool.ClickTable;
 import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.scheduler.api.Prices;
 import dev.mayfly.storage.server.faults.S3Limits;
@@ -15,27 +14,17 @@ record Ideal(double seconds, double dollars) {
   private static final double WORKER_GB = Profile.AWS.memoryMb() / 1024.0;
 
   /** The time is never less than one read of each file at its prefix's rate. */
-  static Ideal of(Shape shape, ClickFiles clicks, int workers) {
-    double work =
-        Math.max(
-            shape.leastBytes(clicks, workers) / LINK_BYTES_PER_SECOND,
-            (double) clicks.rows() / rowsPerSecond(clicks.format()));
+  static Ideal of(Shape shape, ClickTable clicks, int workers) {
+    double work = workSeconds(shape, clicks, workers);
     return new Ideal(
         Math.max(work / workers, (double) clicks.files() / S3Limits.READS_PER_SECOND),
         Prices.ofWorkers(work * WORKER_GB, 0) + Prices.ofRequests(clicks.files(), 0));
   }
 
-  /**
-   * How fast DuckDB 1.5.1 sums three columns of these files on one core of an AMD EPYC. Only for
-   * gzip is that slower than the link.
-   */
-  private static double rowsPerSecond(Format format) {
-    return switch (format) {
-      case CSV -> 5.7e6;
-      case JSONL -> 4.7e6;
-      case CSV_GZ -> 2.2e6;
-      case JSONL_GZ -> 1.7e6;
-      case PARQUET -> 35e6;
-    };
+  /** Of all workers together. */
+  static double workSeconds(Shape shape, ClickTable clicks, int workers) {
+    return Math.max(
+        shape.leastBytes(clicks, workers) / LINK_BYTES_PER_SECOND,
+        (double) clicks.rows() / clicks.referenceRowsPerSecond());
   }
 }

@@ -8,12 +8,14 @@ import static dev.mayfly.benchmarks.pool.Dimension.rate;
 import static dev.mayfly.benchmarks.pool.Dimension.region;
 
 import dev.mayfly.benchmarks.pool.Click;
-import dev.mayfly.benchmarks.pool.ClickFiles;
+import dev.mayfly.benchmarks.pool.ClickTable;
 import dev.mayfly.benchmarks.pool.Dimension;
+import dev.mayfly.benchmarks.pool.Table;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A query, and the same grouping in plain Java. Every result has its keys and then {@code clicks},
@@ -47,23 +49,28 @@ enum Shape {
 
   private static final int JOINED_ROW_BYTES = 6;
 
-  List<Dimension> dimensions() {
+  /** Those that it joins with these clicks. */
+  List<Dimension> dimensions(ClickTable clicks) {
     return switch (this) {
       case TINY -> List.of();
-      case NIGHTLY, FILTERED, DISTINCT -> List.of(Dimension.BILLING);
-      case LARGE_JOIN -> List.of(Dimension.LARGE_BILLING);
+      case NIGHTLY, FILTERED, DISTINCT, LARGE_JOIN -> List.of(clicks.billing());
       case DIMENSIONS ->
-          List.of(Dimension.BILLING, Dimension.COHORTS, Dimension.SIZES, Dimension.SPEEDS);
+          List.of(clicks.billing(), Dimension.COHORTS, Dimension.SIZES, Dimension.SPEEDS);
     };
+  }
+
+  /** All that it reads. */
+  List<Table> tables(ClickTable clicks) {
+    return Stream.<Table>concat(Stream.of(clicks), dimensions(clicks).stream()).toList();
   }
 
   Dimension billing() {
     return this == LARGE_JOIN ? Dimension.LARGE_BILLING : Dimension.BILLING;
   }
 
-  String sql(ClickFiles clicks) {
-    return declare("clicks", Click.COLUMNS, clicks.folder())
-        + dimensions().stream()
+  String sql(ClickTable clicks) {
+    return declare("clicks", clicks.columns(), clicks.folder())
+        + dimensions(clicks).stream()
             .map(table -> declare(table.table(), table.columns(), table.folder()))
             .collect(Collectors.joining())
         + query()
@@ -160,11 +167,11 @@ enum Shape {
   }
 
   /** The number of the group that a row of the result claims to be. {@link #keys} confirms it. */
-  int group(String[] row) {
+  int group(String[] row, Dimension accounts) {
     return switch (this) {
       case NIGHTLY, FILTERED ->
           (int) (Long.parseLong(row[1]) - Click.FIRST_DAY) * billing().rows()
-              + Integer.parseInt(row[0]);
+              + accounts.idOf(row[0]);
       case TINY -> Integer.parseInt(row[0]);
       case DISTINCT, LARGE_JOIN -> 4 * REGIONS.indexOf(row[0]) + PLANS.indexOf(row[1]);
       case DIMENSIONS ->
@@ -176,10 +183,12 @@ enum Shape {
   }
 
   /** The start of a group's row in the result. */
-  String keys(int group) {
+  String keys(int group, Dimension accounts) {
     return switch (this) {
       case NIGHTLY, FILTERED ->
-          group % billing().rows() + "," + (Click.FIRST_DAY + group / billing().rows());
+          accounts.keyOf(group % billing().rows())
+              + ","
+              + (Click.FIRST_DAY + group / billing().rows());
       case TINY -> Integer.toString(group);
       case DISTINCT, LARGE_JOIN -> REGIONS.get(group / 4) + "," + PLANS.get(group % 4);
       case DIMENSIONS ->
@@ -197,8 +206,8 @@ enum Shape {
    * for each worker that joins rows with it, and what no plan can keep out of the exchange. The
    * main job's ideal is its clicks alone.
    */
-  double leastBytes(ClickFiles clicks, int workers) {
-    double joined = dimensions().stream().mapToLong(Dimension::bytes).sum();
+  double leastBytes(ClickTable clicks, int workers) {
+    double joined = dimensions(clicks).stream().mapToLong(Dimension::bytes).sum();
     double rows = (double) clicks.rows();
     double besidesClicks =
         switch (this) {

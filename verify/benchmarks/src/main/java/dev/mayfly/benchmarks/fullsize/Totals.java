@@ -2,7 +2,7 @@ package dev.mayfly.benchmarks.fullsize;
 
 import dev.mayfly.benchmarks.harness.Testbed;
 import dev.mayfly.benchmarks.pool.Click;
-import dev.mayfly.benchmarks.pool.ClickFiles;
+import dev.mayfly.benchmarks.pool.ClickTable;
 import dev.mayfly.benchmarks.pool.Dimension;
 import dev.mayfly.client.Parallel;
 import java.io.BufferedReader;
@@ -25,16 +25,19 @@ final class Totals implements Testbed.Check {
 
   private static final int COST_HIGH = 3;
   private static final int LOW_BITS = 24;
-  private static final int WIDTH = 4;
+  private static final int USERS = 4;
+  private static final int WIDTH = 5;
 
   private final Shape shape;
+  private final ClickTable clicks;
   private final long[] sums;
 
   /** For a distinct count, a bit for each user in each group. */
   private final BitSet users = new BitSet();
 
-  Totals(Shape shape, ClickFiles clicks) {
+  Totals(Shape shape, ClickTable clicks) {
     this.shape = shape;
+    this.clicks = clicks;
     sums = new long[WIDTH * shape.groups()];
     clicks.forEach(shape.looksAtUsers(), this::add);
   }
@@ -49,8 +52,9 @@ final class Totals implements Testbed.Check {
     sums[WIDTH * group + BYTES] += times * click.bytes();
     sums[WIDTH * group + COST_LOW] += cost & ((1 << LOW_BITS) - 1);
     sums[WIDTH * group + COST_HIGH] += cost >> LOW_BITS;
-    if (shape == Shape.DISTINCT) {
+    if (shape == Shape.DISTINCT && !users.get(group * Click.USERS + click.user())) {
       users.set(group * Click.USERS + click.user());
+      sums[WIDTH * group + USERS] += clicks.usersRepeat() ? 1 : times;
     }
   }
 
@@ -66,7 +70,7 @@ final class Totals implements Testbed.Check {
         Parallel.map(files, Runtime.getRuntime().availableProcessors(), this::check)) {
       for (int group : groups) {
         if (seen.get(group)) {
-          throw wrong(shape.keys(group) + " is there twice");
+          throw wrong(shape.keys(group, clicks.billing()) + " is there twice");
         }
         seen.set(group);
       }
@@ -84,7 +88,7 @@ final class Totals implements Testbed.Check {
   }
 
   private int check(String line) {
-    int group = shape.group(line.split(",", -1));
+    int group = shape.group(line.split(",", -1), clicks.billing());
     String right = group >= 0 && group < shape.groups() && has(group) ? row(group) : "left out";
     if (!line.equals(right)) {
       throw wrong(line + " should be " + right);
@@ -98,8 +102,9 @@ final class Totals implements Testbed.Check {
 
   private String row(int group) {
     int at = WIDTH * group;
-    String row = shape.keys(group) + "," + sums[at + CLICKS] + "," + sums[at + BYTES];
-    if (!shape.dimensions().isEmpty()) {
+    String row =
+        shape.keys(group, clicks.billing()) + "," + sums[at + CLICKS] + "," + sums[at + BYTES];
+    if (!shape.dimensions(clicks).isEmpty()) {
       BigInteger high = BigInteger.valueOf(sums[at + COST_HIGH]).shiftLeft(LOW_BITS);
       row +=
           ","
@@ -107,7 +112,7 @@ final class Totals implements Testbed.Check {
                   .toPlainString();
     }
     if (shape == Shape.DISTINCT) {
-      row += "," + users.get(group * Click.USERS, (group + 1) * Click.USERS).cardinality();
+      row += "," + sums[at + USERS];
     }
     return row;
   }

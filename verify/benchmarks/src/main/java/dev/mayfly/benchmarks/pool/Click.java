@@ -36,7 +36,11 @@ public record Click(
   /** The same click by a neighbouring user and account, which is about as likely. */
   Click shifted(int shift) {
     int other = shiftsAccount() ? rotate(account, shift) : account;
-    return new Click(ts, other, rotate(user, shift), category, item, bytes, durationMs);
+    return by(other, rotate(user, shift));
+  }
+
+  Click by(int otherAccount, int otherUser) {
+    return new Click(ts, otherAccount, otherUser, category, item, bytes, durationMs);
   }
 
   private static int rotate(int id, int shift) {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * be varied as they are served, so the first few repeat.
  */
 public record ClickFiles(Format format, Dimension billing, int blocksPerFile, int files)
-    implements Table {
+    implements ClickTable {
   /** The mean size of a block as CSV. */
   private static final double BLOCK_BYTES = 309_000;
 
@@ -72,10 +72,35 @@ public record ClickFiles(Format format, Dimension billing, int blocksPerFile, in
   }
 
   @Override
-  public String extension() {
-    return format.toString();
+  public String columns() {
+    return Click.COLUMNS;
   }
 
+  /** By DuckDB 1.5.1. Only for gzip is that slower than a worker's link. */
+  @Override
+  public double referenceRowsPerSecond() {
+    return switch (format) {
+      case CSV -> 5.7e6;
+      case JSONL -> 4.7e6;
+      case CSV_GZ -> 2.2e6;
+      case JSONL_GZ -> 1.7e6;
+      case PARQUET -> 35e6;
+    };
+  }
+
+  @Override
+  public boolean usersRepeat() {
+    return true;
+  }
+
+  @Override
+  public String origin() {
+    return format.isPlainText()
+        ? "repeating a pool of 3.3 million rows with the keys varied"
+        : "repeating " + withoutRepeats().files() + " different ones, keys and all";
+  }
+
+  @Override
   public long rows() {
     return firstBlock(files) * Clicks.BLOCK_ROWS;
   }
@@ -97,16 +122,12 @@ public record ClickFiles(Format format, Dimension billing, int blocksPerFile, in
     }
   }
 
-  /** The bytes that a query of these columns must read. */
+  @Override
   public long bytesOf(Set<String> columns) {
-    if (format != Format.PARQUET) {
-      return bytes();
-    }
-    long[] each =
-        IntStream.range(0, withoutRepeats().files)
-            .mapToLong(file -> PackedPool.columnBytes(PackedPool.file(this, file), columns))
-            .toArray();
-    return IntStream.range(0, files).mapToLong(file -> each[file % each.length]).sum();
+    return format == Format.PARQUET
+        ? PackedPool.columnBytes(
+            files, withoutRepeats().files, file -> PackedPool.file(this, file), columns)
+        : bytes();
   }
 
   /** The first files, of which any later ones are copies. */
@@ -117,9 +138,10 @@ public record ClickFiles(Format format, Dimension billing, int blocksPerFile, in
   }
 
   /**
-   * Hands over every row, with how often it occurs. That takes at most a thousand passes over the
-   * pool however large the table is, and far less if the caller does not look at users.
+   * Takes at most a thousand passes over the pool however large the table is, and far less if the
+   * caller does not look at users.
    */
+  @Override
   public void forEach(boolean withUsers, ObjLongConsumer<Click> rows) {
     int[][] uses = new int[Clicks.BLOCKS][Click.SHIFTS];
     long period = firstBlock(withoutRepeats().files);

@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 public enum Dimension implements Table {
   BILLING(1_000_000),
   LARGE_BILLING(50_000_000),
+  /** Its accounts are text. */
+  TEXT_BILLING(1_000_000),
   /** A cohort is 50 users in a row. */
   COHORTS(Click.USERS / 50),
   SIZES(Click.MOST_BYTES),
@@ -59,6 +61,15 @@ public enum Dimension implements Table {
     return rows;
   }
 
+  /** How its files write an id. */
+  public String keyOf(int id) {
+    return this == TEXT_BILLING ? TextKeys.of(id) : Integer.toString(id);
+  }
+
+  public int idOf(String key) {
+    return this == TEXT_BILLING ? TextKeys.account(key) : Integer.parseInt(key);
+  }
+
   /** Its name in queries. */
   public String table() {
     return isBilling() ? "billing" : name().toLowerCase(Locale.ROOT);
@@ -69,6 +80,7 @@ public enum Dimension implements Table {
     return switch (this) {
       case BILLING, LARGE_BILLING ->
           "account_id BIGINT, plan VARCHAR, region VARCHAR, rate DECIMAL(8,4)";
+      case TEXT_BILLING -> BILLING.columns().replace("BIGINT", "VARCHAR");
       case COHORTS -> "cohort_id BIGINT, cohort VARCHAR";
       case SIZES -> "bytes BIGINT, size_class VARCHAR";
       case SPEEDS -> "duration_ms BIGINT, speed VARCHAR";
@@ -102,7 +114,7 @@ public enum Dimension implements Table {
   }
 
   private boolean isBilling() {
-    return this == BILLING || this == LARGE_BILLING;
+    return this == BILLING || this == LARGE_BILLING || this == TEXT_BILLING;
   }
 
   private byte[] text(int file) {
@@ -114,7 +126,7 @@ public enum Dimension implements Table {
   private byte[] render(int file) {
     StringBuilder csv = new StringBuilder(columns().replaceAll(" [A-Z]+(\\(.*?\\))?| ", "") + "\n");
     for (int id = file * FILE_ROWS; id < Math.min(rows, (file + 1) * FILE_ROWS); id++) {
-      csv.append(id).append(',').append((isBilling() ? PLANS : GRADES).get(plan(id)));
+      csv.append(keyOf(id)).append(',').append((isBilling() ? PLANS : GRADES).get(plan(id)));
       if (isBilling()) {
         csv.append(',').append(REGIONS.get(region(id))).append(",0.");
         csv.append(Integer.toString(10_000 + rate(id)), 1, 5);

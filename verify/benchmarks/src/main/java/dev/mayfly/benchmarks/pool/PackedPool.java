@@ -16,9 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 
 /** The different files of a compressed table, in memory. Mayfly's own writer makes the Parquet. */
@@ -44,19 +46,27 @@ final class PackedPool {
         .get(file % pool.files());
   }
 
-  /** The bytes of a Parquet file that hold these columns. */
-  static long columnBytes(byte[] parquet, Set<String> columns) {
+  /** The bytes that hold these columns, in Parquet files that take a few forms in turn. */
+  static long columnBytes(int files, int forms, IntFunction<byte[]> form, Set<String> columns) {
+    long[] each =
+        IntStream.range(0, forms)
+            .mapToLong(
+                index ->
+                    footer(form.apply(index)).getRow_groups().stream()
+                        .flatMap(group -> group.getColumns().stream())
+                        .map(ColumnChunk::getMeta_data)
+                        .filter(chunk -> columns.contains(chunk.getPath_in_schema().getFirst()))
+                        .mapToLong(chunk -> chunk.getTotal_compressed_size())
+                        .sum())
+            .toArray();
+    return IntStream.range(0, files).mapToLong(file -> each[file % forms]).sum();
+  }
+
+  static FileMetaData footer(byte[] parquet) {
     int end = parquet.length - TRAILER_BYTES;
     int length = ByteBuffer.wrap(parquet).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
     try {
-      return Util.readFileMetaData(new ByteArrayInputStream(parquet, end - length, length))
-          .getRow_groups()
-          .stream()
-          .flatMap(group -> group.getColumns().stream())
-          .map(ColumnChunk::getMeta_data)
-          .filter(chunk -> columns.contains(chunk.getPath_in_schema().getFirst()))
-          .mapToLong(chunk -> chunk.getTotal_compressed_size())
-          .sum();
+      return Util.readFileMetaData(new ByteArrayInputStream(parquet, end - length, length));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
