@@ -56,6 +56,43 @@ class CommandLineIT {
   }
 
   @Test
+  void aQueryFromAnArgumentOrStandardInputIsPrintedIfItIsSmall() throws Exception {
+    String clicks = "CREATE EXTERNAL TABLE c (ts BIGINT, account_id INT) LOCATION 'data/clicks';\n";
+    String counts =
+        clicks
+            + "SELECT account_id AS \"a,b\", count(*) n, $note note FROM c GROUP BY 1 ORDER BY 1";
+    assertThat(mayfly.run("sql", counts + " LIMIT 2", "--param=note=é\r\n"))
+        .isEqualTo(new Shell.Result(0, "\"a,b\",n,note\n0,334,\"é\r\n\"\n1,333,\"é\r\n\"\n", ""));
+
+    Path query =
+        Files.writeString(
+            mayfly.folder().resolve("with space"), clicks + "SELECT max(ts) m FROM c");
+    Process piped = mayfly.builder("sql", "--format=jsonl").redirectInput(query.toFile()).start();
+    assertThat(piped.inputReader().lines()).containsExactly("{\"m\":999}");
+    Shell screen = new Shell(Path.of("script"), mayfly.folder());
+    assertThat(
+            screen
+                .ok(
+                    "-qec",
+                    "'%s' sql 'SELECT 1.50 AS price, CAST(NULL AS INT) AS n' 2>&-"
+                        .formatted(mayfly.program()),
+                    "/dev/null")
+                .lines())
+        .containsExactly("price  n", "1.50   NULL");
+
+    String pairs = clicks + "SELECT a.ts FROM c a JOIN c b USING (account_id)";
+    Shell.Result large = mayfly.run("sql", pairs);
+    assertThat(large.status()).isOne();
+    assertThat(large.out()).isEmpty();
+    String kept = large.err().replaceFirst("(?s).*333,334 rows.* it is kept at (\\S+) .*", "$1");
+    assertThat(mayfly.json("ls", kept, "--json").at("/outputs/0/rows").asInt()).isEqualTo(333_334);
+
+    assertThat(mayfly.refused("sql", "with space", "--detach")).contains("--output");
+    assertThat(mayfly.refused("sql", "no such.sql")).contains("no such.sql does not exist");
+    assertThat(mayfly.refused("sql", "SELECT nope")).contains("the query, line 1");
+  }
+
+  @Test
   void aBadRowFailsTheJobWithItsPlaceAndPublishesNothing() throws Exception {
     Files.writeString(
         mayfly.folder().resolve("bad.csv"), "account_id,plan,region,rate\n1,p,r,é\u001b[2J\n");

@@ -7,6 +7,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.cli.jobs.PrintedResult.Style;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.manifest.Manifest;
@@ -16,33 +17,38 @@ import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.sql.Sql;
 import dev.mayfly.sql.script.SqlException;
 import java.io.IOException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mayfly sql}. */
-@Command(description = "Run a SQL file: its tables' declarations, and then one query.")
+@Command(
+    description = {
+      "Run SQL: its tables' declarations, and then one query.",
+      "With no --output, print the result if it is small."
+    })
 public final class SqlCommand extends SubmittingCommand {
-  private static final long MAX_FILE_BYTES = 4 << 20;
-
-  @Parameters(index = "0", paramLabel = "FILE", description = "The SQL, in UTF-8.")
-  private Path file;
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "SQL",
+      description = "A file in UTF-8, or the SQL itself (default: standard input).")
+  private String argument = QueryText.STANDARD_INPUT;
 
   @Option(
       names = "--format",
       paramLabel = "FORMAT",
       description = "csv (the default), jsonl or parquet.")
-  private String format = "csv";
+  private @Nullable String format;
 
   @Option(names = "--no-header", description = "Write CSV without a header.")
   private boolean headerless;
@@ -50,19 +56,26 @@ public final class SqlCommand extends SubmittingCommand {
   @Option(
       names = "--param",
       paramLabel = "NAME=VALUE",
-      description = "The value of $NAME in the file. It may be repeated.")
+      description = "The value of $NAME in the SQL. It may be repeated.")
   private Map<String, String> parameters = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   @Option(names = "--explain", description = "Show the stages, and submit nothing.")
   private boolean explain;
+
+  /** A query, and how its job writes the rows. */
+  private record Request(QueryText text, String format, boolean headerless) {}
 
   /** A query, and the columns that it took from the manifests of the outputs that it reads. */
   private record Compiled(Output job, Map<String, Schema> columnsByPath) {}
 
   @Override
   protected boolean run() throws IOException {
-    String text = read();
-    Compiled query = compile(text);
+    QueryText text = QueryText.of(argument);
+    if (!explain && !publishes()) {
+      return print(text);
+    }
+    var request = new Request(text, Objects.requireNonNullElse(format, "csv"), headerless);
+    Compiled query = compile(request);
     if (explain) {
       try (MayflyClient client = connect()) {
         Explanation explanation = Explanation.of(Planner.plan(query.job(), client.catalog()));
@@ -70,26 +83,56 @@ public final class SqlCommand extends SubmittingCommand {
       }
       return true;
     }
-    List<String> request = new ArrayList<>(List.of(text, format, String.valueOf(headerless)));
-    new TreeMap<>(parameters).forEach((name, value) -> request.add(name + "=" + value));
-    return submit(
-        Submission.compiled(
-                String.valueOf(file.getFileName()),
-                request,
-                catalog -> plan(text, query, catalog),
-                output())
-            .describedAs(
-                request.stream()
-                        .skip(3)
-                        .map(each -> "-- --param " + each + "\n")
-                        .collect(Collectors.joining())
-                    + text));
+    return submit(submission(request, query, output()));
+  }
+
+  private boolean print(QueryText text) throws IOException {
+    Style style = style();
+    var request = new Request(text, style.format(), style.format().equals("csv"));
+    Compiled query = compile(request);
+    try (MayflyClient client = connect()) {
+      String path = PrintedResult.newPath(client);
+      if (!runForItself(client, submission(request, query, path))) {
+        return false;
+      }
+      PrintedResult.print(client, path, query.job().plan().schema(), style, terminal());
+      return true;
+    }
+  }
+
+  private Style style() {
+    if (format == null && !headerless && terminal().isScreen()) {
+      return Style.TABLE;
+    }
+    return switch (Objects.requireNonNullElse(format, "csv").toLowerCase(Locale.ROOT)) {
+      case "csv" -> headerless ? Style.HEADERLESS_CSV : Style.CSV;
+      case "jsonl" -> Style.JSONL;
+      default ->
+          throw new IllegalArgumentException(
+              "only csv and jsonl are printed, so '" + format + "' needs --output PATH");
+    };
+  }
+
+  private Submission submission(Request request, Compiled query, String output) {
+    String sql = request.text().sql();
+    List<String> source =
+        new ArrayList<>(List.of(sql, request.format(), String.valueOf(request.headerless())));
+    new TreeMap<>(parameters).forEach((name, value) -> source.add(name + "=" + value));
+    return Submission.compiled(
+            request.text().name(), source, catalog -> plan(request, query, output, catalog), output)
+        .describedAs(
+            source.stream()
+                    .skip(3)
+                    .map(each -> "-- --param " + each + "\n")
+                    .collect(Collectors.joining())
+                + sql);
   }
 
   /** Replacing an output under the columns of an older version would drop the newer ones. */
-  private TaskGraph plan(String text, Compiled first, Catalog catalog) throws IOException {
-    String path = OutputPaths.normalise(output());
-    for (Compiled query = first; ; query = compile(text)) {
+  private TaskGraph plan(Request request, Compiled first, String output, Catalog catalog)
+      throws IOException {
+    String path = OutputPaths.normalise(output);
+    for (Compiled query = first; ; query = compile(request)) {
       TaskGraph graph = Planner.plan(query.job(), catalog);
       Schema assumed = query.columnsByPath().get(path);
       if (assumed == null || publishedColumns(path).equals(Optional.of(assumed))) {
@@ -98,23 +141,12 @@ public final class SqlCommand extends SubmittingCommand {
     }
   }
 
-  private String read() throws IOException {
-    if (Files.isDirectory(file) || Files.size(file) > MAX_FILE_BYTES) {
-      throw new IOException(file + " is not a SQL file of at most 4 MiB");
-    }
-    try {
-      return Files.readString(file);
-    } catch (CharacterCodingException e) {
-      throw new IOException(file + " is not UTF-8; save it as that", e);
-    }
-  }
-
-  private Compiled compile(String text) throws IOException {
+  private Compiled compile(Request request) throws IOException {
     Map<String, Schema> assumed = new HashMap<>();
     try {
       Plan plan =
           Sql.compile(
-              text,
+              request.text().sql(),
               parameters,
               location -> {
                 String path = location.replaceAll("^/+|/+$", "");
@@ -122,10 +154,10 @@ public final class SqlCommand extends SubmittingCommand {
                 columns.ifPresent(schema -> assumed.put(path, schema));
                 return columns;
               });
-      Map<String, String> options = headerless ? Map.of("header", "false") : Map.of();
-      return new Compiled(new Output(plan, format, options, Tuning.AUTOMATIC), assumed);
+      Map<String, String> options = request.headerless() ? Map.of("header", "false") : Map.of();
+      return new Compiled(new Output(plan, request.format(), options, Tuning.AUTOMATIC), assumed);
     } catch (SqlException e) {
-      throw new IllegalArgumentException(file + ", " + e.getMessage(), e);
+      throw new IllegalArgumentException(request.text().origin() + ", " + e.getMessage(), e);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.mayfly.cli.jobs;
 import dev.mayfly.cli.text.Errors;
 import dev.mayfly.cli.text.JobText;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.http.Durations;
 import dev.mayfly.scheduler.api.JobLimits;
@@ -60,15 +61,35 @@ public abstract class SubmittingCommand extends FollowingCommand {
     return output;
   }
 
+  /** Whether any option concerns a result that is kept. */
+  protected final boolean publishes() {
+    return output != null || replace || detach || key != null || json();
+  }
+
+  private Submission withOptions(Submission plain) {
+    Long deadlineMs = deadline == null ? null : Long.valueOf(Durations.parse(deadline).toMillis());
+    return plain
+        .replacing(replace)
+        .limitedTo(new JobLimits(deadlineMs, maxCost, priority))
+        .withKey(key)
+        .named(name == null ? plain.name() : name);
+  }
+
+  /**
+   * Runs a job whose result only this command would read, so it is cancelled if the command ends.
+   * Returns whether it succeeded.
+   */
+  protected final boolean runForItself(MayflyClient client, Submission plain) throws IOException {
+    String id = submitOrAbandon(client, withOptions(plain)).id();
+    Thread cancel = atExit(() -> api().cancel(id), "job " + id + " is not cancelled");
+    JobStatus job = await(client, id);
+    Runtime.getRuntime().removeShutdownHook(cancel);
+    return job.state() == JobState.SUCCEEDED || conclude(job);
+  }
+
   /** Submits with the options applied, follows unless detached, and returns whether all is well. */
   protected final boolean submit(Submission plain) throws IOException {
-    Long deadlineMs = deadline == null ? null : Long.valueOf(Durations.parse(deadline).toMillis());
-    Submission submission =
-        plain
-            .replacing(replace)
-            .limitedTo(new JobLimits(deadlineMs, maxCost, priority))
-            .withKey(key)
-            .named(name == null ? plain.name() : name);
+    Submission submission = withOptions(plain);
     try (MayflyClient client = connect()) {
       JobStatus job = submitOrAbandon(client, submission);
       if (job.repeat()) {
@@ -92,17 +113,27 @@ public abstract class SubmittingCommand extends FollowingCommand {
 
   /** Ctrl-C during the upload would otherwise hold the output path until the reservation ends. */
   private JobStatus submitOrAbandon(MayflyClient client, Submission submission) throws IOException {
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(
-                () -> {
-                  try {
-                    client.abandonSubmits();
-                  } catch (IOException e) {
-                    terminal()
-                        .note("mayfly: the output path stays reserved: " + Errors.describe(e));
-                  }
-                }));
+    var _ =
+        atExit(
+            () -> {
+              client.abandonSubmits();
+              return true;
+            },
+            "the output path stays reserved");
     return client.submit(submission);
+  }
+
+  private Thread atExit(Parallel.Call<?> step, String otherwise) {
+    Thread hook =
+        new Thread(
+            () -> {
+              try {
+                var _ = step.run();
+              } catch (IOException e) {
+                terminal().note("mayfly: " + otherwise + ": " + Errors.describe(e));
+              }
+            });
+    Runtime.getRuntime().addShutdownHook(hook);
+    return hook;
   }
 }

@@ -57,6 +57,21 @@ public final class Terminal {
     text.lines().forEach(this::print);
   }
 
+  /** Whether standard output is a screen, and not a file or a pipe. The script tells. */
+  public boolean isScreen() {
+    return Boolean.getBoolean("mayfly.screen");
+  }
+
+  /** Prints the rows of a table. A file or a pipe gets them unchanged, unlike all other text. */
+  public synchronized void printData(String text) {
+    if (isScreen()) {
+      printLines(text);
+    } else {
+      eraseLive();
+      out.append(text).flush();
+    }
+  }
+
   /** Prints a result as JSON. Our spelling of a control character is also JSON's. */
   public void json(Object value) {
     printLines(JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsString(value));

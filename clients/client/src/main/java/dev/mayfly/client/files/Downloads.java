@@ -108,15 +108,22 @@ public final class Downloads {
 
   private static Path fetch(ObjectStore store, Manifest.DataFile file, Path target)
       throws IOException {
+    try (OutputStream out = Files.newOutputStream(target)) {
+      copy(store, file, out);
+    }
+    return target;
+  }
+
+  /** Copies one data file. Its bytes count only once this has returned, having checked them. */
+  public static void copy(ObjectStore store, Manifest.DataFile file, OutputStream out)
+      throws IOException {
     CRC32C checksum = new CRC32C();
     try (InputStream in =
-            new CheckedInputStream(store.read(file.key(), 0, file.size(), null), checksum);
-        OutputStream out = Files.newOutputStream(target)) {
+        new CheckedInputStream(store.read(file.key(), 0, file.size(), null), checksum)) {
       if (Transfers.copy(in, out) != file.size() || checksum.getValue() != file.crc32c()) {
         throw new IOException(
             file.key() + " is corrupt: it does not match its manifest's checksum");
       }
     }
-    return target;
   }
 }

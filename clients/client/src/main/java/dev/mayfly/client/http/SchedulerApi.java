@@ -13,6 +13,7 @@ import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.ReleaseRequest;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.storage.Tls;
@@ -102,6 +103,11 @@ public final class SchedulerApi {
   /** Lists a job's attempts. */
   public List<Attempt> attempts(String job) throws IOException {
     return List.of(get(path(job) + "/attempts", Attempt[].class));
+  }
+
+  /** Says whose the profile's token is. */
+  public SignedIn me() throws IOException {
+    return get("/v1/me", SignedIn.class);
   }
 
   /** Lists the live workers. */
