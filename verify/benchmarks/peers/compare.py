@@ -1,4 +1,5 @@
 """Runs each query on each warm engine in turn, checks the last round's answers, and prints a table."""
+
 import argparse
 import os
 import shutil
@@ -23,7 +24,7 @@ parser.add_argument("--formats", nargs="+", choices=FORMATS, default=FORMATS)
 parser.add_argument("--tables", type=Path, help="where to keep the generated files for another run")
 options = parser.parse_args()
 work = options.work.resolve()
-os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:options.cores])
+os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.cores])
 cases = list(product(options.queries, options.formats))
 seconds = defaultdict(lambda: defaultdict(list))
 
@@ -31,10 +32,14 @@ signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 work.mkdir()
 with ExitStack() as stack:
     stack.callback(shutil.rmtree, work)
-    workload = Workload((options.tables or work / "tables").resolve(), options.rows, options.formats)
+    workload = Workload(
+        (options.tables or work / "tables").resolve(), options.rows, options.formats
+    )
     engines = [stack.enter_context(closing(Mayfly(work / "mayfly", workload, options.cores)))]
     for retries in (False, True):
-        trino = Trino(work / f"trino-{retries}", workload, options.cores, options.trino.resolve(), retries)
+        trino = Trino(
+            work / f"trino-{retries}", workload, options.cores, options.trino.resolve(), retries
+        )
         engines.append(stack.enter_context(closing(trino)))
     for number in range(-options.warmups, options.rounds):
         last = number == options.rounds - 1
@@ -52,4 +57,6 @@ for case in cases:
     times = {label: runs[case] for label, runs in seconds.items()}
     trino = min(median(each) for label, each in times.items() if label.startswith("Trino"))
     cells = [f"{median(each):.2f} ({min(each):.2f}-{max(each):.2f})" for each in times.values()]
-    print("|", ", ".join(case), "|", " | ".join(cells), f"| {trino / median(times['Mayfly']):.2f} |")
+    print(
+        "|", ", ".join(case), "|", " | ".join(cells), f"| {trino / median(times['Mayfly']):.2f} |"
+    )

@@ -1,4 +1,5 @@
 """The tables and queries that the engines are compared on. DuckDB makes the files and the answers."""
+
 import duckdb
 
 FORMATS = ["csv", "parquet"]
@@ -64,36 +65,52 @@ class Workload:
 
     def generate(self, rows):
         # Zipf 1.1, by inverting the continuous law.
-        low, high = ACCOUNTS ** -0.1, 0.557 ** -0.1
-        account = f"round(pow({low}::DOUBLE + {high - low}::DOUBLE * {draw(1, 10 ** 12)} * 1e-12, -10))::BIGINT"
+        low, high = ACCOUNTS**-0.1, 0.557**-0.1
+        account = f"round(pow({low}::DOUBLE + {high - low}::DOUBLE * {draw(1, 10**12)} * 1e-12, -10))::BIGINT"
         for file in range(FILES):
-            self.write("clicks", file, f"""
+            self.write(
+                "clicks",
+                file,
+                f"""
                 SELECT 1767225600000 + {draw(0, 7 * 86_400_000)} AS ts, {account} AS account_id,
                     {draw(2, 50_000_000)} AS user_id,
                     concat('https://shop.example/c/', {draw(3, 1000)}, '/item/', {draw(4, 100_000)}) AS url,
                     200 + {draw(5, 199_800)} AS bytes, 1 + {draw(6, 4999)} AS duration_ms
-                FROM range({rows * file // FILES}, {rows * (file + 1) // FILES}) AS t(i)""")
-        self.write("billing", 0, f"""
+                FROM range({rows * file // FILES}, {rows * (file + 1) // FILES}) AS t(i)""",
+            )
+        self.write(
+            "billing",
+            0,
+            f"""
             SELECT i AS account_id, {pick(7, ["free", "pro", "team", "enterprise"])} AS plan,
                 {pick(8, ["us-east", "us-west", "eu", "apac"])} AS region,
                 ((1 + {draw(9, 9999)}) * 0.0001)::DECIMAL(8,4) AS rate
-            FROM range(1, {ACCOUNTS + 1}) AS t(i)""")
+            FROM range(1, {ACCOUNTS + 1}) AS t(i)""",
+        )
 
     def place(self, format, table):
         return self.folder / format / table
 
     def write(self, table, file, query):
         self.db.sql(f"CREATE OR REPLACE TABLE part AS {query}")
-        for format, options in zip(FORMATS, ["HEADER false", "COMPRESSION snappy"]):
+        for format, options in zip(FORMATS, ["HEADER false", "COMPRESSION snappy"], strict=True):
             self.place(format, table).mkdir(parents=True, exist_ok=True)
-            self.db.sql(f"COPY part TO '{self.place(format, table)}/{file:03}.{format}' ({options})")
+            self.db.sql(
+                f"COPY part TO '{self.place(format, table)}/{file:03}.{format}' ({options})"
+            )
 
     def check(self, name, files):
         """Fails unless these CSV files, which have no headers, hold exactly the query's rows."""
         self.db.sql(f"CREATE TABLE IF NOT EXISTS {name} AS {QUERIES[name]}")
         right = self.db.table(name)
-        columns = {column: str(type) for column, type in zip(right.columns, right.types)}
+        columns = {
+            column: str(type) for column, type in zip(right.columns, right.types, strict=True)
+        }
         got = f"FROM read_csv({[str(file) for file in files]}, auto_detect = false, header = false, columns = {columns})"
-        odd = self.db.sql(f"({got} EXCEPT ALL FROM {name}) UNION ALL (FROM {name} EXCEPT ALL {got})").fetchone()
+        odd = self.db.sql(
+            f"({got} EXCEPT ALL FROM {name}) UNION ALL (FROM {name} EXCEPT ALL {got})"
+        ).fetchone()
         if odd:
-            raise SystemExit(f"WRONG ANSWER to {name} in {files[0].parent}: {odd} is missing or extra")
+            raise SystemExit(
+                f"WRONG ANSWER to {name} in {files[0].parent}: {odd} is missing or extra"
+            )

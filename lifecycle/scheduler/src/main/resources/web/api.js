@@ -48,7 +48,9 @@ async function call(method, path, token) {
   }
   if (answer.status === 401 && token === currentToken()) forgetToken();
   if (answer.status === 200) return answer.body;
-  throw Object.assign(new Error(answer.body.message), { final: answer.status < 500 && answer.status !== 429 });
+  throw Object.assign(new Error(answer.body.message), {
+    final: answer.status < 500 && answer.status !== 429,
+  });
 }
 
 export const get = (path) => call('GET', path, currentToken());

@@ -3,9 +3,9 @@
 import { forgetToken, get, hasToken, setToken, whoAmI } from './api.js';
 import { cancel, isCancelling } from './cancels.js';
 import { el } from './dom.js';
+import { jobSummary } from './job.js';
 import { fill } from './redraw.js';
 import { Timeline } from './timeline.js';
-import { jobSummary } from './job.js';
 import { fleet, jobList, workerList } from './views.js';
 
 const REFRESH_MS = 1000;
@@ -23,8 +23,11 @@ let round = 0;
 function jobsView(box, fragment) {
   let limit = JOBS_PER_PAGE;
   const search = el('input', {
-    id: 'search', type: 'search', value: fragment.get('search') ?? '',
-    placeholder: 'Search by name, id, output, analyst or state', ariaLabel: 'Search jobs',
+    id: 'search',
+    type: 'search',
+    value: fragment.get('search') ?? '',
+    placeholder: 'Search by name, id, output, analyst or state',
+    ariaLabel: 'Search jobs',
   });
   const mine = el('input', { id: 'mine', type: 'checkbox', checked: fragment.has('mine') });
   search.oninput = mine.onchange = () => {
@@ -37,10 +40,15 @@ function jobsView(box, fragment) {
     poll();
   };
   const [summary, lists] = [el('div', {}), el('div', {})];
-  box.append(summary, el('div', { className: 'filters' }, search, el('label', {}, mine, 'Only my jobs')), lists);
+  box.append(
+    summary,
+    el('div', { className: 'filters' }, search, el('label', {}, mine, 'Only my jobs')),
+    lists,
+  );
   return async (me, isCurrent) => {
-    const query = `limit=${limit}&search=${encodeURIComponent(search.value)}`
-      + (mine.checked ? `&analyst=${encodeURIComponent(me.name)}` : '');
+    const query =
+      `limit=${limit}&search=${encodeURIComponent(search.value)}` +
+      (mine.checked ? `&analyst=${encodeURIComponent(me.name)}` : '');
     const [cluster, jobs] = await Promise.all([get('cluster'), get(`jobs?${query}`)]);
     if (!isCurrent()) return;
     fill(summary, fleet(cluster));

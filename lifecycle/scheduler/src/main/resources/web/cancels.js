@@ -22,10 +22,21 @@ function changed() {
     changed();
   };
   fill(document.getElementById('cancels'), [
-    ...[...unanswered].map(([id, name]) => el('p', { id: `cancelling-${id}`, className: 'notice' },
-      `Cancelling ${name}. Keep this tab open until a scheduler confirms it.`)),
-    ...[...refusals].map(([id, text]) => el('p', { id: `refused-${id}`, className: 'notice bad' },
-      `${text} `, button(`dismiss-${id}`, 'Dismiss', () => dismiss(id)))),
+    ...[...unanswered].map(([id, name]) =>
+      el(
+        'p',
+        { id: `cancelling-${id}`, className: 'notice' },
+        `Cancelling ${name}. Keep this tab open until a scheduler confirms it.`,
+      ),
+    ),
+    ...[...refusals].map(([id, text]) =>
+      el(
+        'p',
+        { id: `refused-${id}`, className: 'notice bad' },
+        `${text} `,
+        button(`dismiss-${id}`, 'Dismiss', () => dismiss(id)),
+      ),
+    ),
   ]);
 }
 
@@ -56,4 +67,4 @@ export async function cancel(id, name) {
 
 /** Until the browser's question is answered, the tab stays and keeps trying. */
 addEventListener('beforeunload', (event) => unanswered.size > 0 && event.preventDefault());
-unanswered.forEach((name, id) => cancel(id, name));
+for (const [id, name] of unanswered) cancel(id, name);

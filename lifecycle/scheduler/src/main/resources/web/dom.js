@@ -14,16 +14,27 @@ export const words = (name) => name.toLowerCase().replaceAll('_', ' ');
 
 export const dollars = (amount) => `$${amount.toFixed(amount < 1 ? 4 : 2)}`;
 
-export const moment = (ms) =>
-  new Date(ms).toLocaleString([], { dateStyle: 'medium', timeStyle: 'medium' });
+export const moment = (ms) => new Date(ms).toLocaleString([], { dateStyle: 'medium', timeStyle: 'medium' });
 
 export function span(ms) {
   const seconds = Math.max(0, ms) / 1000;
   if (seconds < 59.95) return `${Number(seconds.toFixed(seconds < 1 ? 3 : 1))} s`;
   const whole = Math.round(seconds);
   const [hours, minutes] = [Math.floor(whole / 3600), Math.floor(whole / 60) % 60];
-  const parts = hours > 0 ? [[hours, 'h'], [minutes, 'min']] : [[minutes, 'min'], [whole % 60, 's']];
-  return parts.filter(([amount]) => amount > 0).flat().join(' ');
+  const parts =
+    hours > 0
+      ? [
+          [hours, 'h'],
+          [minutes, 'min'],
+        ]
+      : [
+          [minutes, 'min'],
+          [whole % 60, 's'],
+        ];
+  return parts
+    .filter(([amount]) => amount > 0)
+    .flat()
+    .join(' ');
 }
 
 export function bytes(number) {

@@ -7,8 +7,7 @@ export const notice = (...content) => el('div', { className: 'notice' }, ...cont
 export const button = (id, text, onclick) => el('button', { id, type: 'button', onclick }, text);
 export const card = (id, title, ...content) =>
   el('section', { id, className: 'card' }, el('h2', {}, title), ...content);
-export const elapsed = (job) =>
-  (job.submittedAt ? span((job.endedAt || Date.now()) - job.submittedAt) : '');
+export const elapsed = (job) => (job.submittedAt ? span((job.endedAt || Date.now()) - job.submittedAt) : '');
 
 export function tiles(pairs) {
   const tile = ([label, value]) =>
@@ -24,9 +23,24 @@ export function table(headings, rows, whenEmpty) {
     element.dataset.label = headings[column];
     return element;
   };
-  return el('table', {},
-    el('thead', {}, el('tr', {}, headings.map((heading) => el('th', {}, heading)))),
-    el('tbody', {}, rows.map(([id, ...cells]) => el('tr', { id }, cells.map(cell)))));
+  return el(
+    'table',
+    {},
+    el(
+      'thead',
+      {},
+      el(
+        'tr',
+        {},
+        headings.map((heading) => el('th', {}, heading)),
+      ),
+    ),
+    el(
+      'tbody',
+      {},
+      rows.map(([id, ...cells]) => el('tr', { id }, cells.map(cell))),
+    ),
+  );
 }
 
 export function bar(share, text, tone = '') {

@@ -9,10 +9,18 @@ const postponed = new Map();
 
 function release() {
   pressed = false;
-  setTimeout(() => [...postponed].forEach(([box, content]) => fill(box, content)));
+  setTimeout(() => {
+    for (const [box, content] of [...postponed]) fill(box, content);
+  });
 }
 
-addEventListener('pointerdown', (event) => { pressed = event.button === 0; }, true);
+addEventListener(
+  'pointerdown',
+  (event) => {
+    pressed = event.button === 0;
+  },
+  true,
+);
 for (const type of ['pointerup', 'pointercancel', 'blur']) addEventListener(type, release);
 
 /** Makes a box hold this content. Children with an id are matched by it, and others by their order. */
@@ -25,15 +33,17 @@ export function fill(box, content) {
   const focused = document.activeElement;
   patchChildren(box, el('div', {}, content));
   // A job that ends moves to another table.
-  if (focused?.id && !focused.isConnected) document.getElementById(focused.id)?.focus({ preventScroll: true });
+  if (focused?.id && !focused.isConnected)
+    document.getElementById(focused.id)?.focus({ preventScroll: true });
 }
 
 const kindOf = (node) => node.id || `${node.nodeName}.${node.classList?.[0] ?? ''}`;
 
 function inUse(node) {
   const { isCollapsed, anchorNode, focusNode } = getSelection();
-  return [document.activeElement, ...(isCollapsed ? [] : [anchorNode, focusNode])]
-    .some((used) => node.contains(used));
+  return [document.activeElement, ...(isCollapsed ? [] : [anchorNode, focusNode])].some((used) =>
+    node.contains(used),
+  );
 }
 
 function patchChildren(parent, fresh) {
@@ -42,7 +52,7 @@ function patchChildren(parent, fresh) {
     const kept = old.get(kindOf(node))?.shift();
     return kept ? patch(kept, node) : node;
   });
-  [...old.values()].flat().forEach((node) => node.remove());
+  for (const node of [...old.values()].flat()) node.remove();
   let next = parent.firstChild;
   for (const node of wanted) {
     // Moving a node drops its focus and selection, so those in its way move instead.

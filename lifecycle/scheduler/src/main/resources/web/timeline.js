@@ -25,7 +25,9 @@ const groupOf = ({ ending }) =>
 /** Returns the attempts by lane. A task takes the first lane that is free for its whole span. */
 function assignLanes(attempts, now) {
   const tasks = Map.groupBy(
-    attempts.toSorted((a, b) => a.startedAt - b.startedAt), (a) => `${a.stage}/${a.task}`);
+    attempts.toSorted((a, b) => a.startedAt - b.startedAt),
+    (a) => `${a.stage}/${a.task}`,
+  );
   const lanes = [];
   const freeAt = [];
   for (const own of tasks.values()) {
@@ -41,8 +43,9 @@ function assignLanes(attempts, now) {
 }
 
 function tickStep(ms, width) {
-  const steps = [1, 2, 5, 10, 20, 50, 100, 200, 500]
-    .concat([1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 1800, 3600].map((seconds) => seconds * 1000));
+  const steps = [1, 2, 5, 10, 20, 50, 100, 200, 500].concat(
+    [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 1800, 3600].map((seconds) => seconds * 1000),
+  );
   return steps.find((step) => (step / ms) * width >= 90) ?? ms / 8;
 }
 
@@ -56,8 +59,14 @@ export class Timeline {
   #whole = null;
   #zoom = null;
   #drag = null;
-  element = el('section', { className: 'card', id: 'timeline', hidden: true },
-    el('h2', {}, 'Attempts'), this.#legend, this.#canvas, this.#tooltip);
+  element = el(
+    'section',
+    { className: 'card', id: 'timeline', hidden: true },
+    el('h2', {}, 'Attempts'),
+    this.#legend,
+    this.#canvas,
+    this.#tooltip,
+  );
 
   constructor() {
     const canvas = this.#canvas;
@@ -73,7 +82,9 @@ export class Timeline {
       this.#describe(event);
     };
     canvas.onpointerup = () => this.#endDrag();
-    canvas.onpointerleave = () => { this.#tooltip.hidden = true; };
+    canvas.onpointerleave = () => {
+      this.#tooltip.hidden = true;
+    };
     canvas.ondblclick = () => {
       this.#zoom = null;
       this.#draw();
@@ -103,13 +114,16 @@ export class Timeline {
     };
     const checkpoints = attempts.reduce((sum, a) => sum + a.checkpoints.length, 0);
     const zombies = attempts.filter((a) => a.fencedAt).length;
-    this.#legend.replaceChildren(...[
-      ...Object.keys(GROUPS).map((group) =>
-        entry(this.#groups.get(group)?.length, group.replace('-', ' '), '', 'background', group)),
-      entry(checkpoints, plural(checkpoints, 'checkpoint'), '❙', 'color', 'ink'),
-      entry(zombies, `${plural(zombies, 'zombie')} fenced`, '✕', 'color', 'fenced'),
-      el('span', { className: 'hint' }, 'Drag to zoom, double-click to go back'),
-    ].filter(Boolean));
+    this.#legend.replaceChildren(
+      ...[
+        ...Object.keys(GROUPS).map((group) =>
+          entry(this.#groups.get(group)?.length, group.replace('-', ' '), '', 'background', group),
+        ),
+        entry(checkpoints, plural(checkpoints, 'checkpoint'), '❙', 'color', 'ink'),
+        entry(zombies, `${plural(zombies, 'zombie')} fenced`, '✕', 'color', 'fenced'),
+        el('span', { className: 'hint' }, 'Drag to zoom, double-click to go back'),
+      ].filter(Boolean),
+    );
   }
 
   /** Converts between times and lanes, and pixels, for what is in view. */
@@ -119,7 +133,9 @@ export class Timeline {
     const laneHeight = Math.min(MAX_LANE, MAX_HEIGHT / view.lanes);
     const perMs = width / (view.to - view.from);
     return {
-      view, width, laneHeight,
+      view,
+      width,
+      laneHeight,
       x: (at) => MARGIN + (at - view.from) * perMs,
       y: (lane) => AXIS + (lane - view.lane) * laneHeight,
       time: (x) => view.from + (x - MARGIN) / perMs,
@@ -142,21 +158,27 @@ export class Timeline {
       pen.fillStyle = pen.strokeStyle = style.getPropertyValue(`--${colour}`);
     };
     const { from, to, lane, lanes } = scale.view;
-    const inView = (bar) => bar.lane >= lane && bar.lane < lane + lanes
-      && bar.attempt.startedAt <= to && Math.max(bar.end, bar.attempt.fencedAt) >= from;
+    const inView = (bar) =>
+      bar.lane >= lane &&
+      bar.lane < lane + lanes &&
+      bar.attempt.startedAt <= to &&
+      Math.max(bar.end, bar.attempt.fencedAt) >= from;
     this.#drawAxis(pen, scale, use, height);
     const shown = Object.keys(GROUPS).flatMap((group) => {
       const bars = (this.#groups.get(group) ?? []).filter(inView);
       use(group);
-      bars.forEach((bar) => drawBar(pen, scale, bar));
+      for (const bar of bars) drawBar(pen, scale, bar);
       return bars;
     });
     use('ink');
-    shown.forEach((bar) => drawCheckpoints(pen, scale, bar));
+    for (const bar of shown) drawCheckpoints(pen, scale, bar);
     // A zombie is drawn over its successor, so it gets an outline first.
-    for (const [colour, outline] of [['card', 2], ['fenced', 0]]) {
+    for (const [colour, outline] of [
+      ['card', 2],
+      ['fenced', 0],
+    ]) {
       use(colour);
-      shown.filter((bar) => bar.attempt.fencedAt).forEach((bar) => drawZombie(pen, scale, bar, outline));
+      for (const bar of shown.filter((bar) => bar.attempt.fencedAt)) drawZombie(pen, scale, bar, outline);
     }
     if (this.#drag) {
       const { from: a, to: b } = this.#drag;
@@ -198,8 +220,11 @@ export class Timeline {
   #describe(event) {
     const scale = this.#scale();
     const [early, late] = [scale.time(event.offsetX - 2), scale.time(event.offsetX + 2)];
-    const bar = !this.#drag && this.#lanes[scale.lane(event.offsetY)]
-      ?.findLast(({ attempt, end }) => attempt.startedAt <= late && early <= end);
+    const bar =
+      !this.#drag &&
+      this.#lanes[scale.lane(event.offsetY)]?.findLast(
+        ({ attempt, end }) => attempt.startedAt <= late && early <= end,
+      );
     this.#tooltip.hidden = !bar;
     if (!bar) return;
     const { attempt, end } = bar;
@@ -208,11 +233,13 @@ export class Timeline {
     this.#tooltip.textContent = [
       `${this.#job.stages[attempt.stage]?.name}, task ${attempt.task}, token ${attempt.token}`,
       `worker ${attempt.worker} on ${attempt.host}`,
-      `${span(end - attempt.startedAt)} from position ${count(attempt.startPosition)}, `
-        + `${count(saves)} ${plural(saves, 'checkpoint')}`,
+      `${span(end - attempt.startedAt)} from position ${count(attempt.startPosition)}, ` +
+        `${count(saves)} ${plural(saves, 'checkpoint')}`,
       attempt.detail ? `${ending}: ${attempt.detail.slice(0, 300)}` : ending,
       attempt.fencedAt && `came back ${span(attempt.fencedAt - end)} after its lease, and was refused`,
-    ].filter(Boolean).join('\n');
+    ]
+      .filter(Boolean)
+      .join('\n');
     const { offsetWidth, offsetHeight, style } = this.#tooltip;
     style.left = `${Math.min(event.clientX + 14, innerWidth - offsetWidth - 8)}px`;
     style.top = `${Math.min(event.clientY + 14, innerHeight - offsetHeight - 8)}px`;
