@@ -19,6 +19,8 @@ class ReleaseIT {
     var release = new Installation(folder.resolve("mayfly-" + Installation.VERSION));
     assertThat(release.home().resolve("maven/dev/mayfly/mayfly-testkit")).isNotEmptyDirectory();
     assertThat(release.home().resolve("LICENSE")).content().contains("Apache License");
+    assertThat(release.home().resolve("clients/python/pyproject.toml")).exists();
+    assertThat(release.home().resolve("clients/python/src/mayfly/_cluster.py")).exists();
     String kit = "mayfly-testkit/%s/mayfly-testkit-%<s.pom".formatted(Installation.VERSION);
     assertThat(release.home().resolve("maven/dev/mayfly/" + kit))
         .content()

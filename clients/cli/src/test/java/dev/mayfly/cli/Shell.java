@@ -15,8 +15,12 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs a program as a user would, in one working folder and with cron's locale. */
-record Shell(Path program, Path folder) {
+record Shell(Path program, Path folder, Duration patience) {
   static final String NIGHTLY = "dev.mayfly.examples.NightlyJob";
+
+  Shell(Path program, Path folder) {
+    this(program, folder, Duration.ofMinutes(3));
+  }
 
   record Result(int status, String out, String err) {}
 
@@ -26,7 +30,7 @@ record Shell(Path program, Path folder) {
     Process process =
         builder(arguments).redirectOutput(out.toFile()).redirectError(err.toFile()).start();
     try {
-      assertThat(process.waitFor(Duration.ofMinutes(3))).as("ended in time").isTrue();
+      assertThat(process.waitFor(patience)).as("ended in time").isTrue();
     } finally {
       process.destroy();
     }

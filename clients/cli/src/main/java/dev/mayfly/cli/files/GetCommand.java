@@ -7,6 +7,8 @@ import dev.mayfly.client.files.Downloads;
 import dev.mayfly.manifest.Manifest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,7 +33,13 @@ public final class GetCommand extends ReadingCommand {
       List<String> manifests,
       long rows,
       long bytes,
-      List<String> files) {}
+      List<String> files,
+      List<Output> outputs) {}
+
+  /** All that a program needs to read one output's local files with exact types. */
+  record Output(String path, String format, List<Manifest.Column> columns, List<Part> files) {}
+
+  record Part(String file, long rows) {}
 
   @Override
   protected boolean run() throws IOException {
@@ -47,7 +55,8 @@ public final class GetCommand extends ReadingCommand {
               manifests.stream().map(manifest -> manifest.key().toString()).toList(),
               manifests.stream().mapToLong(Manifest::rows).sum(),
               manifests.stream().mapToLong(Manifest::bytes).sum(),
-              files.stream().map(Path::toString).toList());
+              files.stream().map(Path::toString).toList(),
+              outputs(manifests, files));
       String line =
           Amounts.format(
               "%s in %s: %s in %s (%s)",
@@ -61,5 +70,16 @@ public final class GetCommand extends ReadingCommand {
       report(result, List.of(line));
       return true;
     }
+  }
+
+  private static List<Output> outputs(List<Manifest> manifests, List<Path> files) {
+    Iterator<Path> local = files.iterator();
+    List<Output> outputs = new ArrayList<>();
+    for (Manifest manifest : manifests) {
+      List<Part> parts = new ArrayList<>();
+      manifest.files().forEach(each -> parts.add(new Part(local.next().toString(), each.rows())));
+      outputs.add(new Output(manifest.path(), manifest.format(), manifest.columns(), parts));
+    }
+    return outputs;
   }
 }

@@ -1,0 +1,183 @@
+"""A cluster and its jobs."""
+
+from __future__ import annotations
+
+import datetime
+import os
+import tempfile
+from collections.abc import Mapping, Sequence
+from decimal import Decimal
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
+
+from mayfly._command import MayflyError, call
+
+if TYPE_CHECKING:
+    import pyarrow as pa
+
+Value = str | bool | int | float | Decimal | datetime.date
+"""What a parameter or an argument may be. A `datetime` is a `date` too."""
+
+LocalPath = str | os.PathLike[str]
+
+
+class JobOptions(TypedDict, total=False):
+    """The options of `mayfly sql` and `mayfly submit` that have these names."""
+
+    key: str | None
+    replace: bool
+    name: str | None
+    deadline: str | datetime.timedelta | None
+    max_cost: float | None
+    priority: int | None
+
+
+class JobError(MayflyError):
+    """A job ended without publishing. `status` is as in `Job.status`."""
+
+    def __init__(self, status: Mapping[str, Any]) -> None:
+        # Its one argument lets a scheduler pickle it.
+        super().__init__(status)
+        self.status = status
+
+    def __str__(self) -> str:
+        status = self.status
+        text = f"job {status['id']} ({status['name']}) "
+        if failure := status.get("failure"):
+            return f"{text}failed: {failure['message']}"
+        by = status.get("cancelledBy")
+        return f"{text}was {status['state'].lower()}" + (f" by {by}" if by else "")
+
+
+class Cluster:
+    """One user's way to one cluster.
+
+    `folder` holds the profile, as for `--cluster`. `command` is the `mayfly` script.
+    """
+
+    def __init__(self, folder: LocalPath = ".mayfly", command: LocalPath = "mayfly") -> None:
+        self._folder = Path(folder).absolute()
+        name = os.fspath(command)
+        self._command = os.path.abspath(name) if os.path.dirname(name) else name
+
+    def put(
+        self, local: LocalPath, prefix: str, *, add: bool = False, replace: bool = False
+    ) -> None:
+        """Stores a file or a folder's contents under `prefix`, as `mayfly put` does."""
+        self._call("put", [os.fspath(local), prefix], {"add": add, "replace": replace})
+
+    def sql(
+        self,
+        query: str | os.PathLike[str],
+        output: str,
+        params: Mapping[str, Value] | None = None,
+        *,
+        format: Literal["parquet", "csv", "jsonl"] = "parquet",
+        **options: Unpack[JobOptions],
+    ) -> Job:
+        """Starts a query, given as text or as a `Path`, and returns once its job is durable."""
+        source, text = ("-", query) if isinstance(query, str) else (os.path.abspath(query), "")
+        pairs = [f"{name}={_spell(value)}" for name, value in (params or {}).items()]
+        return self._start(
+            "sql", [source], output, {"format": format, "param": pairs, **options}, text
+        )
+
+    def submit(
+        self,
+        jar: LocalPath,
+        class_name: str,
+        output: str,
+        args: Sequence[Value] = (),
+        **options: Unpack[JobOptions],
+    ) -> Job:
+        """Starts a Java job, and returns once it is durable."""
+        if isinstance(args, str):
+            raise TypeError("args must be a list of arguments, not one string")
+        return self._start(
+            "submit", [os.fspath(jar), class_name, *map(_spell, args)], output, options
+        )
+
+    def job(self, id: str) -> Job:
+        """A job that was started earlier, by any process."""
+        return Job(self, id)
+
+    def read(self, path: str) -> pa.Table:
+        """Reads an output, one version's manifest, or a folder of outputs, checked and whole."""
+        # A task that only submits need not load Arrow.
+        from mayfly._tables import read_outputs
+
+        with tempfile.TemporaryDirectory(prefix="mayfly-") as scratch:
+            return read_outputs(path, self._call("get", [path, f"{scratch}/result"])["outputs"])
+
+    def _start(
+        self,
+        command: str,
+        arguments: Sequence[str],
+        output: str,
+        options: Mapping[str, object],
+        text: str = "",
+    ) -> Job:
+        options = {**options, "output": output, "detach": True}
+        return Job(self, self._call(command, arguments, options, text)["id"])
+
+    def _call(
+        self,
+        command: str,
+        arguments: Sequence[str],
+        options: Mapping[str, object] | None = None,
+        text: str = "",
+    ) -> Any:
+        words = [self._command, command, f"--cluster={self._folder}", "--json"]
+        for name, given in (options or {}).items():
+            option = "--" + name.replace("_", "-")
+            for value in given if isinstance(given, list) else [given]:
+                if value is True:
+                    words.append(option)
+                elif isinstance(value, datetime.timedelta):
+                    words.append(f"{option}={value // datetime.timedelta(milliseconds=1)}ms")
+                elif value is not None and value is not False:
+                    words.append(f"{option}={value}")
+        return call([*words, "--", *arguments], text)
+
+
+class Job:
+    """A job that the cluster has accepted. It goes on if this process ends."""
+
+    def __init__(self, cluster: Cluster, id: str) -> None:
+        self._cluster = cluster
+        self.id = id
+
+    def __repr__(self) -> str:
+        return f"Job({self.id!r})"
+
+    def status(self) -> dict[str, Any]:
+        """The job now, as `mayfly status --json` gives it."""
+        return self._ask("status")
+
+    def wait(self) -> dict[str, Any]:
+        """Returns its status once it has succeeded, or raises `JobError` with the cause."""
+        status = self._ask("wait")
+        if status["state"] != "SUCCEEDED":
+            raise JobError(status)
+        return status
+
+    def cancel(self) -> None:
+        """Stops it, so that nothing is published. Raises `MayflyError` if that is too late."""
+        self._ask("cancel")
+
+    def read(self) -> pa.Table:
+        """Waits, and reads the version that this job published, even if there is a newer one."""
+        return self._cluster.read(self.wait()["manifest"])
+
+    def _ask(self, command: str) -> dict[str, Any]:
+        return dict(self._cluster._call(command, [self.id]))
+
+
+def _spell(value: Value) -> str:
+    if isinstance(value, bool):
+        return str(value).lower()
+    if isinstance(value, Decimal):
+        return f"{value:f}"
+    if isinstance(value, Value):
+        return str(value)
+    raise TypeError(f"{value!r} is not text, a number, a truth value, a date or a time")

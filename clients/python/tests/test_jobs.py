@@ -1,0 +1,88 @@
+import datetime
+import os
+import pickle
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from decimal import Decimal
+from pathlib import Path
+
+import pytest
+from conftest import CHECKOUT
+
+import mayfly
+
+
+@contextmanager
+def no_workers(home: Path) -> Iterator[None]:
+    subprocess.run(["mayfly", "stop", "platform"], cwd=home, check=True)
+    try:
+        yield
+    finally:
+        subprocess.run(["mayfly", "start", "platform"], cwd=home, check=True)
+
+
+def test_parameters_stay_values(cluster: mayfly.Cluster, tmp_path: Path) -> None:
+    params: dict[str, mayfly.Value] = {
+        "t": "--é=\n' OR 1=1 $d",
+        "d": datetime.date(2027, 1, 5),
+        "s": datetime.datetime(2027, 1, 5, 1, 2, 3, 4),
+        "n": Decimal("1E+3"),
+        "b": False,
+    }
+    query = tmp_path / "a query"
+    query.write_text(
+        "SELECT $t t, DATE $d d, TIMESTAMP $s s, CAST($n AS DECIMAL(6,1)) n, CAST($b AS BOOLEAN) b"
+    )
+    job = cluster.sql(query, "-params", params, deadline=datetime.timedelta(hours=1), priority=0)
+    assert job.read().to_pylist() == [params]
+    assert job.status()["limits"]["deadlineMs"] == 3_600_000
+    with pytest.raises(TypeError, match="None"):
+        cluster.sql(query, "none", {"t": None})
+
+
+def test_a_jar_runs_with_arguments(cluster: mayfly.Cluster, tmp_path: Path) -> None:
+    (tmp_path / "clicks.csv").write_text("1,7,1,/,10,1\n2,7,1,/,30,1\n")
+    (tmp_path / "billing.csv").write_text("7,plan,region,0.5\n")
+    cluster.put(tmp_path, "nightly")
+    (jar,) = CHECKOUT.glob("examples/target/mayfly-examples-*.jar")
+    args = ["nightly/clicks.csv", "nightly/billing.csv", "header=false"]
+    job = cluster.submit(jar, "dev.mayfly.examples.NightlyJob", "usage", args)
+    assert job.read().to_pylist() == [
+        {"account_id": 7, "day": 0, "clicks": 2, "bytes": 40, "cost": Decimal(20)}
+    ]
+
+
+def test_errors_name_their_cause(cluster: mayfly.Cluster, tmp_path: Path) -> None:
+    (tmp_path / "bad.csv").write_text("n\n1\noops\n")
+    cluster.put(tmp_path / "bad.csv", "bad")
+    job = cluster.sql("CREATE EXTERNAL TABLE t (n INT) LOCATION 'bad'; SELECT n FROM t", "failed")
+    with pytest.raises(mayfly.JobError, match=f"job {job.id} .*bad/bad.csv.*oops") as caught:
+        job.wait()
+    assert caught.value.status["state"] == "FAILED"
+    assert str(pickle.loads(pickle.dumps(caught.value))) == str(caught.value)
+    with pytest.raises(mayfly.MayflyError, match="line 1.*nope"):
+        cluster.sql("SELECT nope", "refused")
+    with pytest.raises(mayfly.MayflyError, match="cannot run /no/mayfly"):
+        mayfly.Cluster(command="/no/mayfly").read("failed")
+
+
+def test_a_job_is_joined_and_cancelled(cluster: mayfly.Cluster, home: Path) -> None:
+    with no_workers(home):
+        first = cluster.sql("SELECT 1 n", "retried", key="retried")
+        assert cluster.sql("SELECT 1 n", "retried", key="retried").id == first.id
+        cluster.job(first.id).cancel()
+    with pytest.raises(mayfly.JobError, match="was cancelled"):
+        first.wait()
+
+
+def test_the_daily_example_can_be_run_again(home: Path) -> None:
+    def run(day: str, rows: str) -> list[str]:
+        (home / "sales.csv").write_text("city,amount\n" + rows)
+        example = [sys.executable, CHECKOUT / "clients/python/examples/daily.py", day, "sales.csv"]
+        environment = {**os.environ, "PYTHONPATH": str(Path(mayfly.__file__).parents[1])}
+        return subprocess.check_output(example, cwd=home, env=environment, text=True).splitlines()
+
+    assert run("2027-01-04", "Oslo,1.50\nOslo,2\n") == ["2027-01-04 Oslo 3.50"]
+    assert run("2027-01-05", "Lima,4\n") == ["2027-01-04 Oslo 3.50", "2027-01-05 Lima 4.00"]
