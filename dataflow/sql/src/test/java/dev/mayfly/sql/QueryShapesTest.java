@@ -108,6 +108,35 @@ final class QueryShapesTest {
     SELECT at_time - lag(at_time) OVER w > INTERVAL '36' HOUR, at_time - lag(at_time) OVER w <= INTERVAL '2 days', epoch(at_time - lag(at_time) OVER w) FROM t WINDOW w AS (ORDER BY at_time)
     SELECT extract(epoch FROM at_time - TIMESTAMP '2024-01-01 00:00:00'), date_part('epoch', day - 1), at_time + INTERVAL '90 minutes', at_time - INTERVAL '1 week' FROM t
     SELECT k, grouping(k) FROM t GROUP BY k
+    SELECT coalesce(s, 'all') AS s, coalesce(k, -9) AS k, count(*) FROM t GROUP BY ROLLUP (s, k) HAVING s IS NOT NULL
+    SELECT coalesce(k, -9) AS k, count(*) FROM t GROUP BY GROUPING SETS ((t.k, b), ()) HAVING k IS NULL
+    SELECT k + 100 AS k, t.k FROM t GROUP BY 2 HAVING k > 2
+    SELECT k + 100 AS k FROM t GROUP BY 1 HAVING k > 102
+    SELECT sum(n) AS k FROM t GROUP BY k + 1 HAVING k + 1 > 3
+    SELECT k, sum(n) AS n FROM t GROUP BY k HAVING sum(n) > 5 AND n < 30
+    SELECT k, b, count(*) FROM t GROUP BY ROLLUP (k, b, k)
+    SELECT k, count(*) FROM t GROUP BY CUBE (k, k, k)
+    SELECT k, b, count(*) FROM t GROUP BY GROUPING SETS (ROLLUP (1, 2), CUBE ((1, 2), 2), 1), ROLLUP (2, 2)
+    SELECT b IS UNKNOWN, b IS NOT UNKNOWN, NOT unknown FROM (SELECT b, k > 1 AS unknown FROM t) x
+    SELECT * FROM t FULL JOIN u USING (k)
+    SELECT k, t.k, u.k FROM t RIGHT JOIN u USING (k, b) WHERE k > 0 OR b
+    SELECT k, count(*), max(k) FROM t FULL JOIN u USING (k) FULL JOIN v USING (k) GROUP BY k HAVING k <> 1
+    SELECT *, y.* FROM (SELECT n, k FROM v) x NATURAL FULL JOIN (SELECT n, s FROM u) y JOIN (SELECT d FROM v) z ON d < n
+    SELECT * FROM (SELECT k FROM v) x, u JOIN t USING (k)
+    SELECT * FROM (SELECT * FROM v JOIN u USING (k), (SELECT 1, 2) z)
+    SELECT k, n FROM t QUALIFY row_number() OVER (PARTITION BY k ORDER BY n DESC) = 1
+    SELECT DISTINCT b, rank() OVER w AS r FROM t WINDOW w AS (ORDER BY k) QUALIFY r < 20 AND count(*) OVER w > k
+    SELECT k + 100 AS k FROM t QUALIFY count(*) OVER (PARTITION BY k) > 2 AND k < 100
+    SELECT k, sum(n) AS total FROM t GROUP BY k HAVING count(*) > 1 QUALIFY rank() OVER (ORDER BY total, max(d)) <= 3
+    SELECT k FROM t FULL JOIN u USING (k) QUALIFY dense_rank() OVER (ORDER BY k) = 2 AND k IN (SELECT k FROM t)
+    SELECT k % 2 AS odd, count(*), 'x', upper(s), sum(n) + 1 FROM t GROUP BY ALL HAVING count(*) > 1
+    SELECT *, count(*) FROM (SELECT k, b FROM t) x GROUP BY ALL
+    SELECT 5, count(*) FROM e GROUP BY ALL
+    SELECT trim(s, 'a '), trim(trim(s), left(s, 1)), trim(BOTH 'a' FROM replace(s, 'b', 'a')) FROM t
+    SELECT json_extract(j, '$')::VARCHAR, j->>'a', j->'b'->>1, j->>('$.b[' || 2 || ']') FROM (VALUES ('{"a" : "\\/\\u00e9\\u001f", "b": [1.0, 1.50, 1e2, 1E-7, -0, 1e21, 0.000001, 0.00000012, -12.5]}')) AS v (j)
+    SELECT TRY_CAST(x AS INT), TRY_CAST(lag(x) OVER (ORDER BY id) AS DOUBLE), TRY_CAST(coalesce(x, '7') AS BIGINT) FROM (SELECT id, j->'a' AS x FROM (VALUES (1, '{"a":"25"}'), (2, '{"a":null}'), (3, '{"a":4}'), (4, '{}'), (5, '{"a":"n/a"}')) AS v (id, j)) y
+    SELECT CAST(max(j->'a') AS DATE), min(j->'a') = '"2024-01-02"' FROM (VALUES ('{"a":"2024-01-02"}')) AS v (j)
+    SELECT json_valid(j) FROM (VALUES (''), ('1'), (' {} '), ('{"a":"b'), ('{} x'), ('01'), (NULL), ('[1,{"a":[]}]'), ('tru')) AS v (j)
     VALUES (NULL), (NULL), (1)
     SELECT k, day FROM t UNION SELECT d, at_time FROM u
     SELECT k FROM t EXCEPT SELECT k FROM u INTERSECT SELECT k FROM v
@@ -174,6 +203,9 @@ final class QueryShapesTest {
     SELECT k, sum(n) AS n FROM t GROUP BY k ORDER BY max(n), k
     SELECT k AS z FROM t GROUP BY k ORDER BY max(z)
     SELECT k FROM t LIMIT 0
+    SELECT k, count(*) - count(s) AS unknown FROM t GROUP BY k ORDER BY unknown DESC, k
+    SELECT u.n FROM t FULL JOIN u USING (k) ORDER BY k, 1
+    SELECT n FROM t QUALIFY rank() OVER (ORDER BY k) < 9 ORDER BY d, n OFFSET 1 ROWS FETCH NEXT 5 ROWS ONLY
     SELECT * FROM (SELECT n FROM t ORDER BY n DESC) x WHERE n IN (SELECT n FROM t) LIMIT 3
     SELECT n, (SELECT count(*) FROM u) FROM (SELECT n FROM t ORDER BY n DESC) x LIMIT 3
     SELECT s FROM (SELECT s FROM t ORDER BY n DESC, s LIMIT 20) x WHERE EXISTS (SELECT 1 FROM u WHERE u.s >= x.s) LIMIT 4 OFFSET 1

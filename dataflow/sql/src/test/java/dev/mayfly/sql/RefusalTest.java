@@ -25,8 +25,8 @@ final class RefusalTest {
     SELECT ^sum(max(n)) FROM t => cannot be nested
     SELECT k, (SELECT max(n) FROM u WHERE u.n = ^t.n) FROM t GROUP BY k => not being grouped
     SELECT k FROM t WHERE k ^= = 1 => Syntax error
-    SELECT k FROM t WHERE ^rank() OVER (ORDER BY k) = 1 => use a subquery
-    SELECT k FROM t GROUP BY k HAVING ^rank() OVER () = 1 => use a subquery
+    SELECT k FROM t WHERE ^rank() OVER (ORDER BY k) = 1 => use QUALIFY
+    SELECT k FROM t GROUP BY k HAVING ^rank() OVER () = 1 => use QUALIFY
     SELECT sum(^rank() OVER ()) FROM t => window function in an aggregate
     SELECT 1 FROM t GROUP BY ^rank() OVER () => window function in GROUP BY
     SELECT ^sum(rank() OVER ()) OVER () FROM t => cannot be nested
@@ -63,7 +63,7 @@ final class RefusalTest {
     SELECT ^random() => RANDOM is not supported
     SELECT ^current_date => CURRENT_DATE is not supported
     SELECT ^grouping(n) FROM t GROUP BY ROLLUP (k) => only keys
-    SELECT 1 FROM t GROUP BY ^CUBE (k, n, d, f, s, b, day, at_time, k + 1) => more than 8 keys
+    SELECT 1 FROM t GROUP BY ^CUBE (k, n, d, f, s, b, day, at_time, k + 1) => more than 256 sets
     WITH RECURSIVE ^r AS (SELECT 1) SELECT * FROM r => WITH RECURSIVE
     ^SELECT k FROM t EXCEPT ALL SELECT k FROM u => EXCEPT ALL
     SELECT 1 FROM t, LATERAL (^SELECT t.k) x => LATERAL
@@ -72,11 +72,17 @@ final class RefusalTest {
     SELECT k::BIGINT, date_diff('day', day, day), ^nope FROM t => 'nope'
     SELECT 1 FROM ^t TABLESAMPLE SYSTEM (10) => TABLESAMPLE
     SELECT 1 FROM t ^SEMI JOIN u ON u.k = 1 => LEFT SEMI JOIN
-    SELECT 1 FROM t FULL ^JOIN u USING (k) => FULL JOIN without ON
+    SELECT 1 FROM t LEFT SEMI ^JOIN u USING (k) => without ON
     SELECT 1 FROM t, u RIGHT ^JOIN t x ON x.k = u.k => after a comma
-    SELECT 1 FROM t, u ^JOIN t x USING (k) => before the comma
-    SELECT 1 FROM (SELECT k FROM t) a, (SELECT n FROM u) b NATURAL ^JOIN t => before the comma
-    SELECT 1 FROM t LEFT JOIN u ON t.n = u.n ^JOIN t x USING (k) => several columns named k
+    SELECT ^k FROM t, u JOIN t x USING (k) => ambiguous
+    SELECT 1 FROM t JOIN u USING (k, ^K) => twice
+    SELECT 1 FROM t JOIN u USING (^nope) => no column named nope
+    SELECT k AS false FROM t ORDER BY ^false => the constant FALSE
+    SELECT ^unknown FROM t => not found
+    SELECT k FROM t GROUP BY k QUALIFY rank() OVER (ORDER BY ^n) = 1 => not being grouped
+    SELECT k FROM t QUALIFY ^sum(n) > 1 => QUALIFY without
+    SELECT ^k + sum(n) FROM t GROUP BY ALL => not being grouped
+    SELECT 1 FROM t LEFT JOIN u ON t.n = u.n JOIN t x USING (^k) => several columns named k
     SELECT ^n + 1 || '0' FROM t => in parentheses
     SELECT k ^ISNULL FROM t => IS [NOT] NULL
     SELECT 1 FROM t LEFT JOIN u ON ^t.k IN (SELECT 1) => subquery in the ON

@@ -102,6 +102,9 @@ final class SemanticsTest {
     string_agg(x, '+') FROM (VALUES (10), (9), (NULL)) AS v (x) => 9+10 VARCHAR
     approx_count_distinct(x) FROM (VALUES (0e0), (-0e0), (1e0), (NULL)) AS v (x) => 2 BIGINT
     approx_count_distinct(NULL) => 0 BIGINT
+    json_extract('[0.12345678901234567890120, 1E+30]', '$') = '[0.1234567890123456789012,1e30]' => true BOOLEAN
+    json_extract('"/"', '$') = '"\\/"' => true BOOLEAN
+    json_extract_string(' ', '$.a') IS NULL => true BOOLEAN
     date('2024-01-31') => 2024-01-31 DATE
     """
         .lines();
@@ -133,6 +136,9 @@ final class SemanticsTest {
     regexp_matches('a', p) FROM (VALUES ('(')) AS v (p) => Bad pattern
     regexp_replace('a', 'a', '\\1') => has no group 1
     1.0 / 0 => Division by zero
+    '{}'->'plan' = 'pro' => use json_extract_string
+    '{}'->'price' > '9' => cast it
+    json_extract('{"a":"b', '$.a') => json_valid can guard
     make_date(2023, 2, 29) => There is no date 2023-2-29
     DATE '9999-12-31' + 1 => outside the years
     (SELECT x FROM (VALUES (1), (1)) AS v (x)) => used as a value has 2 rows

@@ -21,6 +21,7 @@ public final class JsonExtractor {
   private final List<byte @Nullable []> keys = new ArrayList<>();
   private final int[] indexes;
   private final Escapes escapes = new Escapes();
+  private final JsonSpelling spelling = new JsonSpelling();
 
   /** How text starts if each key is the first of its object, as in Parquet read for this path. */
   private final byte[] shortcut;
@@ -53,37 +54,52 @@ public final class JsonExtractor {
   }
 
   /**
-   * Appends the value as JSON with no spaces, or null if there is none.
+   * Appends the value as {@link JsonSpelling} writes it, or null if there is none. Blank text has
+   * none.
    *
    * @param plain whether to append a string without its quotes and escapes, and JSON's null as null
    * @throws ArithmeticException if the text on the way is not JSON
    */
   public void extract(Vector text, int row, boolean plain, Vector out) {
-    bytes = text.bytes();
-    start = text.offsets()[row];
-    end = text.offsets()[row + 1];
-    int stop = Math.min(end, start + shortcut.length);
-    boolean quick = Arrays.equals(bytes, start, stop, shortcut, 0, shortcut.length);
-    int at = pastSpaces(quick ? stop : start);
-    for (int step = quick ? shortcutSteps : 0; step < indexes.length && at != ABSENT; step++) {
-      at = child(at, keys.get(step), indexes[step]);
-    }
+    int at = find(text, row);
     if (at == ABSENT) {
       out.appendNull();
       return;
     }
     int after = pastValue(at);
-    if (bytes[at] == '{' || bytes[at] == '[') {
-      appendCompact(at, after, out);
-    } else if (plain && bytes[at] == 'n') {
+    if (plain && bytes[at] == 'n') {
       out.appendNull();
-    } else if (!plain || bytes[at] != '"') {
-      out.appendUtf8(bytes, at, after - at);
-    } else if (escaped) {
-      require(escapes.decode(bytes, at + 1, after - 1));
+    } else if (plain && bytes[at] == '"') {
+      appendContent(at, after, out);
+    } else {
+      appendSpelled(at, after, out);
+    }
+  }
+
+  /** Returns where the value starts. */
+  private int find(Vector text, int row) {
+    bytes = text.bytes();
+    start = text.offsets()[row];
+    end = text.offsets()[row + 1];
+    int stop = Math.min(end, start + shortcut.length);
+    boolean quick = stop > start && Arrays.equals(bytes, start, stop, shortcut, 0, shortcut.length);
+    if (!quick && spacesEnd(start) == end) {
+      return ABSENT;
+    }
+    int at = pastSpaces(quick ? stop : start);
+    for (int step = quick ? shortcutSteps : 0; step < indexes.length && at != ABSENT; step++) {
+      at = child(at, keys.get(step), indexes[step]);
+    }
+    return at;
+  }
+
+  /** Appends what the string that was passed last stands for. */
+  private void appendContent(int from, int to, Vector out) {
+    if (escaped) {
+      require(escapes.decode(bytes, from + 1, to - 1));
       out.appendUtf8(escapes.bytes(), 0, escapes.length());
     } else {
-      out.appendUtf8(bytes, at + 1, after - at - 2);
+      out.appendUtf8(bytes, from + 1, to - from - 2);
     }
   }
 
@@ -122,11 +138,16 @@ public final class JsonExtractor {
 
   /** Returns the index of the next byte that is no space. There must be one. */
   private int pastSpaces(int from) {
+    int at = spacesEnd(from);
+    require(at < end);
+    return at;
+  }
+
+  private int spacesEnd(int from) {
     int at = from;
     while (at < end && isSpace(bytes[at])) {
       at++;
     }
-    require(at < end);
     return at;
   }
 
@@ -158,7 +179,8 @@ public final class JsonExtractor {
       return "-.0123456789".indexOf(bytes[from]) >= 0;
     }
     return switch (new String(bytes, from, to - from, UTF_8)) {
-      case "true", "false", "null", "NaN", "Infinity", "-Infinity" -> true;
+      case "true", "false", "null", "NaN" -> true;
+      case "Infinity", "+Infinity", "-Infinity", "INF", "+INF", "-INF" -> true;
       default -> false;
     };
   }
@@ -174,18 +196,22 @@ public final class JsonExtractor {
     return at + 1;
   }
 
-  private void appendCompact(int from, int to, Vector out) {
-    byte[] compact = new byte[to - from];
-    int length = 0;
+  private void appendSpelled(int from, int to, Vector out) {
+    spelling.clear();
     for (int at = from; at < to; ) {
-      int after = bytes[at] == '"' ? pastString(at) : at + 1;
-      if (!isSpace(bytes[at])) {
-        System.arraycopy(bytes, at, compact, length, after - at);
-        length += after - at;
+      boolean punctuation = "{}[]:,".indexOf(bytes[at]) >= 0;
+      int after = punctuation ? at + 1 : pastValue(at);
+      if (!punctuation && bytes[at] != '"') {
+        require(spelling.appendScalar(bytes, at, after));
+      } else if (!punctuation && escaped) {
+        require(escapes.decode(bytes, at + 1, after - 1));
+        spelling.appendString(escapes.text());
+      } else {
+        spelling.append(bytes, at, after);
       }
-      at = after;
+      at = spacesEnd(after);
     }
-    out.appendUtf8(compact, 0, length);
+    spelling.copyTo(out);
   }
 
   private boolean decodesTo(int from, int to, byte[] key) {
@@ -205,6 +231,7 @@ public final class JsonExtractor {
 
   private ArithmeticException malformed() {
     return new ArithmeticException(
-        ColumnNames.quote(new String(bytes, start, end - start, UTF_8)) + " is not valid JSON");
+        ColumnNames.quote(new String(bytes, start, end - start, UTF_8))
+            + " is not valid JSON (json_valid can guard against that)");
   }
 }

@@ -1,8 +1,10 @@
 package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.json.JsonPath;
+import dev.mayfly.formats.json.JsonSpelling;
 import dev.mayfly.formats.json.StoredFields;
 import dev.mayfly.formats.parquet.Footer.Field;
 import java.io.IOException;
@@ -96,9 +98,14 @@ final class StructReader implements FieldReader, StoredFields {
       out.pickRows(values, rows, count);
       return true;
     }
+    boolean fractions = values.type().equals(Type.DOUBLE) || values.type().scale() > 0;
+    Vector written = fractions ? new Vector(Type.VARCHAR) : out;
     try {
       for (int index = 0; index < count; index++) {
-        writer.appendSpelled(values, rows[index], out);
+        writer.appendSpelled(values, rows[index], written);
+      }
+      if (fractions) {
+        new JsonSpelling().appendNumbers(written, out);
       }
       return true;
     } catch (IOException e) {

@@ -3,8 +3,10 @@ package dev.mayfly.operators.function;
 import static dev.mayfly.api.data.Type.VARCHAR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.formats.json.JsonChecker;
 import dev.mayfly.formats.json.JsonExtractor;
 import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.formats.json.StoredFields;
@@ -18,6 +20,9 @@ public final class JsonFunctions {
   public static final String EXTRACT = "json_extract";
   public static final String EXTRACT_STRING = "json_extract_string";
 
+  /** What a cast reads of text that may be JSON: a string's content, or null for JSON's null. */
+  public static final String CONTENT = "json content";
+
   private final boolean plain;
   private byte[] path = {};
   private @Nullable JsonExtractor extractor;
@@ -28,11 +33,47 @@ public final class JsonFunctions {
 
   /** The function of that name, or null. */
   public static @Nullable Definition find(String name) {
-    if (!name.equals(EXTRACT) && !name.equals(EXTRACT_STRING)) {
-      return null;
-    }
-    JsonFunctions call = new JsonFunctions(name.equals(EXTRACT_STRING));
-    return Definition.of(VARCHAR, List.of(VARCHAR, VARCHAR), call::extract).failing();
+    return switch (name) {
+      case EXTRACT, EXTRACT_STRING ->
+          Definition.of(
+                  VARCHAR,
+                  List.of(VARCHAR, VARCHAR),
+                  new JsonFunctions(name.equals(EXTRACT_STRING))::extract)
+              .failing();
+      case "json_valid" -> validity(new JsonChecker());
+      case CONTENT -> content(new JsonExtractor(JsonPath.parse("$")), new JsonChecker());
+      default -> null;
+    };
+  }
+
+  private static Definition validity(JsonChecker checker) {
+    return Definition.of(
+        Type.BOOLEAN,
+        List.of(VARCHAR),
+        (in, row, out) -> out.appendLong(checker.isValid(in[0], row) ? 1 : 0));
+  }
+
+  private static Definition content(JsonExtractor whole, JsonChecker checker) {
+    return Definition.of(
+        VARCHAR,
+        List.of(VARCHAR),
+        (in, row, out) -> {
+          if (checker.isValid(in[0], row)) {
+            whole.extract(in[0], row, true, out);
+          } else {
+            out.appendFrom(in[0], row);
+          }
+        });
+  }
+
+  /** Whether an expression is a call whose text stands for a JSON value. */
+  public static boolean yieldsJson(Expr expr) {
+    return expr instanceof Expr.Call call && call.name().equals(EXTRACT);
+  }
+
+  /** Whether a call reads its first argument only at the path that is its second. */
+  public static boolean takesAPath(Expr.Call call) {
+    return call.name().equals(EXTRACT) || call.name().equals(EXTRACT_STRING);
   }
 
   /** Lets a call for a string at a constant path take a stored field as it is, with no text. */

@@ -104,7 +104,7 @@ final class JsonPaths {
     if (expr instanceof Expr.Column column) {
       uses.get(column.index()).add(WHOLE);
     } else if (expr instanceof Expr.Call call
-        && JsonFunctions.find(call.name()) != null
+        && JsonFunctions.takesAPath(call)
         && call.arguments().getFirst() instanceof Expr.Column column
         && call.arguments().getLast() instanceof Expr.Literal literal
         && literal.value() instanceof String path) {

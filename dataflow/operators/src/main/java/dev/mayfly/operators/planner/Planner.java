@@ -44,11 +44,7 @@ public final class Planner {
     Sink.Spec sink = new TableSink.Spec(schema, format, output.options());
     List<TaskGraph.Stage> stages;
     try {
-      Plan plan =
-          new JoinOrder(sizes)
-              .apply(FolderFilters.apply(FilterPushdown.apply(listings.start(output.plan()))));
-      plan = new JoinRewrites(sizes).apply(ColumnPruning.apply(plan));
-      plan = JsonPaths.apply(ColumnPruning.apply(plan));
+      Plan plan = new Rewrites(sizes).apply(listings.start(output.plan()));
       stages = Round.first(new Round.Job(plan, sink, output.tuning(), costs, scans));
     } catch (UncheckedIOException e) {
       throw e.getCause();

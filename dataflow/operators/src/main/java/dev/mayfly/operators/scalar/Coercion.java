@@ -6,6 +6,7 @@ import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.function.JsonFunctions;
 import java.math.BigDecimal;
 import java.util.List;
 
@@ -131,7 +132,10 @@ public final class Coercion {
   static Expr fold(Expr expr) {
     Expr folded = Exprs.mapChildren(expr, Coercion::fold);
     List<Expr> operands = Exprs.children(folded);
-    if (operands.isEmpty() || !operands.stream().allMatch(Expr.Literal.class::isInstance)) {
+    // A constant would not say that it is JSON.
+    if (JsonFunctions.yieldsJson(folded)
+        || operands.isEmpty()
+        || !operands.stream().allMatch(Expr.Literal.class::isInstance)) {
       return folded;
     }
     try {

@@ -15,8 +15,7 @@ public final class SqlFunctions implements FunctionLibrary {
       throw new IllegalArgumentException("There is no function '" + name + "'");
     }
     try {
-      // SQL's parser gives TRIM its side and its characters.
-      return Scalars.apply(word.equals("trim") ? "btrim" : word, arguments);
+      return Scalars.apply(word, arguments);
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException("In " + word + ": " + e.getMessage(), e);
     }

@@ -29,7 +29,7 @@ final class TextRules {
       case "not like" -> new Rule(2, 3, TextRules::like).negated();
       case "ilike" -> new Rule(2, 3, TextRules::likeInAnyCase);
       case "not ilike" -> new Rule(2, 3, TextRules::likeInAnyCase).negated();
-      case "trim" -> new Rule(3, 3, TextRules::trim);
+      case "trim" -> new Rule(1, 3, in -> in.size() == 3 ? trim(in) : Rule.call("btrim", in));
       case "lpad", "rpad" ->
           new Rule(
               2,
@@ -45,13 +45,23 @@ final class TextRules {
       case "regexp_matches", "regexp_extract", "regexp_replace" ->
           Objects.requireNonNull(Rule.ofEngine(name)).triedOn(EMPTY);
       case "json_extract", "json_extract_string" ->
-          Objects.requireNonNull(Rule.ofEngine(name)).triedOn(Exprs.literal("{}"));
+          Rule.binary((json, path) -> Rule.call(name, json, path(path)))
+              .triedOn(Exprs.literal("{}"));
+      case "->" -> find("json_extract");
+      case "->>" -> find("json_extract_string");
       default -> null;
     };
   }
 
   private static Expr text(Expr value) {
     return Exprs.cast(value, Type.VARCHAR);
+  }
+
+  /** A number is an index in an array. */
+  private static Expr path(Expr given) {
+    return given.type().isIntegral()
+        ? Scalars.apply("||", Scalars.apply("||", Exprs.literal("$["), given), Exprs.literal("]"))
+        : given;
   }
 
   private static Expr like(List<Expr> in) {

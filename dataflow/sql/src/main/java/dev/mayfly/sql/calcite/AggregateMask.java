@@ -172,10 +172,7 @@ final class AggregateMask {
 
   static void refuseWindowIn(SqlNode masked, String place) {
     if (masked instanceof SqlCall call && !call.isA(SqlKind.QUERY)) {
-      refuseIf(
-          call.getOperator() instanceof Opaque opaque && opaque.meaning() instanceof Meaning.Window,
-          call,
-          "A window function in " + place);
+      refuseIf(Names.isWindow(call), call, "A window function in " + place);
       call.getOperandList().forEach(operand -> refuseWindowIn(operand, place));
     }
   }

@@ -77,11 +77,6 @@ public final class Analyzer {
     }
 
     @Override
-    public boolean isHavingAlias() {
-      return true;
-    }
-
-    @Override
     public boolean isBangEqualAllowed() {
       return true;
     }

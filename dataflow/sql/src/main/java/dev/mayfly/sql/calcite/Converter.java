@@ -61,9 +61,7 @@ final class Converter extends SqlToRelConverter {
   }
 
   private static RexNode convertCall(SqlRexContext context, SqlCall call) {
-    // Only Calcite writes a COALESCE of its own, for a column in USING. The left side is never
-    // null there while the right is not, since RIGHT and FULL joins must say ON.
-    if (call.getKind() == SqlKind.AS || call.getKind() == SqlKind.COALESCE) {
+    if (call.getKind() == SqlKind.AS) {
       return context.convertExpression(call.operand(0));
     }
     if (!(call.getOperator() instanceof Opaque)) {

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDataTypeSpec;
@@ -30,10 +29,6 @@ import org.apache.calcite.sql.fun.SqlCase;
 
 /** Replaces an expression's constants and operators with opaque ones, and refuses unknown ones. */
 final class ExpressionMask {
-  /** Calcite parses these as names. */
-  private static final Set<String> CLOCKS =
-      Set.of("current_date", "current_time", "current_timestamp", "localtime", "localtimestamp");
-
   private final UnaryOperator<SqlNode> queries;
   private final AggregateMask aggregates = new AggregateMask(this);
 
@@ -59,15 +54,7 @@ final class ExpressionMask {
         "",
         () ->
             switch (node) {
-              case SqlIdentifier name -> {
-                refuseIf(
-                    name.isSimple()
-                        && !name.isComponentQuoted(0)
-                        && CLOCKS.contains(lower(name.toString())),
-                    name,
-                    name.toString().toUpperCase(Locale.ROOT));
-                yield name;
-              }
+              case SqlIdentifier name -> name;
               case SqlLiteral literal -> constant(Literals.value(literal), node);
               case SqlDataTypeSpec type ->
                   constant(new Expr.Literal(null, Literals.type(type)), node);
@@ -112,9 +99,7 @@ final class ExpressionMask {
       case INTERVAL ->
           throw unsupported(
               call, "An INTERVAL that is not added to or subtracted from a date or a timestamp");
-      // The script writes x::T as x[CAST(NULL AS T)].
-      case ITEM ->
-          zoneAndTime(call).isEmpty() ? apply("cast", call, mask(operands)) : atTimeZone(call);
+      case ITEM -> subscript(call);
       case FILTER, WITHIN_GROUP, IGNORE_NULLS, RESPECT_NULLS -> aggregates.aggregate(call);
       case EXISTS ->
           call.getOperator().createCall(call.getParserPosition(), queries.apply(call.operand(0)));
@@ -140,6 +125,20 @@ final class ExpressionMask {
               : function(call);
       default -> function(call);
     };
+  }
+
+  /** The script writes as subscripts the operators that must bind tightly. */
+  private SqlNode subscript(SqlCall call) {
+    if (!zoneAndTime(call).isEmpty()) {
+      return atTimeZone(call);
+    }
+    SqlCall inside = call.operand(1);
+    return inside.getKind() == SqlKind.CAST
+        ? apply("cast", call, mask(call.getOperandList()))
+        : apply(
+            inside.getOperator().getName(),
+            call,
+            mask(List.of(call.operand(0), inside.operand(0))));
   }
 
   private static boolean isDifference(SqlNode node) {
@@ -174,6 +173,8 @@ final class ExpressionMask {
       return aggregates.aggregate(call);
     } else if (!zoneAndTime(call).isEmpty()) {
       return atTimeZone(call);
+    } else if (name.equals("date_add") && call.operandCount() == 2 && isInterval(call.operand(1))) {
+      return shift(call, call.operand(0), call.operand(1));
     } else if (isEpochOfDifference(name, call.getOperandList())) {
       return apply(
           "epoch of difference",
@@ -200,9 +201,7 @@ final class ExpressionMask {
     if (!(node instanceof SqlCall call) || call.operandCount() != 2) {
       return List.of();
     } else if (call.getKind() == SqlKind.ITEM) {
-      return call.operand(1).getKind() == SqlKind.CAST
-          ? List.of()
-          : call.getOperandList().reversed();
+      return call.operand(1) instanceof SqlCall ? List.of() : call.getOperandList().reversed();
     }
     return lower(call.getOperator().getName()).equals("timezone")
         ? call.getOperandList()

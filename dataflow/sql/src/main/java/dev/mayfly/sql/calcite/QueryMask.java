@@ -7,13 +7,13 @@ import dev.mayfly.sql.script.QueryText;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
@@ -31,12 +31,8 @@ final class QueryMask {
   /** Its place among the operands of a SELECT, which has no setter for it. */
   private static final int WINDOW_CLAUSE = 6;
 
-  /** Calcite lists every set of a CUBE before their number can be checked. */
-  private static final int MAX_CUBE_KEYS = 8;
-
   private final ExpressionMask expressions = new ExpressionMask(this::query);
 
-  private final IdentityHashMap<SqlNode, FromMask> sources = new IdentityHashMap<>();
   private final IdentityHashMap<SqlNode, List<SqlNode>> windows = new IdentityHashMap<>();
 
   /** Calcite matches the name of a WITH query only in the same letter case. */
@@ -47,7 +43,7 @@ final class QueryMask {
       case SqlSelect select -> {
         windows.put(select, select.getWindowList());
         select.setOperand(WINDOW_CLAUSE, SqlNodeList.EMPTY);
-        sources.put(select, withWindowsOf(select, () -> select(select)));
+        return withWindowsOf(select, () -> select(select));
       }
       case SqlOrderBy order -> {
         requireCounts(order.offset, order.fetch);
@@ -55,14 +51,9 @@ final class QueryMask {
         SqlNode input =
             query(order.query instanceof SqlOrderBy ? selectAll(order.query, null) : order.query);
         SqlNode body = input instanceof SqlWith with ? with.body : input;
-        FromMask from = sources.get(body);
+
         SqlNodeList keys = withWindowsOf(body, () -> map(order.orderList, this::orderItem));
-        return new SqlOrderBy(
-            order.getParserPosition(),
-            input,
-            from == null ? keys : map(keys, from::qualify),
-            order.offset,
-            order.fetch);
+        return new SqlOrderBy(order.getParserPosition(), input, keys, order.offset, order.fetch);
       }
       case SqlWith with -> {
         for (SqlNode each : with.withList) {
@@ -124,7 +115,7 @@ final class QueryMask {
             call.getOperandList().stream().map(change).toArray(SqlNode[]::new));
   }
 
-  private static SqlNodeList map(SqlNodeList nodes, UnaryOperator<SqlNode> change) {
+  static SqlNodeList map(SqlNodeList nodes, UnaryOperator<SqlNode> change) {
     return new SqlNodeList(nodes.stream().map(change).toList(), nodes.getParserPosition());
   }
 
@@ -135,45 +126,40 @@ final class QueryMask {
     return call;
   }
 
-  private FromMask select(SqlSelect select) {
-    refuseIf(select.getQualify() != null, select, "QUALIFY in place of WHERE around a subquery");
+  private SqlNode select(SqlSelect select) {
     refuseIf(select.isKeywordPresent(SqlSelectKeyword.STREAM), select, "STREAM");
     // Calcite parses a plain ORDER BY into a node of its own, and SELECT ... BY into this one.
     refuseIf(select.hasOrderBy(), select, "SELECT ... BY");
     requireCounts(select.getOffset(), select.getFetch());
     select.getSelectList().forEach(QueryMask::refuseNullTestAsAlias);
-    FromMask from = new FromMask(expressions, this::query, this::respell);
-    from.apply(select);
+    new FromMask(expressions, this::query, this::respell).apply(select);
     select.setSelectList(
         map(
             select.getSelectList(),
             item ->
-                from.qualify(
-                    item.getKind() == SqlKind.AS
-                        ? inside(item, expressions::mask)
-                        : expressions.mask(item))));
+                item.getKind() == SqlKind.AS
+                    ? inside(item, expressions::mask)
+                    : expressions.mask(item)));
     if (select.getGroup() != null) {
-      select.setGroupBy(map(select.getGroup(), key -> groupItem(key, from)));
+      select.setGroupBy(Subtotals.spellOut(select.getGroup(), this::groupKey));
     }
-    from.yieldTo(select.getSelectList());
     if (select.getHaving() != null) {
-      select.setHaving(from.condition(select.getHaving()));
+      select.setHaving(ExpressionMask.asCondition(expressions.mask(select.getHaving())));
     }
-    return from;
+    if (select.getQualify() != null) {
+      select.setQualify(ExpressionMask.asCondition(expressions.mask(select.getQualify())));
+      refuseIf(
+          !Names.contains(select.getQualify(), Names::isWindow)
+              && select.getSelectList().stream()
+                  .noneMatch(item -> Names.contains(item, Names::isWindow)),
+          select.getQualify(),
+          "QUALIFY without a window function");
+    }
+    return select;
   }
 
-  private SqlNode groupItem(SqlNode item, FromMask from) {
-    if (item instanceof SqlNodeList none && none.isEmpty()) {
-      return item;
-    } else if (item.isA(Set.of(SqlKind.ROLLUP, SqlKind.CUBE, SqlKind.GROUPING_SETS, SqlKind.ROW))) {
-      SqlCall sets = (SqlCall) item;
-      refuseIf(
-          item.getKind() == SqlKind.CUBE && sets.operandCount() > MAX_CUBE_KEYS,
-          item,
-          "A CUBE of more than 8 keys");
-      return rebuild(sets, each -> groupItem(each, from));
-    }
-    SqlNode key = from.qualify(positionOrExpression(item));
+  private SqlNode groupKey(SqlNode item) {
+    SqlNode key = positionOrExpression(item);
     AggregateMask.refuseWindowIn(key, "GROUP BY");
     return key;
   }
@@ -208,7 +194,14 @@ final class QueryMask {
   private SqlNode orderItem(SqlNode node) {
     return switch (node.getKind()) {
       case DESCENDING, NULLS_FIRST, NULLS_LAST -> inside(node, this::orderItem);
-      default -> positionOrExpression(node);
+      default -> {
+        // It may be meant as an alias, and would order nothing.
+        refuseIf(
+            node instanceof SqlLiteral flag && flag.getValue() instanceof Boolean,
+            node,
+            "Ordering by the constant " + node);
+        yield positionOrExpression(node);
+      }
     };
   }
 }

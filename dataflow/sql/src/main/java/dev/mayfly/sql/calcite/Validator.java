@@ -1,26 +1,36 @@
 package dev.mayfly.sql.calcite;
 
+import dev.mayfly.sql.script.QueryText;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
-import org.apache.calcite.sql.JoinType;
-import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.runtime.Resources;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlJoin;
-import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.util.SqlShuttle;
+import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.validate.SqlValidatorCatalogReader;
+import org.apache.calcite.sql.validate.SqlValidatorException;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
-import org.apache.calcite.sql.validate.SqlValidatorScope;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.apache.calcite.util.Litmus;
 import org.jspecify.annotations.Nullable;
 
 /** Calcite's validator, corrected where it would take a name for another column than SQL does. */
 final class Validator extends SqlValidatorImpl {
+  private static final Set<String> CLOCKS =
+      Set.of("CURRENT_DATE", "CURRENT_TIME", "CURRENT_TIMESTAMP", "LOCALTIME", "LOCALTIMESTAMP");
+
+  private final IdentityHashMap<SqlSelect, FromColumns> inputs = new IdentityHashMap<>();
+
   Validator(
       SqlOperatorTable operators,
       SqlValidatorCatalogReader catalog,
@@ -29,142 +39,137 @@ final class Validator extends SqlValidatorImpl {
     super(operators, catalog, types, config);
   }
 
-  /** Calcite joins on the first column of a name, even if that is in a table before a comma. */
+  private FromColumns input(SqlSelect select) {
+    return Objects.requireNonNull(inputs.get(select));
+  }
+
+  /** Gives each column its table before Calcite sees its name. */
   @Override
-  protected void validateJoin(SqlJoin join, SqlValidatorScope scope) {
-    super.validateJoin(join, scope);
-    for (String name : sharedNames(join)) {
-      for (SqlNode left = join.getLeft();
-          left instanceof SqlJoin earlier;
-          left = earlier.getLeft()) {
-        if (earlier.getJoinType() == JoinType.COMMA && count(earlier.getLeft(), name) > 0) {
-          throw Refusals.at(
-              join.getParserPosition(),
-              "A table before the comma also has the column " + name + "; join with ON");
-        }
-      }
-      if (count(join.getLeft(), name) > 1 || count(join.getRight(), name) > 1) {
-        throw Refusals.at(
-            join.getParserPosition(),
-            "One side of the join has several columns named " + name + "; join with ON");
-      }
+  protected void validateSelect(SqlSelect select, RelDataType target) {
+    FromColumns input = new FromColumns(this, select.getFrom());
+    inputs.put(select, input);
+    if (select.getFrom() != null) {
+      select.setSelectList(input.resolveItems(select.getSelectList()));
     }
-  }
-
-  private List<String> sharedNames(SqlJoin join) {
-    return Objects.requireNonNullElse(usingNames(join), List.of());
-  }
-
-  /** How many columns of a name a table or a join yields. */
-  private int count(SqlNode from, String name) {
-    if (from instanceof SqlJoin join) {
-      return count(join.getLeft(), name)
-          + count(join.getRight(), name)
-          - frequency(sharedNames(join), name);
+    if (select.getWhere() != null) {
+      select.setWhere(input.resolve(select.getWhere()));
     }
-    return frequency(Objects.requireNonNull(getNamespace(from)).getRowType().getFieldNames(), name);
+    SqlNodeList keys = select.getGroup();
+    if (keys != null) {
+      boolean all =
+          keys.size() == 1
+              && keys.getFirst() instanceof SqlIdentifier name
+              && name.names.equals(List.of(QueryText.ALL_KEYS));
+      select.setGroupBy(all ? allKeys(select) : QueryMask.map(keys, input::resolve));
+    }
+    super.validateSelect(select, target);
   }
 
-  private int frequency(List<String> names, String name) {
-    return getCatalogReader().nameMatcher().frequency(names, name);
+  /** The items that read columns, and have no aggregate or window function. */
+  private static SqlNodeList allKeys(SqlSelect select) {
+    return new SqlNodeList(
+        select.getSelectList().stream()
+            .map(SqlUtil::stripAs)
+            .filter(item -> Names.contains(item, SqlIdentifier.class::isInstance))
+            .filter(
+                item ->
+                    !Names.contains(item, part -> Names.isAggregate(part) || Names.isWindow(part)))
+            .toList(),
+        select.getParserPosition());
+  }
+
+  @Override
+  protected void validateHavingClause(SqlSelect select) {
+    if (select.getHaving() != null) {
+      select.setHaving(afterGrouping(select, select.getHaving(), false));
+    }
+    super.validateHavingClause(select);
+  }
+
+  /** Calcite would prefer an alias to a column, and ask for a window function that it knows. */
+  @Override
+  protected void validateQualifyClause(SqlSelect select) {
+    if (select.getQualify() != null) {
+      SqlNode condition = afterGrouping(select, select.getQualify(), true);
+      select.setQualify(condition);
+      condition.validateExpr(this, getSelectScope(select));
+      getSelectScope(select).validateExpr(condition);
+    }
   }
 
   /**
-   * When Calcite merges shared columns, it can misjudge where a star starts, and so drop columns.
-   * It does not if the star is alone.
+   * In HAVING and QUALIFY, a name is a column wherever one could be read, and else an alias.
+   *
+   * @param inKeys whether it is also the column inside a computed key, as DuckDB has it in QUALIFY
    */
-  @Override
-  protected RelDataType validateSelectList(
-      SqlNodeList items, SqlSelect select, RelDataType target) {
-    if (!sharesColumns(select.getFrom())) {
-      return super.validateSelectList(items, select, target);
-    }
-    SqlNodeList expanded = new SqlNodeList(items.getParserPosition());
-    for (SqlNode item : items) {
-      boolean laterStar =
-          !expanded.isEmpty()
-              && item instanceof SqlIdentifier name
-              && name.names.equals(List.of(""));
-      expanded.addAll(laterStar ? expandStar(SqlNodeList.of(item), select, false) : List.of(item));
-    }
-    select.setSelectList(expanded);
-    return super.validateSelectList(expanded, select, target);
+  private SqlNode afterGrouping(SqlSelect select, SqlNode condition, boolean inKeys) {
+    FromColumns input = input(select);
+    List<SqlNode> keys = Subtotals.keys(Objects.requireNonNullElse(select.getGroup(), List.of()));
+    SqlNode resolved =
+        Names.replace(
+            condition,
+            part -> {
+              SqlNode ofInput = input.resolve(part);
+              if (Names.isAggregate(part)
+                  || ((inKeys || part instanceof SqlIdentifier)
+                      && keys.stream().anyMatch(key -> key.equalsDeep(ofInput, Litmus.IGNORE)))
+                  || (!isAggregate(select)
+                      && part instanceof SqlIdentifier name
+                      && input.has(name))) {
+                return ofInput;
+              }
+              return part instanceof SqlIdentifier name
+                  ? Objects.requireNonNullElse(aliased(select, name), ofInput)
+                  : null;
+            });
+    return expand(resolved, getSelectScope(select));
   }
 
-  private boolean sharesColumns(@Nullable SqlNode from) {
-    return from instanceof SqlJoin join
-        && (!sharedNames(join).isEmpty()
-            || sharesColumns(join.getLeft())
-            || sharesColumns(join.getRight()));
+  /** The item of the select list that has a name, or null. */
+  private static @Nullable SqlNode aliased(SqlSelect select, SqlIdentifier name) {
+    List<SqlNode> found =
+        select.getSelectList().stream()
+            .filter(
+                item ->
+                    name.isSimple()
+                        && name.getSimple().equalsIgnoreCase(SqlValidatorUtil.alias(item)))
+            .toList();
+    if (found.size() > 1) {
+      throw Refusals.at(name.getParserPosition(), "Column '" + name + "' is ambiguous");
+    }
+    return found.isEmpty() ? null : SqlUtil.stripAs(found.getFirst());
   }
 
-  /** An output column hides a shared one of its name. Only now are a star's columns known. */
+  /** An output column hides the input's, except inside an aggregate. */
   @Override
   protected void validateOrderList(SqlSelect select) {
     SqlNodeList keys = select.getOrderList();
     if (keys != null) {
       List<String> outputs =
           Objects.requireNonNull(getNamespace(select)).getRowType().getFieldNames();
-      select.setOrderBy((SqlNodeList) keys.accept(new OutputsFirst(outputs)));
+      Predicate<SqlNode> readsInput =
+          part ->
+              Names.isAggregate(part)
+                  || (part instanceof SqlIdentifier name
+                      && outputs.stream().noneMatch(name.toString()::equalsIgnoreCase));
+      select.setOrderBy(
+          QueryMask.map(
+              keys,
+              key ->
+                  Names.replace(
+                      key, part -> readsInput.test(part) ? input(select).resolve(part) : null)));
     }
     super.validateOrderList(select);
   }
 
-  private final class OutputsFirst extends SqlShuttle {
-    private final List<String> outputs;
-
-    OutputsFirst(List<String> outputs) {
-      this.outputs = outputs;
-    }
-
-    @Override
-    public @Nullable SqlNode visit(SqlCall call) {
-      boolean readsInput = call.isA(SqlKind.QUERY) || call.getOperator() instanceof OpaqueAggregate;
-      return readsInput ? call : super.visit(call);
-    }
-
-    @Override
-    public SqlNode visit(SqlIdentifier name) {
-      return name instanceof FromMask.SharedColumn && frequency(outputs, name.names.getLast()) == 1
-          ? name.getComponent(1)
-          : name;
-    }
-  }
-
-  /** Inside an aggregate, a name is the input's column even if it is also an alias. */
+  /** A clock's name may be a column's. If it is not, "not found" would mislead. */
   @Override
-  public SqlNode expandOrderExpr(SqlSelect select, SqlNode key) {
-    SqlNode qualified = key.accept(new ColumnsInAggregates(getWhereScope(select)));
-    return super.expandOrderExpr(select, Objects.requireNonNull(qualified));
-  }
-
-  private final class ColumnsInAggregates extends SqlShuttle {
-    private final SqlValidatorScope input;
-    private int aggregates;
-
-    ColumnsInAggregates(SqlValidatorScope input) {
-      this.input = input;
+  public CalciteContextException newValidationError(
+      SqlNode node, Resources.ExInst<SqlValidatorException> problem) {
+    if (node instanceof SqlIdentifier name) {
+      String word = name.toString().toUpperCase(Locale.ROOT);
+      Refusals.refuseIf(CLOCKS.contains(word), name, word);
     }
-
-    @Override
-    public @Nullable SqlNode visit(SqlCall call) {
-      int step = call.getOperator() instanceof OpaqueAggregate ? 1 : 0;
-      aggregates += step;
-      SqlNode visited = call.isA(SqlKind.QUERY) ? call : super.visit(call);
-      aggregates -= step;
-      return visited;
-    }
-
-    @Override
-    public SqlNode visit(SqlIdentifier name) {
-      boolean isColumn =
-          aggregates > 0
-              && name.isSimple()
-              && !input
-                  .findQualifyingTableNames(
-                      name.getSimple(), name, getCatalogReader().nameMatcher())
-                  .isEmpty();
-      return isColumn ? input.fullyQualify(name).identifier : name;
-    }
+    return super.newValidationError(node, problem);
   }
 }

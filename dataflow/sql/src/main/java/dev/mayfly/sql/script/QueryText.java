@@ -1,8 +1,6 @@
 package dev.mayfly.sql.script;
 
-import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -10,11 +8,8 @@ import java.util.TreeMap;
  * few things that its grammar gets wrong or reserves are respelled. Lines stay as in the file.
  */
 public final class QueryText {
-  /** Calcite has another dialect's grammar for these, unless they are quoted. */
-  private static final Set<String> PLAIN_FUNCTIONS = Set.of("date_diff", "date_part", "date_trunc");
-
-  /** Reserved, but too common as names. */
-  private static final Set<String> TYPES_OR_NAMES = Set.of("date", "time", "timestamp");
+  /** The one key of a GROUP BY ALL, which Calcite's grammar lacks. */
+  public static final String ALL_KEYS = "GROUP BY ALL";
 
   /** Calcite wants the unit outside the quotes. */
   private static final String WHOLE_INTERVAL =
@@ -35,22 +30,35 @@ public final class QueryText {
     this.file = file;
     this.tokens = tokens;
     this.start = tokens.peek().offset();
-    String previous = "";
     while (!tokens.atEnd() && !tokens.peek().is(";")) {
-      Tokens.Token token = tokens.take();
-      if (token.is("::")) {
-        cast(token);
-      } else if (token.is("[")) {
-        throw tokens.error(token.offset(), "Arrays are not supported");
-      } else if (token.is("AT") && tokens.skip("TIME", "ZONE")) {
-        atTimeZone(token);
-      } else if (token.text().matches("(?i)ignore|respect") && tokens.skip("NULLS", ")")) {
-        write(token, ") " + token.text() + " NULLS");
-      } else {
-        write(token, spelling(token, previous));
-      }
-      previous = token.text();
+      copyNext();
     }
+  }
+
+  /** Copies a token, and those that are respelled with it. */
+  private Tokens.Token copyNext() {
+    String previous = tokens.peek(-1).text();
+    Tokens.Token token = tokens.take();
+    if (token.is("::")) {
+      cast(token);
+    } else if (token.is("->") || token.is("->>")) {
+      arrow(token);
+    } else if (token.is("[")) {
+      throw tokens.error(token.offset(), "Arrays are not supported");
+    } else if (token.is("AT") && tokens.skip("TIME", "ZONE")) {
+      // Calcite lacks this operator, so the zone becomes a subscript.
+      write(token, "[");
+      copyValue("a time zone in single quotes, or a column");
+      text.append(']');
+    } else if (token.is("GROUP") && tokens.skip("BY", "ALL")) {
+      write(token, "GROUP BY \"" + ALL_KEYS + '"');
+    } else if (token.text().matches("(?i)ignore|respect") && tokens.skip("NULLS", ")")) {
+      write(token, ") " + token.text() + " NULLS");
+      return tokens.peek(-1);
+    } else {
+      write(token, spelling(token, previous));
+    }
+    return token;
   }
 
   private String spelling(Tokens.Token token, String previous) {
@@ -62,22 +70,7 @@ public final class QueryText {
       // A letter right before the quote would make it another kind of constant.
       return " " + (isCount ? token.value() : token.text()) + " ";
     }
-    boolean quoted =
-        needsQuotes(token) || (previous.equalsIgnoreCase("AS") && isNullTest(token.text()));
-    return quoted ? '"' + token.text() + '"' : token.text();
-  }
-
-  /** Calcite lacks this operator, so the zone becomes a subscript. */
-  private void atTimeZone(Tokens.Token at) {
-    write(at, "[");
-    for (boolean more = true; more; ) {
-      if (!tokens.peek().isString() && !tokens.peek().isName()) {
-        throw tokens.expected("a time zone in single quotes, or a column");
-      }
-      copy();
-      more = tokens.peek().is(".") && copy().is(".");
-    }
-    text.append(']');
+    return new Keywords(tokens).needsQuotes() ? '"' + token.text() + '"' : token.text();
   }
 
   /** Whether a word is an operator in other dialects. After AS it is a name, and is quoted. */
@@ -85,14 +78,32 @@ public final class QueryText {
     return word.equalsIgnoreCase("isnull") || word.equalsIgnoreCase("notnull");
   }
 
-  private boolean needsQuotes(Tokens.Token token) {
-    String word = token.text().toLowerCase(Locale.ROOT);
-    Tokens.Token next = tokens.peek();
-    return next.is("(")
-        ? PLAIN_FUNCTIONS.contains(word)
-        : TYPES_OR_NAMES.contains(word)
-            && !next.isString()
-            && !next.text().matches("(?i)with|without|zone");
+  /** Calcite lacks these operators, so {@code x->>k} becomes {@code x["->>"(k)]}. */
+  private void arrow(Tokens.Token arrow) {
+    write(arrow, "[\"" + arrow.text() + "\"(");
+    if (tokens.peek().is("(")) {
+      for (int depth = depthChange(copyNext()); depth > 0 && !tokens.atEnd(); ) {
+        depth += depthChange(copyNext());
+      }
+    } else {
+      copyValue("a key, an index or a path");
+    }
+    text.append(")]");
+  }
+
+  private static int depthChange(Tokens.Token token) {
+    return token.is("(") ? 1 : token.is(")") ? -1 : 0;
+  }
+
+  /** Copies a constant or a column. */
+  private void copyValue(String what) {
+    for (boolean more = true; more; ) {
+      if (!tokens.peek().isName() && !tokens.peek().text().matches("(?s)['0-9].*")) {
+        throw tokens.expected(what);
+      }
+      copyNext();
+      more = tokens.peek().is(".") && copy().is(".");
+    }
   }
 
   /** Calcite reads {@code 1 + x::T} as {@code (1 + x)::T}. A subscript binds as a cast should. */

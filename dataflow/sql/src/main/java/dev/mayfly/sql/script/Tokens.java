@@ -14,7 +14,7 @@ final class Tokens {
       Pattern.compile(
           "(?<space>\\s++|--[^\\n"
               + "]*+)|[0-9]++(?:\\.[0-9]*+)?+(?:[eE][+-]?[0-9]++)?+(?<glued>[\\p{L}_])?"
-              + "|[\\p{L}_][\\p{L}\\p{M}\\p{N}_$]*+|//|::|[$:](?<parameter>[A-Za-z_]\\w*+)|.",
+              + "|[\\p{L}_][\\p{L}\\p{M}\\p{N}_$]*+|//|::|->>?|[$:](?<parameter>[A-Za-z_]\\w*+)|.",
           Pattern.DOTALL);
 
   /**
@@ -110,6 +110,12 @@ final class Tokens {
 
   Token peek() {
     return tokens.get(next);
+  }
+
+  /** The token that is this far from the next one. It is empty outside the file. */
+  Token peek(int distance) {
+    int index = next + distance;
+    return index < 0 || index >= tokens.size() ? tokens.getLast() : tokens.get(index);
   }
 
   /** Takes the next tokens if they are these words or symbols. */

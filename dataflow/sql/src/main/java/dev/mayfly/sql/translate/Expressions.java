@@ -18,13 +18,11 @@ import dev.mayfly.sql.subquery.Subqueries;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BiFunction;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
-import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
@@ -177,9 +175,6 @@ final class Expressions {
       // Calcite's own: the condition of a cross join, or a column that nothing reads.
       case RexLiteral literal -> literal.isAlwaysTrue() ? Exprs.TRUE : Coercion.NULL;
       case RexCall call when call.getOperator() instanceof Opaque opaque -> opaque(call, opaque);
-      // The condition of USING.
-      case RexCall call when call.isA(Set.of(SqlKind.EQUALS, SqlKind.AND)) ->
-          apply(call.getOperator().getName().toLowerCase(Locale.ROOT), call);
       default -> throw new IllegalArgumentException("The expression " + node + " is not supported");
     };
   }
@@ -191,7 +186,8 @@ final class Expressions {
   private Expr window(Meaning.Window window, List<Expr> operands) {
     if (windows == null) {
       throw new IllegalArgumentException(
-          "A window function can be only in SELECT or ORDER BY; to filter by it, use a subquery");
+          "A window function can be only in SELECT, QUALIFY or ORDER BY; to filter by it, use"
+              + " QUALIFY");
     }
     int keys = window.arguments();
     int order = keys + window.keys();

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates GROUP BY. */
 final class Groupings {
-  private static final int MAX_SETS = 256;
 
   private Groupings() {}
 
@@ -48,10 +47,6 @@ final class Groupings {
                     set ->
                         set.asList().stream().map(keyColumns::indexOf).collect(Collectors.toSet()))
                 .toList();
-    if (sets.size() > MAX_SETS) {
-      throw new IllegalArgumentException(
-          "A GROUP BY can have at most " + MAX_SETS + " sets of keys");
-    }
     GroupingSets several = sets.size() > 1 ? new GroupingSets(input, keys, sets, measures) : null;
     Plan plan = several == null ? GroupingPlan.of(input, keys, measures) : several.plan();
     List<Expr> results = Relations.columns(plan);

@@ -1,0 +1,232 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Aggregation;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.WindowCall;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.operators.function.JsonFunctions;
+import dev.mayfly.operators.scalar.Scalars;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Makes casts and comparisons treat what {@code json_extract} gives as a value, and not as its
+ * spelling. JSON has no type of its own, so this follows such text through the plan.
+ */
+final class JsonTyping {
+  /** Which values of a column are JSON. */
+  private enum Json {
+    NONE,
+    SOME,
+    ALL,
+    /** It has only nulls. */
+    UNKNOWN;
+
+    Json or(Json other) {
+      return this == UNKNOWN || this == other ? other : other == UNKNOWN ? this : SOME;
+    }
+  }
+
+  private static final Set<Expr.Comparison> EQUALITIES =
+      Set.of(Expr.Comparison.EQUAL, Expr.Comparison.NOT_EQUAL, Expr.Comparison.NOT_DISTINCT);
+
+  private final IdentityHashMap<Plan, List<Json>> known = new IdentityHashMap<>();
+
+  private JsonTyping() {}
+
+  static Plan apply(Plan plan) {
+    return new JsonTyping().rewrite(plan);
+  }
+
+  private Plan rewrite(Plan given) {
+    Plan plan = Plans.mapInputs(given, this::rewrite);
+    return switch (plan) {
+      case Plan.Filter p -> new Plan.Filter(p.input(), rewrite(p.condition(), columns(p.input())));
+      case Plan.Project p -> new Plan.Project(p.input(), rewrite(p.exprs(), p.input()), p.names());
+      case Plan.Aggregate p ->
+          new Plan.Aggregate(
+              p.input(),
+              rewrite(p.keys(), p.input()),
+              p.aggregations().stream()
+                  .map(each -> each.withArgument(rewrite(each.argument(), columns(p.input()))))
+                  .toList(),
+              p.names());
+      case Plan.Join p ->
+          new Plan.Join(
+              p.left(),
+              p.right(),
+              p.kind(),
+              p.keys().stream()
+                  .map(key -> rewrite(key, columns(p.left()), columns(p.right())))
+                  .toList(),
+              rewrite(p.condition(), concat(columns(p.left()), columns(p.right()))),
+              p.strategy());
+      default -> plan;
+    };
+  }
+
+  private static Plan.JoinKey rewrite(Plan.JoinKey key, List<Json> left, List<Json> right) {
+    Json first = of(key.left(), left);
+    Json second = of(key.right(), right);
+    return new Plan.JoinKey(
+        beside(second, rewrite(key.left(), left), first),
+        beside(first, rewrite(key.right(), right), second),
+        key.nullSafe());
+  }
+
+  private List<Expr> rewrite(List<Expr> exprs, Plan input) {
+    return exprs.stream().map(each -> rewrite(each, columns(input))).toList();
+  }
+
+  private static Expr rewrite(Expr given, List<Json> columns) {
+    Expr expr = Exprs.mapChildren(given, child -> rewrite(child, columns));
+    if (expr instanceof Expr.Compare(var comparison, Expr left, Expr right)) {
+      Json first = of(left, columns);
+      Json second = of(right, columns);
+      if (EQUALITIES.contains(comparison)) {
+        return new Expr.Compare(
+            comparison, beside(second, left, first), beside(first, right, second));
+      } else if ((first == Json.ALL && spellsANumber(right))
+          || (second == Json.ALL && spellsANumber(left))) {
+        throw new BadInputException(
+            "JSON is ordered as text, in which 10 is less than 9. To compare it with a number, cast"
+                + " it");
+      }
+    }
+    boolean casts =
+        expr instanceof Expr.Cast
+            || (expr instanceof Expr.Call call && call.name().equals("try_cast"));
+    return casts && !expr.type().equals(Type.VARCHAR)
+        ? Exprs.mapChildren(expr, operand -> content(operand, columns))
+        : expr;
+  }
+
+  private static boolean spellsANumber(Expr expr) {
+    return expr instanceof Expr.Literal literal
+        && literal.value() instanceof String text
+        && text.matches("-?[0-9.]+");
+  }
+
+  private static Expr content(Expr text, List<Json> columns) {
+    if (JsonFunctions.yieldsJson(text)) {
+      return new Expr.Call(JsonFunctions.EXTRACT_STRING, Exprs.children(text), Type.VARCHAR);
+    }
+    Json json = of(text, columns);
+    return json == Json.SOME || json == Json.ALL
+        ? new Expr.Call(JsonFunctions.CONTENT, List.of(text), Type.VARCHAR)
+        : text;
+  }
+
+  /** Text that meets JSON must be JSON, or {@code json_extract(...) = 'pro'} would never hold. */
+  private static Expr beside(Json other, Expr text, Json own) {
+    if (other != Json.ALL || own != Json.NONE) {
+      return text;
+    }
+    Expr json =
+        new Expr.Call(JsonFunctions.EXTRACT, List.of(text, Exprs.literal("$")), Type.VARCHAR);
+    if (text instanceof Expr.Literal literal
+        && !Scalars.apply("json_valid", literal).equals(Exprs.TRUE)) {
+      throw new BadInputException(
+          "json_extract and -> give JSON, which '%s' is not. To compare with plain text, use json_extract_string or ->>"
+              .formatted(literal.value()));
+    }
+    return json;
+  }
+
+  private static Json of(Expr expr, List<Json> columns) {
+    if (!expr.type().equals(Type.VARCHAR)) {
+      return Json.NONE;
+    }
+    return switch (expr) {
+      case Expr.Column column -> columns.get(column.index());
+      case Expr.Literal literal when literal.value() == null -> Json.UNKNOWN;
+      case Expr.Case choice -> of(choice.then(), columns).or(of(choice.otherwise(), columns));
+      case Expr.Call call ->
+          switch (call.name()) {
+            case JsonFunctions.EXTRACT -> Json.ALL;
+            case "only value", "unpack pair" -> of(call.arguments().getFirst(), columns);
+            case "pack pair" -> of(call.arguments().getLast(), columns);
+            case "greatest", "least" ->
+                call.arguments().stream()
+                    .map(each -> of(each, columns))
+                    .reduce(Json.UNKNOWN, Json::or);
+            default -> Json.NONE;
+          };
+      default -> Json.NONE;
+    };
+  }
+
+  private List<Json> columns(Plan plan) {
+    List<Json> columns = known.get(plan);
+    if (columns == null) {
+      columns = findColumns(plan);
+      known.put(plan, columns);
+    }
+    return columns;
+  }
+
+  private List<Json> findColumns(Plan plan) {
+    return switch (plan) {
+      case Plan.Scan _, Plan.FlatMap _, Plan.Fold _ ->
+          Collections.nCopies(plan.schema().size(), Json.NONE);
+      case Plan.Values p ->
+          IntStream.range(0, p.schema().size())
+              .mapToObj(
+                  column ->
+                      p.rows().stream().allMatch(row -> row.get(column) == null)
+                          ? Json.UNKNOWN
+                          : Json.NONE)
+              .toList();
+      case Plan.Filter p -> columns(p.input());
+      case Plan.Sort p -> columns(p.input());
+      case Plan.Project p -> p.exprs().stream().map(each -> of(each, columns(p.input()))).toList();
+      case Plan.Join p ->
+          p.kind().yieldsRight()
+              ? concat(columns(p.left()), columns(p.right()))
+              : columns(p.left());
+      case Plan.UnionAll p ->
+          IntStream.range(0, p.schema().size())
+              .mapToObj(
+                  column ->
+                      p.inputs().stream()
+                          .map(input -> columns(input).get(column))
+                          .reduce(Json.UNKNOWN, Json::or))
+              .toList();
+      case Plan.Aggregate p ->
+          concat(
+              p.keys().stream().map(key -> of(key, columns(p.input()))).toList(),
+              p.aggregations().stream().map(each -> of(each, columns(p.input()))).toList());
+      case Plan.Window p ->
+          concat(
+              columns(p.input()),
+              p.calls().stream().map(call -> of(call, columns(p.input()))).toList());
+    };
+  }
+
+  /** An aggregate of text that gives text picks one of its values. */
+  private static Json of(Aggregation aggregation, List<Json> columns) {
+    return aggregation.type().equals(Type.VARCHAR)
+        ? of(aggregation.argument(), columns)
+        : Json.NONE;
+  }
+
+  private static Json of(WindowCall call, List<Json> columns) {
+    return switch (call) {
+      case WindowCall.Pick pick -> columns.get(pick.column());
+      case WindowCall.PickNotNull pick -> columns.get(pick.column());
+      case WindowCall.Aggregate aggregate -> of(aggregate.aggregation(), columns);
+      default -> Json.NONE;
+    };
+  }
+
+  private static List<Json> concat(List<Json> first, List<Json> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,185 @@
+package dev.mayfly.sql.calcite;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The columns of one FROM clause, as {@code *} lists them. USING and NATURAL make one column of
+ * two, which Calcite gets wrong in several ways. So it is shown an ON, and never that column's
+ * name.
+ */
+final class FromColumns {
+  /** A column, and its value in terms of the tables' own. */
+  private record Column(String name, Function<SqlParserPos, SqlNode> value) {}
+
+  private final SqlValidator validator;
+  private final Map<String, List<Column>> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final List<Column> columns;
+
+  /** Also rewrites the conditions of the joins. */
+  FromColumns(SqlValidator validator, @Nullable SqlNode from) {
+    this.validator = validator;
+    this.columns = from == null ? List.of() : of(from).stream().flatMap(List::stream).toList();
+  }
+
+  boolean has(SqlIdentifier name) {
+    return name.isSimple() && !named(columns, name.getSimple()).isEmpty();
+  }
+
+  /** Replaces each name that means exactly one column with its value. */
+  SqlNode resolve(SqlNode node) {
+    return resolve(node, columns);
+  }
+
+  private SqlNode resolve(SqlNode node, List<Column> visible) {
+    return Names.replaceSimple(
+        node,
+        name -> {
+          List<Column> found = named(visible, name.getSimple());
+          return found.size() == 1
+              ? found.getFirst().value().apply(name.getParserPosition())
+              : null;
+        });
+  }
+
+  /** Spells out a select list's stars, and resolves its other items under their own names. */
+  SqlNodeList resolveItems(SqlNodeList items) {
+    SqlNodeList resolved = new SqlNodeList(items.getParserPosition());
+    Set<String> taken = new HashSet<>();
+    for (SqlNode item : items) {
+      SqlParserPos place = item.getParserPosition();
+      List<Column> starred =
+          item instanceof SqlIdentifier star && star.isStar() ? starred(star) : null;
+      if (starred != null) {
+        for (Column column : starred) {
+          String name =
+              SqlValidatorUtil.uniquify(column.name(), taken, SqlValidatorUtil.EXPR_SUGGESTER);
+          resolved.add(SqlValidatorUtil.addAlias(column.value().apply(place), name));
+        }
+      } else {
+        SqlNode value = resolve(SqlUtil.stripAs(item));
+        String name =
+            value instanceof SqlIdentifier star && star.isStar()
+                ? null
+                : SqlValidatorUtil.alias(item);
+        resolved.add(name == null ? value : SqlValidatorUtil.addAlias(value, name));
+        taken.add(name);
+      }
+    }
+    return resolved;
+  }
+
+  /** Null if the table is an outer query's, or nobody's. */
+  private @Nullable List<Column> starred(SqlIdentifier star) {
+    return star.names.size() == 1 ? columns : tables.get(star.skipLast(1).toString());
+  }
+
+  /** The columns of each part between commas. Calcite binds a comma as tightly as JOIN. */
+  private List<List<Column>> of(SqlNode from) {
+    if (!(from instanceof SqlJoin join)) {
+      String table = Objects.requireNonNull(SqlValidatorUtil.alias(from));
+      List<Column> own =
+          Objects.requireNonNull(validator.getNamespace(from)).getRowType().getFieldNames().stream()
+              .map(
+                  name -> new Column(name, place -> new SqlIdentifier(List.of(table, name), place)))
+              .toList();
+      tables.put(table, own);
+      return List.of(own);
+    }
+    List<List<Column>> parts = new ArrayList<>(of(join.getLeft()));
+    List<Column> right = of(join.getRight()).stream().flatMap(List::stream).toList();
+    if (join.getConditionType() == JoinConditionType.ON) {
+      List<Column> visible =
+          Stream.concat(parts.stream().flatMap(List::stream), right.stream()).toList();
+      join.setOperand(
+          FromMask.CONDITION, resolve(Objects.requireNonNull(join.getCondition()), visible));
+    }
+    parts.add(
+        join.getJoinType() == JoinType.COMMA ? right : joined(join, parts.removeLast(), right));
+    return parts;
+  }
+
+  private List<Column> joined(SqlJoin join, List<Column> left, List<Column> right) {
+    SqlParserPos place = join.getParserPosition();
+    List<Column> shared = new ArrayList<>();
+    List<Column> others = new ArrayList<>(left);
+    others.addAll(right);
+    List<SqlNode> equalities = new ArrayList<>();
+    for (SqlIdentifier name : sharedNames(join, left, right)) {
+      Column first = only(left, name);
+      Column second = only(right, name);
+      if (!others.removeAll(List.of(first, second))) {
+        throw Refusals.at(name.getParserPosition(), "USING has the column " + name + " twice");
+      }
+      equalities.add(both("=", first, second, name.getParserPosition()));
+      shared.add(
+          switch (join.getJoinType()) {
+            case RIGHT -> second;
+            case FULL -> new Column(first.name(), at -> both("coalesce", first, second, at));
+            default -> first;
+          });
+    }
+    if (join.isNatural() || !shared.isEmpty()) {
+
+      FromMask.setOn(
+          join,
+          equalities.stream()
+              .reduce((first, second) -> ExpressionMask.apply("and", join, List.of(first, second)))
+              .orElse(SqlLiteral.createBoolean(true, place)));
+    }
+    shared.addAll(others);
+    return shared;
+  }
+
+  private static SqlNode both(String function, Column first, Column second, SqlParserPos place) {
+    SqlNode value = first.value().apply(place);
+    return ExpressionMask.apply(function, value, List.of(value, second.value().apply(place)));
+  }
+
+  private List<SqlIdentifier> sharedNames(SqlJoin join, List<Column> left, List<Column> right) {
+    if (!join.isNatural()) {
+      return join.getCondition() instanceof SqlNodeList using
+          ? using.stream().map(SqlIdentifier.class::cast).toList()
+          : List.of();
+    }
+    Refusals.refuseIf(join.getCondition() != null, join, "A NATURAL JOIN with a condition");
+    return left.stream()
+        .filter(column -> !named(right, column.name()).isEmpty())
+        .map(column -> new SqlIdentifier(column.name(), join.getParserPosition()))
+        .toList();
+  }
+
+  private Column only(List<Column> side, SqlIdentifier name) {
+    List<Column> found = named(side, name.toString());
+    if (found.size() != 1) {
+      throw Refusals.at(
+          name.getParserPosition(),
+          "One side of the join has %s named %s; join with ON"
+              .formatted(found.isEmpty() ? "no column" : "several columns", name));
+    }
+    return found.getFirst();
+  }
+
+  private static List<Column> named(List<Column> columns, String name) {
+    return columns.stream().filter(column -> column.name().equalsIgnoreCase(name)).toList();
+  }
+}
