@@ -1,5 +1,6 @@
 package dev.mayfly.cli;
 
+import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
@@ -38,7 +39,7 @@ final class Samples {
   }
 
   static ClusterStatus cluster() {
-    return new ClusterStatus(1, 0, 0, 0, 0, 0, 0, 0, 0, null, List.of());
+    return new ClusterStatus(1, 0, 0, 0, 0, 0, 0, 0, 0, null, List.of(), ClusterSpeeds.DEFAULTS);
   }
 
   static ReserveRequest reservation() {

@@ -7,14 +7,21 @@ import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.cluster.Topology.Node;
 import dev.mayfly.scheduler.api.MemberStatus;
+import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.SigV4;
+import dev.mayfly.storage.StorageSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +29,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The processes of one cluster folder. Thread-safe, as long as no two threads start or stop the
@@ -133,6 +142,24 @@ public final class LocalCluster implements AutoCloseable {
   /** The URL of a scheduler's API, the platform or a storage node. */
   public URI url(String name) {
     return topology.url(topology.node(name));
+  }
+
+  /** What the bundled store has counted since it started. */
+  public JsonNode storageStatistics(String node) throws IOException, InterruptedException {
+    URI url = url(node).resolve("/_mayfly/stats");
+    Credentials keys = Credentials.fromEnvironment(environment(), StorageSettings.PREFIX);
+    var unsigned =
+        new SigV4.Request(
+            "GET", url.getPath(), "", Map.of("host", url.getAuthority()), SigV4.UNSIGNED_PAYLOAD);
+    Map<String, String> headers =
+        new SigV4(keys, StorageSettings.DEFAULT_REGION, "s3").sign(unsigned, Instant.now());
+    headers.remove("host");
+    HttpRequest.Builder request = HttpRequest.newBuilder(url).timeout(Duration.ofSeconds(30));
+    headers.forEach(request::header);
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return JsonMapper.shared()
+          .readTree(http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body());
+    }
   }
 
   /** The address at which workers dial a scheduler. */

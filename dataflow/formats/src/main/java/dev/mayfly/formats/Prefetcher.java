@@ -59,13 +59,13 @@ final class Prefetcher implements AutoCloseable {
       TableFormat format,
       Findings findings,
       FileSource source,
-      int readers,
+      long bytesPerRequest,
       List<FileRange> ranges) {
     this.findings = findings;
     this.format = format;
     this.source = source;
     this.ranges = ranges;
-    this.queue = new ReadAhead(source, readers);
+    this.queue = new ReadAhead(source, bytesPerRequest);
   }
 
   /** Opens the next file. */

@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.Speeds;
 import dev.mayfly.formats.file.Bookmark;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileRange;
@@ -65,6 +66,7 @@ public final class Scan implements Closeable {
       TableFormat format,
       FileSource source,
       Duration lifetime,
+      Speeds speeds,
       FileList planned,
       long position,
       long end,
@@ -101,7 +103,7 @@ public final class Scan implements Closeable {
                 format,
                 findings,
                 source,
-                planned.readers(),
+                speeds.bytesPerRead(planned.readers()),
                 unreadRanges(source, lifetime, planned.share()));
     this.readers = prefetch.get();
   }

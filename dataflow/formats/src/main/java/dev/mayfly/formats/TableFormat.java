@@ -3,6 +3,7 @@ package dev.mayfly.formats;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.formats.json.JsonPath;
 import java.io.DataInput;
@@ -50,7 +51,15 @@ public record TableFormat(
    */
   public Scan open(TaskContext task, @Nullable DataInput state) throws IOException {
     FileList files = FileList.decode(task.payload());
-    return new Scan(this, task::read, task.lifetime(), files, task.position(), task.end(), state);
+    return new Scan(
+        this,
+        task::read,
+        task.lifetime(),
+        task.speeds(),
+        files,
+        task.position(),
+        task.end(),
+        state);
   }
 
   /**
@@ -63,7 +72,14 @@ public record TableFormat(
       FileSource source, byte[] payload, long position, long end, @Nullable DataInput state)
       throws IOException {
     return new Scan(
-        this, source, TaskContext.UNLIMITED, FileList.decode(payload), position, end, state);
+        this,
+        source,
+        TaskContext.UNLIMITED,
+        Speeds.CLOUD,
+        FileList.decode(payload),
+        position,
+        end,
+        state);
   }
 
   /** An empty batch of the needed columns. */

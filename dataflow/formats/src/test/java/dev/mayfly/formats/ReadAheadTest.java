@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.TaskGraph.Task;
 import dev.mayfly.formats.ahead.ReadAhead;
 import dev.mayfly.formats.ahead.ReadAhead.Range;
@@ -66,7 +67,8 @@ class ReadAheadTest {
       List<Integer> order = new ArrayList<>(IntStream.range(0, ranges.size()).boxed().toList());
       Collections.shuffle(order.subList(0, seed % 50), random);
       try (ReadAhead queue =
-          new ReadAhead(this::read, 1 << seed % 13, 1 + random.nextInt(4 * MB))) {
+          new ReadAhead(
+              this::read, Speeds.CLOUD.bytesPerRead(1 << seed % 13), 1 + random.nextInt(4 * MB))) {
         List<InputStream> streams = queue.ranges(file, ranges);
         for (int index : order) {
           int start = (int) ranges.get(index).start();
@@ -91,7 +93,7 @@ class ReadAheadTest {
         pieces.add(new Range((column * 8 + round) * MB, (column * 8 + round + 1) * MB));
       }
     }
-    try (ReadAhead queue = new ReadAhead(this::read, 3000, 4 * MB)) {
+    try (ReadAhead queue = new ReadAhead(this::read, Speeds.CLOUD.bytesPerRead(3000), 4 * MB)) {
       long taken = 0;
       for (InputStream piece : queue.ranges(file, pieces)) {
         taken += piece.readAllBytes().length;
@@ -105,7 +107,7 @@ class ReadAheadTest {
   void nearRangesShareARequestAndFarOnesDoNot() throws IOException {
     List<Range> ranges =
         List.of(new Range(0, 10), new Range(50_000, 60_000), new Range(MB, MB + 5));
-    try (ReadAhead queue = new ReadAhead(this::read, 1)) {
+    try (ReadAhead queue = new ReadAhead(this::read, Speeds.CLOUD.bytesPerRead(1))) {
       for (InputStream in : queue.ranges(file, ranges)) {
         in.readAllBytes();
       }
@@ -120,7 +122,7 @@ class ReadAheadTest {
       throws IOException {
     List<Range> ranges =
         LongStream.range(0, 24).mapToObj(n -> new Range(n * MB, n * MB + 50_000)).toList();
-    try (ReadAhead queue = new ReadAhead(this::read, workers)) {
+    try (ReadAhead queue = new ReadAhead(this::read, Speeds.CLOUD.bytesPerRead(workers))) {
       for (InputStream in : queue.ranges(file, ranges)) {
         assertThat(in.readAllBytes()).hasSize(50_000);
       }
@@ -174,7 +176,7 @@ class ReadAheadTest {
 
   @Test
   void anEarlyQueueFetchesOnlyItsNarrowWindow() throws Exception {
-    try (ReadAhead queue = new ReadAhead(this::read, 1, 64 * MB)) {
+    try (ReadAhead queue = new ReadAhead(this::read, Speeds.CLOUD.bytesPerRead(1), 64 * MB)) {
       queue.setEarly(true);
       InputStream in = queue.stream(file, new Range(0, bytes.length), false);
       assertThat(in.readNBytes(MB)).hasSize(MB);
@@ -193,7 +195,7 @@ class ReadAheadTest {
           }
           return read(file, offset, length);
         };
-    try (ReadAhead queue = new ReadAhead(failing, 1)) {
+    try (ReadAhead queue = new ReadAhead(failing, Speeds.CLOUD.bytesPerRead(1))) {
       var streams = queue.ranges(file, List.of(new Range(0, 10), new Range(9 * MB, 20 * MB)));
       assertThat(streams.getFirst().readAllBytes()).hasSize(10);
       assertThatThrownBy(streams.getLast()::read).hasMessage("storage is down");

@@ -6,6 +6,7 @@ import dev.mayfly.benchmarks.fullsize.FullSizeBench;
 import dev.mayfly.benchmarks.fullsize.StragglerBench;
 import dev.mayfly.benchmarks.join.JoinBench;
 import dev.mayfly.benchmarks.longtask.LongBench;
+import dev.mayfly.benchmarks.night.CrowdBench;
 import dev.mayfly.benchmarks.night.NightBench;
 import dev.mayfly.benchmarks.nightly.Demo;
 import dev.mayfly.benchmarks.nightly.FaultsBench;
@@ -40,6 +41,7 @@ public final class BenchMain {
         NightlyBench.class,
         LongBench.class,
         NightBench.class,
+        CrowdBench.class,
         RecoveryBench.class,
         StragglerBench.class,
         SmallBench.class,

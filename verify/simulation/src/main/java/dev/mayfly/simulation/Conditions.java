@@ -33,7 +33,8 @@ record Conditions(Settings settings, int skewMs, int quota, boolean reportsEnds)
             world.pick(List.of(1, 100)),
             world.between(3, 8),
             world.between(2, 4),
-            world.pick(List.of(40, 1000)));
+            world.pick(List.of(40, 1000)),
+            Settings.DEFAULTS.speeds());
     return new Conditions(
         settings,
         world.pick(List.of(0, 500, 2000, 90_000)),

@@ -22,8 +22,10 @@ public record ClusterStatus(
     long throttled,
     long neverDialled,
     @Nullable String fleetProblem,
-    List<FunctionStatus> functions) {
+    List<FunctionStatus> functions,
+    ClusterSpeeds speeds) {
   public ClusterStatus {
     functions = functions == null ? List.of() : List.copyOf(functions);
+    speeds = speeds == null ? ClusterSpeeds.DEFAULTS : speeds;
   }
 }

@@ -11,18 +11,12 @@ import java.util.stream.IntStream;
 /**
  * Chooses the gaps between a file's ranges that are read through, to save a request each.
  *
- * <p>A worker has its link to itself, but shares the store's request rate with the other workers of
- * its scan. It takes as long as the scarcer of the two makes it. So the narrowest gaps are read
+ * <p>A worker has its link to itself, but shares the store's request rate with the cluster's other
+ * workers. It takes as long as the scarcer of the two makes it. So the narrowest gaps are read
  * until bytes and requests take the same time.
  */
 final class Gaps {
   static final int NONE = -1;
-
-  /** A function's link, in bytes a second. */
-  private static final long LINK = 78_000_000;
-
-  /** Four fifths of the 5,500 reads a second that S3 serves under one prefix. */
-  private static final long REQUEST_RATE = 4400;
 
   /** This gap takes under 2 ms of the link, which no request is cheaper than. */
   private static final long FREE_GAP = 128 << 10;
@@ -35,9 +29,8 @@ final class Gaps {
   /** What the link carries in the time that a worker must leave between its requests. */
   final long bytesPerRequest;
 
-  /** For a scan that this many workers run at once. */
-  Gaps(int readers) {
-    bytesPerRequest = LINK * readers / REQUEST_RATE;
+  Gaps(long bytesPerRequest) {
+    this.bytesPerRequest = bytesPerRequest;
   }
 
   /**

@@ -70,16 +70,16 @@ public final class ReadAhead implements AutoCloseable {
   private boolean early;
   private boolean closed;
 
-  /** For one of a scan's {@code readers}, with a window that suits this process's heap. */
-  public ReadAhead(FileSource source, int readers) {
+  /** With a window that suits this process's heap. See {@link #bytesPerRequest}. */
+  public ReadAhead(FileSource source, long bytesPerRequest) {
     this(
         source,
-        readers,
+        bytesPerRequest,
         Math.min(LARGEST_WINDOW, Runtime.getRuntime().maxMemory() / HEAP_PER_WINDOW));
   }
 
-  public ReadAhead(FileSource source, int readers, long window) {
-    this.gaps = new Gaps(readers);
+  public ReadAhead(FileSource source, long bytesPerRequest, long window) {
+    this.gaps = new Gaps(bytesPerRequest);
     this.source = source;
     this.window = window;
   }

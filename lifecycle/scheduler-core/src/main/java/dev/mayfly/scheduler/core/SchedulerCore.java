@@ -194,7 +194,18 @@ public final class SchedulerCore {
   public ClusterStatus cluster() {
     return leader == null
         ? new ClusterStatus(
-            settings.slots(), 0, 0, 0, state.activeJobs().size(), 0, 0, 0, 0, null, List.of())
+            settings.slots(),
+            0,
+            0,
+            0,
+            state.activeJobs().size(),
+            0,
+            0,
+            0,
+            0,
+            null,
+            List.of(),
+            settings.speeds())
         : leader.cluster();
   }
 

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core;
 
+import dev.mayfly.scheduler.api.ClusterSpeeds;
 import java.time.Duration;
 import java.util.List;
 
@@ -36,7 +37,8 @@ public record Settings(
     int maxHistory,
     int maxJobs,
     int maxJobsPerAnalyst,
-    long maxTasks) {
+    long maxTasks,
+    ClusterSpeeds speeds) {
 
   /** The production settings. */
   public static final Settings DEFAULTS =
@@ -55,7 +57,8 @@ public record Settings(
           5000,
           1000,
           200,
-          1_000_000);
+          1_000_000,
+          ClusterSpeeds.DEFAULTS);
 
   public Settings {
     functions = List.copyOf(functions);
@@ -66,6 +69,42 @@ public record Settings(
       throw new IllegalArgumentException(
           "a scheduler needs at least one slot, and a lease of at least three heartbeats");
     }
+  }
+
+  /** With the default speeds. */
+  public Settings(
+      int slots,
+      List<String> functions,
+      Duration heartbeat,
+      Duration lease,
+      Duration workerLifetime,
+      Duration idleTimeout,
+      Duration dialTimeout,
+      Duration stuckAfter,
+      Duration headStart,
+      Duration reservation,
+      Duration history,
+      int maxHistory,
+      int maxJobs,
+      int maxJobsPerAnalyst,
+      long maxTasks) {
+    this(
+        slots,
+        functions,
+        heartbeat,
+        lease,
+        workerLifetime,
+        idleTimeout,
+        dialTimeout,
+        stuckAfter,
+        headStart,
+        reservation,
+        history,
+        maxHistory,
+        maxJobs,
+        maxJobsPerAnalyst,
+        maxTasks,
+        ClusterSpeeds.DEFAULTS);
   }
 
   public Settings withSlots(int count) {
@@ -92,6 +131,7 @@ public record Settings(
         maxHistory,
         maxJobs,
         maxJobsPerAnalyst,
-        maxTasks);
+        maxTasks,
+        speeds);
   }
 }

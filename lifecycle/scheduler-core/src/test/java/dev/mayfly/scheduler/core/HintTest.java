@@ -104,6 +104,18 @@ class HintTest {
   }
 
   @Test
+  void noneIsGivenWhileAnalystsTakeTurns() {
+    rig.submit(ANA, stage(60));
+    ScriptedWorker first = rig.dial();
+    rig.submit(BO, stage(60));
+    assertThat(hintFor(first)).isEqualTo(NONE);
+
+    rig.dial();
+    assertThat(hintFor(first)).isEqualTo(1);
+    assertThat(taskAfter(first)).isEqualTo(1);
+  }
+
+  @Test
   void aHintDoesNotKeepASlotFromAnotherAnalyst() {
     rig.submit(ANA, stage(60));
     ScriptedWorker first = rig.dial();

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.server;
 
 import static dev.mayfly.scheduler.core.Settings.DEFAULTS;
 
+import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.core.Settings;
 import java.time.Duration;
 import java.util.List;
@@ -59,6 +60,23 @@ final class SettingsOptions {
   @Option(names = "--max-tasks", description = "The most planned tasks in running jobs.")
   long maxTasks = DEFAULTS.maxTasks();
 
+  @Option(names = "--link-mbit", description = "The speed of one worker's link.")
+  int linkMbit = DEFAULTS.speeds().linkMbit();
+
+  @Option(
+      names = "--store-mbit",
+      description = "What the store can move for all workers, or 0 for as much as their links.")
+  int storeMbit = DEFAULTS.speeds().storeMbit();
+
+  @Option(names = "--store-reads", description = "The reads a second that all jobs may make.")
+  int storeReads = DEFAULTS.speeds().readsPerSecond();
+
+  @Option(names = "--store-writes", description = "The writes a second that all jobs may make.")
+  int storeWrites = DEFAULTS.speeds().writesPerSecond();
+
+  @Option(names = "--store-latency", description = "How long a read takes to its first byte.")
+  Duration storeLatency = Duration.ofMillis(DEFAULTS.speeds().latencyMs());
+
   Settings toSettings() {
     return new Settings(
         slots,
@@ -75,6 +93,12 @@ final class SettingsOptions {
         maxHistory,
         maxJobs,
         maxJobsPerAnalyst,
-        maxTasks);
+        maxTasks,
+        new ClusterSpeeds(
+            linkMbit,
+            storeMbit,
+            storeReads,
+            storeWrites,
+            Math.toIntExact(storeLatency.toMillis())));
   }
 }

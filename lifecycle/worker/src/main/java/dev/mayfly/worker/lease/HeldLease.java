@@ -57,6 +57,7 @@ final class HeldLease {
   private Duration restoredAt = DurationMath.NEVER;
   private Duration saveAt = DurationMath.NEVER;
   private Duration askedAt = DurationMath.NEVER;
+  private Duration closedAt = DurationMath.NEVER;
   private boolean periodicUnderWay;
   private boolean saveWanted;
   private List<Long> cutsWanted = List.of();
@@ -116,6 +117,11 @@ final class HeldLease {
   /** How much work would have been lost with the lease at a time. */
   Duration unsavedAt(Duration time) {
     return time.minus(committedAt);
+  }
+
+  /** When waiting to deliver its last word has taken as long as doing that work again would. */
+  Duration outwaitedAt() {
+    return stage == Stage.CLOSING ? closedAt.plus(unsavedAt(closedAt)) : DurationMath.NEVER;
   }
 
   Duration timeLeft(Duration now) {
@@ -400,6 +406,7 @@ final class HeldLease {
 
   private void enqueue(FromWorker message, Duration now) {
     outbox.add(message);
+    closedAt = now;
     boolean unsent = withheld || outbox.size() == 1;
     withheld = savesPaused && stage != Stage.CLOSING;
     if (unsent) {

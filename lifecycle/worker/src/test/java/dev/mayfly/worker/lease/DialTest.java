@@ -113,7 +113,21 @@ class DialTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 15", "40, 40", "200, 90"})
+  @CsvSource({"2, 15", "40, 40"})
+  void whenRefusedItHoldsAResultForAsLongAsThatTookToMake(int unsaved, int waits) {
+    Rig rig = Rig.working(LIFE, 1);
+    rig.pass(ofSeconds(unsaved));
+    rig.keeper.closed(rig.connection, "reset", rig.now);
+    rig.save(Saved.Sequel.FINISHES);
+    while (rig.all(End.class).isEmpty()) {
+      rig.pass(ofSeconds(1));
+      rig.keeper.closed(rig.all(Dial.class).getLast().connection(), "refused", rig.now);
+    }
+    assertThat(rig.now).isEqualTo(ofSeconds(unsaved + waits));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 10", "40, 40", "200, 90"})
   void whenCutOffItWaitsAsLongAsItsUnsavedWorkTook(int unsaved, int waits) {
     Rig rig = Rig.working(LIFE, 1);
     rig.pass(ofSeconds(unsaved));

@@ -35,6 +35,10 @@ final class Analysts implements AutoCloseable {
     return "analyst-" + analyst;
   }
 
+  MayflyClient client(int analyst) {
+    return clients.get(analyst);
+  }
+
   Finished run(Arrival arrival) throws IOException {
     MayflyClient client = clients.get(arrival.analyst());
     Submission submission = Run.example("LongAggregation", arrival.job().arguments("changes"));

@@ -11,26 +11,16 @@ import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobStatus;
-import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.SigV4;
-import dev.mayfly.storage.StorageSettings;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
-import tools.jackson.databind.json.JsonMapper;
 
 /** Faults of storage nodes, and of single objects. */
 public final class StorageFaults {
@@ -172,25 +162,11 @@ public final class StorageFaults {
     if (rig.cluster().spec().storageNodes() > 1) {
       return;
     }
-    URI url = rig.cluster().url(NODE).resolve("/_mayfly/stats");
-    Credentials keys =
-        Credentials.fromEnvironment(rig.cluster().environment(), StorageSettings.PREFIX);
-    var unsigned =
-        new SigV4.Request(
-            "GET", url.getPath(), "", Map.of("host", url.getAuthority()), SigV4.UNSIGNED_PAYLOAD);
-    Map<String, String> headers =
-        new SigV4(keys, StorageSettings.DEFAULT_REGION, "s3").sign(unsigned, Instant.now());
-    headers.remove("host");
-    HttpRequest.Builder request = HttpRequest.newBuilder(url).timeout(Duration.ofSeconds(30));
-    headers.forEach(request::header);
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      String body = http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body();
-      JsonMapper.shared()
-          .readTree(body)
-          .required("faults")
-          .forEachEntry(
-              (kind, times) ->
-                  rig.history().add(new Event.Counted("storage faults: " + kind, times.asLong())));
-    }
+    rig.cluster()
+        .storageStatistics(NODE)
+        .required("faults")
+        .forEachEntry(
+            (kind, times) ->
+                rig.history().add(new Event.Counted("storage faults: " + kind, times.asLong())));
   }
 }

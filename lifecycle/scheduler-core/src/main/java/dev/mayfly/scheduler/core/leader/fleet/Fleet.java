@@ -232,6 +232,7 @@ public final class Fleet {
         throttled,
         neverDialled,
         problem(),
-        functions.statuses());
+        functions.statuses(),
+        context.settings.speeds());
   }
 }

@@ -159,7 +159,10 @@ public final class Placement {
     if (job == null || job.held > job.share || hosts.bad(executor.host())) {
       return null;
     }
-    return job.hint(executor, stage, context.nowMs());
+    // What is read for a task of a job that loses its turn is wasted.
+    return executor.dedicatedTo() != null || queue.keepsItsWorker(job)
+        ? job.hint(executor, stage, context.nowMs())
+        : null;
   }
 
   private void launch(JobQueue job, SequencedSet<Executor> candidates) {

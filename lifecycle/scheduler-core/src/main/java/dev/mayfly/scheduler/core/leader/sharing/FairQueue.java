@@ -128,6 +128,21 @@ public final class FairQueue {
     return headStarts.firstWaiting().orElseGet(this::neediest);
   }
 
+  /** Whether a worker that this job gives back now would surely be its own again. */
+  public boolean keepsItsWorker(JobQueue queue) {
+    return headStarts
+        .firstWaiting()
+        .map(queue::equals)
+        .orElseGet(
+            () ->
+                waitingAnalysts.stream().allMatch(other -> other.held >= queue.analyst.held)
+                    && !queue.outranked()
+                    && queue.analyst.jobs.stream()
+                        .filter(
+                            other -> other.waiting() > 0 && other.priority() == queue.priority())
+                        .allMatch(other -> other.held >= queue.held));
+  }
+
   /** Removes the task of one job that is best for this worker. There must be one. */
   public JobQueue.Waiting take(JobQueue queue, Executor executor) {
     waitingAnalysts.remove(queue.analyst);
