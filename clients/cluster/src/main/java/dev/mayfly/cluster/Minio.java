@@ -49,6 +49,8 @@ public final class Minio {
         "MINIO_CI_CD", "1",
         // Without this, a power cut can lose what it has acknowledged.
         "MINIO_FS_OSYNC", "on",
+        // Without this, a machine that vanishes stalls its whole erasure set for about 26 s.
+        "MINIO_CONN_USER_TIMEOUT", "2s",
         "MINIO_UPDATE", "off",
         "MINIO_BROWSER", "off",
         "MINIO_CALLHOME_ENABLE", "off");

@@ -3,6 +3,8 @@ package dev.mayfly.storage;
 import java.net.URI;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,10 @@ final class Endpoint {
   /** Picks among the name's addresses. It starts anywhere, so that workers spread over them. */
   volatile int addressTurn = ThreadLocalRandom.current().nextInt(1 << 20);
 
+  /** The connections with a request under way, if there are other endpoints to send it to. */
+  final Set<HttpConnection> guarded = ConcurrentHashMap.newKeySet();
+
+  private volatile long heardAtNanos = System.nanoTime() - Liveness.SUSPECT_NANOS;
   private final Deque<HttpConnection> idle = new ArrayDeque<>();
   private long avoidUntilNanos = System.nanoTime();
   private int failures;
@@ -56,6 +62,7 @@ final class Endpoint {
   }
 
   synchronized void release(HttpConnection connection) {
+    connection.unguard();
     if (closed || idle.size() >= MAX_IDLE_CONNECTIONS) {
       connection.close();
     } else {
@@ -69,6 +76,20 @@ final class Endpoint {
     return Math.max(0, avoidUntilNanos - System.nanoTime());
   }
 
+  void heard() {
+    heardAtNanos = System.nanoTime();
+  }
+
+  long silentForNanos() {
+    return System.nanoTime() - heardAtNanos;
+  }
+
+  /** Sends its requests elsewhere, and keeps new ones away. */
+  void died() {
+    failed(true);
+    guarded.forEach(HttpConnection::closeAsStalled);
+  }
+
   synchronized void succeeded() {
     failures = 0;
     avoidUntilNanos = System.nanoTime();
@@ -76,7 +97,7 @@ final class Endpoint {
 
   synchronized void failed(boolean stalled) {
     long base = stalled ? AVOID_AFTER_STALL_NANOS : AVOID_AFTER_ERROR_NANOS;
-    avoidUntilNanos = System.nanoTime() + (base << failures);
+    avoidUntilNanos = System.nanoTime() + Math.max(avoidForNanos(), base << failures);
     failures = Math.min(failures + 1, MAX_DOUBLINGS);
     if (stalled) {
       // Connections go silent together, as in a frozen sandbox, and each would cost a longer stall.

@@ -42,7 +42,9 @@ final class EndpointDialer {
       SSLContext context = context(endpoint);
       String host = endpoint.uri.getHost();
       return new HttpConnection(
-          socket, context == null ? socket : Tls.secure(context, socket, host, endpoint.port()));
+          endpoint,
+          socket,
+          context == null ? socket : Tls.secure(context, socket, host, endpoint.port()));
     } catch (IOException | RuntimeException e) {
       socket.close();
       throw e;

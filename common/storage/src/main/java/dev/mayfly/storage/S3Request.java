@@ -45,14 +45,27 @@ final class S3Request {
   }
 
   /**
-   * Whether two copies may be under way at once, and the slower be cut off. Parts and completions
-   * may not, since the slower one could undo the other.
+   * Whether two copies may be under way at once, and the slower be cut off. On MinIO, parts and
+   * completions may not, since the slower one could undo the other.
    */
-  boolean mayRace() {
+  boolean mayRace(StoreKind kind) {
     return method.equals("GET")
         || method.equals("HEAD")
         || createsOnly()
-        || query.equals("uploads=");
+        || query.equals("uploads=")
+        || (kind.isTrusted() && (isCompletion() || query.startsWith("partNumber=")));
+  }
+
+  /**
+   * Whether a refusal of a copy says that the store took an earlier one, and only its reply is
+   * late.
+   */
+  boolean wasTaken(int status) {
+    return (status == 412 && createsOnly()) || (status == 404 && isCompletion());
+  }
+
+  private boolean isCompletion() {
+    return method.equals("POST") && query.startsWith("uploadId=");
   }
 
   boolean createsOnly() {

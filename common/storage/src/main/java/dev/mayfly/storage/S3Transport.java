@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class S3Transport {
   private static final int MOST_COPIES = 3;
 
+  /** A store usually does a request's work this many times as fast as its deadline allows. */
+  private static final int USUAL_SPEED_UP = 4;
+
   final Patience patience;
   final StoreKind kind;
 
@@ -25,6 +28,7 @@ final class S3Transport {
   private final StorageSettings settings;
   private final SigV4 signer;
   private final EndpointDialer dialer;
+  private final Liveness liveness;
   private final List<Endpoint> endpoints = new ArrayList<>();
 
   /** Starts anywhere, so that a storm of new workers does not all begin at the first endpoint. */
@@ -49,6 +53,7 @@ final class S3Transport {
     this.kind = settings.kind();
     this.signer = new SigV4(settings.credentials(), settings.region(), "s3");
     this.dialer = new EndpointDialer(settings, patience);
+    this.liveness = new Liveness(dialer, this::choose);
     for (URI uri : settings.endpoints()) {
       endpoints.add(new Endpoint(uri));
     }
@@ -223,8 +228,7 @@ final class S3Transport {
     Try copy = new Try(late.request(), endpoint, newRetries(), late.race(), late.number() + 1);
     try {
       Reply reply = exchange(copy);
-      // The store may have taken the first copy, and be late only with its reply.
-      if (reply.status / 100 == 2 || (reply.status == 412 && copy.request().createsOnly())) {
+      if (reply.status / 100 == 2 || copy.request().wasTaken(reply.status)) {
         copy.race().finish(reply);
       } else {
         reply.connection.close();
@@ -255,35 +259,43 @@ final class S3Transport {
     int stallMillis = attempt.retries().stallMillis();
     try {
       attempt.race().enter(connection);
+      if (endpoints.size() > 1) {
+        connection.guardBy(liveness);
+      }
       count(request);
       connection.setReadTimeout(
           stallMillis + SlowTransfers.arrivalMillis(request.bodyLength) + request.workMillis);
       String head = head(endpoint, request);
+      long lastMillis;
       try {
-        connection.send(head, request.body, request.bodyLength, stallMillis, sentBytes);
+        lastMillis =
+            connection.send(head, request.body, request.bodyLength, stallMillis, sentBytes);
       } catch (IOException cut) {
         return earlyRefusal(endpoint, connection, cut);
       }
-      return awaitReply(connection, attempt);
+      return awaitReply(connection, attempt, lastMillis);
     } catch (IOException | RuntimeException e) {
       connection.close();
       throw e;
     }
   }
 
-  private Reply awaitReply(HttpConnection connection, Try attempt) throws IOException {
+  private Reply awaitReply(HttpConnection connection, Try attempt, long lastMillis)
+      throws IOException {
     S3Request request = attempt.request();
     boolean toHead = request.method.equals("HEAD");
-    if (!patience.repeatsLate() || !request.mayRace()) {
+    if (!patience.repeatsLate() || !request.mayRace(kind)) {
       return new Reply(attempt.endpoint(), connection, toHead);
     }
     Lateness lateness = request.isRead() ? lateReads : lateWrites;
-    long drainMillis = SlowTransfers.arrivalMillis(request.bodyLength);
+    long drainMillis =
+        SlowTransfers.likelyArrivalMillis(request.bodyLength, lastMillis, kind)
+            + request.workMillis / USUAL_SPEED_UP;
     long dueNanos = System.nanoTime() + drainMillis * 1_000_000;
     if (attempt.number() < MOST_COPIES
         && !connection.awaitByte(drainMillis + (long) lateness.limitMillis() * attempt.number())
         && lateness.mayRepeat()) {
-      Thread.ofPlatform().name("storage-repeat").daemon().start(() -> repeat(attempt));
+      Watchdog.start("storage-repeat", () -> repeat(attempt));
     }
     try {
       return new Reply(attempt.endpoint(), connection, toHead);

@@ -16,7 +16,7 @@ final class SlowTransfers {
   private static final int SLOWEST_BYTES_PER_MILLI = 100;
 
   /** What the buffers of proxies and of the store may hold once the last byte has been sent. */
-  private static final int MOST_HIDDEN_BYTES = 4 << 20;
+  static final int MOST_HIDDEN_BYTES = 4 << 20;
 
   /** A reply's bytes arrive in bursts of about this many. */
   private static final int BURST_BYTES = 128 << 10;
@@ -24,7 +24,30 @@ final class SlowTransfers {
   /** The longest pause within a reply that is still moving. */
   static final int PAUSE_MILLIS = BURST_BYTES / SLOWEST_BYTES_PER_MILLI;
 
+  /** A body's last bytes are awaited this many times as long as those before them took. */
+  private static final int SLOWING = 4;
+
+  /** A function's link, shared by all its transfers. */
+  private static final int OWN_LINK_BYTES_PER_MILLI = 4_000;
+
   private SlowTransfers() {}
+
+  /**
+   * How long after its last byte was sent a body has probably arrived, so that a missing reply is
+   * worth a second copy. That is sooner than {@link #arrivalMillis} only on evidence.
+   *
+   * @param lastMillis how long its last {@link #MOST_HIDDEN_BYTES} took to leave
+   */
+  static long likelyArrivalMillis(int bodyBytes, long lastMillis, StoreKind kind) {
+    if (kind == StoreKind.S3) {
+      // It has bandwidth to spare, so only this machine holds bytes. Linux doubles the buffer.
+      return Math.min(bodyBytes, 2 * SEND_BUFFER_BYTES) / OWN_LINK_BYTES_PER_MILLI;
+    }
+    // Once the buffers are full, bytes leave only as fast as the store takes them.
+    return bodyBytes >= 2 * MOST_HIDDEN_BYTES
+        ? Math.min(SLOWING * lastMillis, arrivalMillis(bodyBytes))
+        : arrivalMillis(bodyBytes);
+  }
 
   /** How long after its last byte was sent a body may still be arriving. */
   static long arrivalMillis(int bodyBytes) {

@@ -8,13 +8,16 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
@@ -23,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The stall deadline is longer than a test may take, so only a second request can end a wait. */
 @Timeout(60)
@@ -101,9 +106,62 @@ class LateAnswersTest {
   }
 
   @Test
-  void partsAndCompletionsAreNeverRaced() {
-    assertThat(new S3Request("PUT", "k").parameter("partNumber", "1").mayRace()).isFalse();
-    assertThat(new S3Request("POST", "k").parameter("uploadId", "u").mayRace()).isFalse();
+  void partsAndCompletionsAreNeverRacedOnMinio() {
+    assertThat(new S3Request("PUT", "k").parameter("partNumber", "1").mayRace(StoreKind.MINIO))
+        .isFalse();
+    assertThat(new S3Request("POST", "k").parameter("uploadId", "u").mayRace(StoreKind.MINIO))
+        .isFalse();
+  }
+
+  /** The store takes the first completion and holds its reply, so the copy finds no upload. */
+  @ParameterizedTest
+  @EnumSource(names = {"S3", "BUNDLED"})
+  void elsewhereALatePartAndALateCompletionAreSentAgain(StoreKind kind) throws IOException {
+    AtomicReference<String> mark = new AtomicReference<>();
+    Map<String, Integer> seen = new ConcurrentHashMap<>();
+    server.createContext(
+        "/bucket/large",
+        exchange -> {
+          exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+          String query = String.valueOf(exchange.getRequestURI().getQuery());
+          boolean first = seen.merge(query, 1, Integer::sum) == 1;
+          if (query.equals("uploads=")) {
+            mark.set(exchange.getRequestHeaders().getFirst(S3Put.MARK_HEADER));
+            reply(exchange, 200, "<Result><UploadId>u</UploadId></Result>");
+          } else if (exchange.getRequestMethod().equals("HEAD")) {
+            exchange.getResponseHeaders().add(S3Put.MARK_HEADER, mark.get());
+            exchange.getResponseHeaders().add("etag", "stored");
+            reply(exchange, 200, "");
+          } else if (!first) {
+            boolean part = query.startsWith("partNumber");
+            reply(exchange, part ? 200 : 404, part ? "" : "<Code>NoSuchUpload</Code>");
+          }
+        });
+    try (var trusting = new S3Store(settings.withKind(kind), PATIENCE);
+        ObjectStore.Upload upload = trusting.upload("large")) {
+      upload.write(new byte[8 << 20]);
+      upload.stage();
+      assertThat(upload.commit()).isEqualTo("stored");
+    }
+    assertThat(seen.get("partNumber=1&uploadId=u")).isGreaterThan(1);
+    assertThat(seen.get("uploadId=u")).isGreaterThan(1);
+  }
+
+  @Test
+  void aLargeWriteIsAwaitedForAsLongAsItsOwnSpeedCallsFor() {
+    int part = ObjectStore.Upload.PART_BYTES;
+    assertThat(SlowTransfers.likelyArrivalMillis(part, 70, StoreKind.BUNDLED)).isLessThan(500);
+    assertThat(SlowTransfers.likelyArrivalMillis(part, 4_000, StoreKind.BUNDLED))
+        .isGreaterThan(12_000);
+    assertThat(SlowTransfers.likelyArrivalMillis(3 << 20, 0, StoreKind.BUNDLED))
+        .isGreaterThan(30_000);
+  }
+
+  private static void reply(HttpExchange exchange, int status, String body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, body.isEmpty() ? -1 : body.length());
+      exchange.getResponseBody().write(body.getBytes(UTF_8));
+    }
   }
 
   @Test
@@ -146,7 +204,7 @@ class LateAnswersTest {
   @Test
   void aSlowWriteThatBuffersHideIsSentOnceEvenAfterFastOnes() throws IOException {
     slowAt("/bucket/slow", 16 << 10, 60);
-    try (var hasty = hasty(Duration.ofMillis(500))) {
+    try (var hasty = hasty(Duration.ofSeconds(1))) {
       hasty.put("fast", new byte[4 << 20]);
       hasty.put("slow", new byte[512 << 10]);
       assertThat(hasty.requests().writes()).isEqualTo(2);

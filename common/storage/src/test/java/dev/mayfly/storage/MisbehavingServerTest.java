@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replies that S3 may give but that no real server gives on demand. */
 @Timeout(60)
@@ -59,6 +61,7 @@ class MisbehavingServerTest {
   void start() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/", this::answer);
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
     store = client(Duration.ofSeconds(10), server.getAddress().getPort());
   }
@@ -223,6 +226,31 @@ class MisbehavingServerTest {
       }
       assertThat(spread.requests().writes()).isEqualTo(5);
     }
+  }
+
+  /** Its kernel takes the connection and what fits its buffers. The stall deadline never comes. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 32 << 20})
+  void aDeadEndpointIsLeftAndThenPassedOver(int bytes) throws IOException {
+    try (var paused = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        var both =
+            client(Duration.ofMinutes(5), paused.getLocalPort(), server.getAddress().getPort())) {
+      for (int i = 0; i < 4; i++) {
+        ok("");
+        both.put("k", new byte[bytes]);
+      }
+      assertThat(both.requests().writes()).isEqualTo(5);
+    }
+  }
+
+  @Test
+  void aSlowEndpointThatIsAliveKeepsItsRequest() throws IOException {
+    int port = server.getAddress().getPort();
+    script.add(new Scripted(200, "", Duration.ofSeconds(3)));
+    try (var both = client(Duration.ofMinutes(5), port, port)) {
+      both.put("k", new byte[1]);
+    }
+    assertThat(seen).containsExactly("PUT");
   }
 
   /** The stall deadline is longer than the test may take. */

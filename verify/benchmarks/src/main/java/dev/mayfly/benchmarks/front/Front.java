@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A running front. It speaks plain HTTP, with a thread for each connection. */
@@ -30,6 +33,8 @@ public final class Front implements AutoCloseable {
   private final @Nullable S3Limits limits;
   private final Stores stores;
   private final Throttle throttle;
+  private final ScheduledExecutorService checks =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private final Map<Cell, Long> counts = new ConcurrentHashMap<>();
 
   private final Set<String> written = ConcurrentHashMap.newKeySet();
@@ -57,6 +62,7 @@ public final class Front implements AutoCloseable {
             .setOption(StandardSocketOptions.SO_RCVBUF, BUFFER_BYTES)
             .bind(address, ACCEPT_BACKLOG);
     Thread.ofPlatform().name("front").daemon().start(this::accept);
+    var _ = checks.scheduleWithFixedDelay(stores::checkSilent, 0, 100, TimeUnit.MILLISECONDS);
   }
 
   /** Its address for this machine. */
@@ -66,6 +72,7 @@ public final class Front implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    checks.shutdownNow();
     listener.close();
   }
 

@@ -59,7 +59,7 @@ final class Session implements Runnable {
       // The client sees a closed connection, as it would from the store, and tries again.
     } finally {
       if (store != null) {
-        close(store.channel());
+        front.stores().close(store);
       }
     }
   }
@@ -85,7 +85,8 @@ final class Session implements Runnable {
   private void pass(String head, Request request, ByteBuffer scratch)
       throws IOException, InterruptedException {
     throttle = front.throttle().of(request);
-    SocketChannel to = connected();
+    Stores.Link link = connected();
+    SocketChannel to = link.channel();
     answering = to;
     front.count(kind(request), 1);
     front.classify(request);
@@ -93,6 +94,7 @@ final class Session implements Runnable {
     Throttle.Lane lane = throttle.up();
     long left = request.bodyLength() - received.remaining();
     lane.pass(scratch.clear().put(head.getBytes(ISO_8859_1)).put(received).position());
+    front.stores().sending(link);
     Table.writeFully(scratch.flip(), to);
     for (; left > 0; left -= scratch.limit()) {
       if (client.read(scratch.clear().limit((int) Math.min(left, lane.turnBytes()))) < 0) {
@@ -100,6 +102,7 @@ final class Session implements Runnable {
       }
       lane.pass(scratch.position());
       front.count(Count.BYTES_WRITTEN, scratch.position());
+      front.stores().sending(link);
       Table.writeFully(scratch.flip(), to);
     }
   }
@@ -111,23 +114,24 @@ final class Session implements Runnable {
     return request.changes() || request.key().isEmpty() ? Count.WRITES : Count.READS;
   }
 
-  private SocketChannel connected() throws IOException {
+  private Stores.Link connected() throws IOException {
     if (store != null && front.stores().hasFailed(store.node())) {
-      close(store.channel());
+      front.stores().close(store);
     }
     if (store == null || !store.channel().isOpen()) {
       Stores.Link link = front.stores().connect();
       store = link;
-      Thread.ofPlatform().daemon().start(() -> copyReplies(link.channel()));
+      Thread.ofPlatform().daemon().start(() -> copyReplies(link));
     }
-    return store.channel();
+    return store;
   }
 
-  private void copyReplies(SocketChannel from) {
-    try (from;
-        Arena arena = Arena.ofConfined()) {
+  private void copyReplies(Stores.Link link) {
+    SocketChannel from = link.channel();
+    try (Arena arena = Arena.ofConfined()) {
       ByteBuffer buffer = arena.allocate(REPLY_BYTES).asByteBuffer();
       while (from.read(buffer.clear().limit(throttle.down().turnBytes())) >= 0) {
+        front.stores().answered(link);
         throttle.down().pass(buffer.position());
         front.count(Count.BYTES_READ, buffer.position());
         Table.writeFully(buffer.flip(), client);
@@ -135,13 +139,14 @@ final class Session implements Runnable {
     } catch (IOException | InterruptedException cut) {
       // As when the store hangs up.
     }
+    front.stores().close(link);
     // A store also closes idle connections, which must not cut a read of input.
     if (from.equals(answering)) {
       close(client);
     }
   }
 
-  private static void close(SocketChannel channel) {
+  static void close(SocketChannel channel) {
     try {
       channel.close();
     } catch (IOException gone) {

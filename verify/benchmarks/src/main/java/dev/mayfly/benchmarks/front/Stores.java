@@ -10,17 +10,33 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** The real store's nodes, among which a front spreads its connections as a load balancer does. */
+/**
+ * The real store's nodes, among which a front spreads its connections as a load balancer does. Its
+ * clients see one endpoint, so it is the front that must notice a node that has vanished.
+ * Thread-safe.
+ */
 final class Stores {
-  private static final Duration CONNECT = Duration.ofSeconds(2);
+  private static final Duration FIRST_CONNECT = Duration.ofMillis(500);
+
+  /** Long enough for a second try, should the first packet be lost. */
+  private static final Duration CONNECT = Duration.ofMillis(1_500);
+
+  private static final Duration SUSPECT = Duration.ofMillis(500);
   private static final Duration AVOID = Duration.ofSeconds(60);
 
+  /** A connection to one node. */
   record Link(URI node, SocketChannel channel) {}
 
   private final Front.Locator locator;
   private final Map<URI, Long> failedAtNanos = new ConcurrentHashMap<>();
+  private final Set<Link> links = ConcurrentHashMap.newKeySet();
+  private final Set<URI> beingChecked = ConcurrentHashMap.newKeySet();
+
+  /** When each link that owes a reply last took any of its request. */
+  private final Map<Link, Long> waitingSinceNanos = new ConcurrentHashMap<>();
 
   Stores(Front.Locator locator) {
     this.locator = locator;
@@ -32,22 +48,75 @@ final class Stores {
     List<URI> nodes = new ArrayList<>(locator.nodes());
     Collections.shuffle(nodes);
     URI node = Collections.min(nodes, Comparator.comparing(this::hasFailed));
-    SocketChannel channel = SocketChannel.open();
     try {
-      channel.socket().setTcpNoDelay(true);
-      channel.socket().setSendBufferSize(Front.BUFFER_BYTES);
-      channel
-          .socket()
-          .connect(new InetSocketAddress(node.getHost(), node.getPort()), (int) CONNECT.toMillis());
-      return new Link(node, channel);
+      Link link = new Link(node, open(node, nodes.size() > 1 ? FIRST_CONNECT : CONNECT));
+      links.add(link);
+      return link;
     } catch (IOException e) {
-      channel.close();
       failedAtNanos.put(node, System.nanoTime());
+      check(node);
       throw e;
     }
   }
 
   boolean hasFailed(URI node) {
     return failedAtNanos.containsKey(node);
+  }
+
+  void sending(Link link) {
+    waitingSinceNanos.put(link, System.nanoTime());
+  }
+
+  void answered(Link link) {
+    waitingSinceNanos.remove(link);
+  }
+
+  void close(Link link) {
+    links.remove(link);
+    waitingSinceNanos.remove(link);
+    Session.close(link.channel());
+  }
+
+  /** Checks the nodes whose requests have fallen silent, once for each silence. */
+  void checkSilent() {
+    waitingSinceNanos.forEach(
+        (link, since) -> {
+          if (System.nanoTime() - since > SUSPECT.toNanos()
+              && waitingSinceNanos.remove(link, since)) {
+            check(link.node());
+          }
+        });
+  }
+
+  private void check(URI node) {
+    if (beingChecked.add(node)) {
+      Thread.startVirtualThread(
+          () -> {
+            try {
+              open(node, CONNECT).close();
+              failedAtNanos.remove(node);
+            } catch (IOException gone) {
+              failedAtNanos.put(node, System.nanoTime());
+              links.stream().filter(link -> link.node().equals(node)).forEach(this::close);
+            } finally {
+              beingChecked.remove(node);
+            }
+          });
+    }
+  }
+
+  private static SocketChannel open(URI node, Duration limit) throws IOException {
+    SocketChannel channel = SocketChannel.open();
+    try {
+      channel.socket().setTcpNoDelay(true);
+      channel.socket().setSendBufferSize(Front.BUFFER_BYTES);
+      channel
+          .socket()
+          .connect(new InetSocketAddress(node.getHost(), node.getPort()), (int) limit.toMillis());
+      return channel;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
   }
 }
