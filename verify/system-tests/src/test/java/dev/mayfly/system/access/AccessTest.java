@@ -57,7 +57,7 @@ class AccessTest {
   @BeforeAll
   static void start() throws IOException {
     cluster =
-        TestCluster.start(
+        TestCluster.countingAttempts(
             folder,
             spec ->
                 spec.schedulers(3)

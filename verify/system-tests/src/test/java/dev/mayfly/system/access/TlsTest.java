@@ -30,8 +30,7 @@ class TlsTest {
   @Test
   void theMainJobRunsOverTlsThroughACutAndAFailover() throws Exception {
     Nightly nightly = new Nightly("in", 8, 30_000);
-    try (TestCluster cluster =
-        TestCluster.withRemedies(folder, spec -> spec.schedulers(3).tls(true))) {
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.schedulers(3).tls(true))) {
       String leader = cluster.nodes().leader();
       SchedulerPorts ports = SchedulerPorts.of(cluster, leader);
       SSLContext trust =

@@ -107,7 +107,7 @@ class BadInputTest {
     job.await("it succeeds", status -> status.state() == JobState.SUCCEEDED);
 
     assertThat(logs(job)).isEqualTo(printedBy(job));
-    assertThat(job.attempts()).hasSize(2);
+    assertThat(job.attempts()).hasSize(2 + job.audit().remedies(0) + job.audit().remedies(1));
   }
 
   @Test

@@ -31,7 +31,7 @@ class CleanUpTest {
     Nightly nightly = new Nightly("in", 4, 1000);
     try (HttpProxy storage = new HttpProxy();
         TestCluster cluster =
-            TestCluster.withRemedies(folder, spec -> spec.lifetime(Duration.ofSeconds(8)))) {
+            TestCluster.start(folder, spec -> spec.lifetime(Duration.ofSeconds(8)))) {
       storage.interceptStorage(cluster);
       RunningJob cancelled = cancelMidway(cluster);
       RunningJob failed = failLate(cluster);

@@ -36,7 +36,7 @@ class DoomedTest {
       throws Exception {
     Counting bystander = Counting.of(folder, 1).holdingFrom(0);
     try (TestCluster cluster =
-        TestCluster.start(folder, spec -> spec.schedulerOption("stuck-after", "2s"))) {
+        TestCluster.countingAttempts(folder, spec -> spec.schedulerOption("stuck-after", "2s"))) {
       RunningJob other = cluster.submit(bystander);
       RunningJob job = submit(cluster, flaw);
 

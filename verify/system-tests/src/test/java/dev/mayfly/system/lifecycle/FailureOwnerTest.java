@@ -103,7 +103,7 @@ class FailureOwnerTest {
   @Test
   void anInputThatMayNotBeReadFailsTheJobWithThatCause() throws Exception {
     try (HttpProxy proxy = new HttpProxy();
-        TestCluster cluster = TestCluster.start(folder)) {
+        TestCluster cluster = TestCluster.countingAttempts(folder)) {
       proxy.interceptStorage(cluster);
       proxy.follow(
           request ->
@@ -116,7 +116,7 @@ class FailureOwnerTest {
 
   @Test
   void aFunctionThatThrowsHasThreeTries() throws Exception {
-    try (TestCluster cluster = TestCluster.start(folder)) {
+    try (TestCluster cluster = TestCluster.countingAttempts(folder)) {
       assertThat(submitFlaky(cluster, 3).awaitFailure().message())
           .startsWith("The job's function failed at ")
           .contains("ids.csv", "the rates service is busy");

@@ -25,7 +25,8 @@ class FalseBlameTest {
   void aQuotaAndInvocationsThatNeverStartCostNoBudget() throws Exception {
     Counting counting = Counting.of(folder, 1500);
     try (TestCluster cluster =
-        TestCluster.start(folder, spec -> spec.workers(6).schedulerOption("slots", "150"))) {
+        TestCluster.countingAttempts(
+            folder, spec -> spec.workers(6).schedulerOption("slots", "150"))) {
       for (int i = 0; i < 3; i++) {
         cluster.platform().inject(Injection.any(FaultKind.DROP).lasting(Duration.ofSeconds(5)));
       }
@@ -65,7 +66,7 @@ class FalseBlameTest {
   @Test
   void aTaskThatIsKilledSixTimesInARowSucceeds() throws Exception {
     Counting counting = Counting.of(folder, 1).holdingFrom(0);
-    try (TestCluster cluster = TestCluster.start(folder)) {
+    try (TestCluster cluster = TestCluster.countingAttempts(folder)) {
       RunningJob job = cluster.submit(counting);
 
       for (int kill = 1; kill <= 6; kill++) {

@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.HttpProxy;
+import dev.mayfly.system.fixture.Remedies;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.WorkerProxy;
@@ -29,14 +30,14 @@ class HealthyLeasesTest {
 
   @Test
   void theSchedulerStandsStillForTwoTerms() throws Exception {
-    try (TestCluster cluster = TestCluster.start(folder)) {
+    try (TestCluster cluster = TestCluster.countingAttempts(folder)) {
       pauseForTwoTerms(cluster, List.of(TestCluster.SCHEDULER));
     }
   }
 
   @Test
   void theLogStandsStillForTwoTerms() throws Exception {
-    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.schedulers(3))) {
+    try (TestCluster cluster = TestCluster.countingAttempts(folder, spec -> spec.schedulers(3))) {
       String leader = cluster.nodes().leader();
       pauseForTwoTerms(
           cluster, TestCluster.MEMBERS.stream().filter(name -> !name.equals(leader)).toList());
@@ -68,7 +69,7 @@ class HealthyLeasesTest {
     Counting counting = Counting.of(folder, 1);
     var through = new CountDownLatch(1);
     try (HttpProxy storage = new HttpProxy();
-        TestCluster cluster = TestCluster.start(folder)) {
+        TestCluster cluster = TestCluster.countingAttempts(folder)) {
       storage.interceptStorage(cluster);
       storage.follow(
           request ->
@@ -90,7 +91,8 @@ class HealthyLeasesTest {
   void oneConnectionBecomesABlackHole() throws Exception {
     Counting counting = Counting.of(folder, 1).holdingFrom(0);
     try (WorkerProxy proxy = new WorkerProxy();
-        TestCluster cluster = proxy.startCluster(folder, spec -> spec.workers(1))) {
+        TestCluster cluster =
+            proxy.startCluster(folder, Remedies.OFF.andThen(spec -> spec.workers(1)))) {
       RunningJob job = cluster.submit(counting);
       counting.awaitHeld(1);
       int hole = proxy.connections();
@@ -109,7 +111,7 @@ class HealthyLeasesTest {
     int workers = Math.clamp(3L * Runtime.getRuntime().availableProcessors(), 16, 64);
     Counting counting = Counting.of(folder, workers).holdingFrom(0);
     try (TestCluster cluster =
-        TestCluster.start(
+        TestCluster.countingAttempts(
             folder,
             spec ->
                 spec.workers(workers)

@@ -30,7 +30,7 @@ class StragglersTest {
   void aBackupFinishesTheTaskOfAFrozenWorker() throws Exception {
     Counting counting = Counting.of(folder, 1).withStoredState().holdingFrom(0);
     try (TestCluster cluster =
-        TestCluster.withRemedies(folder, spec -> spec.schedulerOption("lease", "9m"))) {
+        TestCluster.start(folder, spec -> spec.schedulerOption("lease", "9m"))) {
       RunningJob job = cluster.submit(counting);
       job.awaitCheckpointAt(counting.middle(0));
       long frozen = cluster.strike(Injection.any(FaultKind.FREEZE).lasting(Duration.ofMinutes(9)));

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.system.fixture.Audit;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.Eventually;
+import dev.mayfly.system.fixture.Remedies;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
 import java.net.http.HttpRequest;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An acknowledged job survives its schedulers, and no committed task runs again. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -32,6 +36,7 @@ class DurableJobsTest {
   void theOnlySchedulerIsKilled() throws Exception {
     survives(
         1,
+        Remedies.ON,
         nodes -> {
           nodes.kill(TestCluster.SCHEDULER);
           nodes.start(TestCluster.SCHEDULER);
@@ -39,8 +44,13 @@ class DurableJobsTest {
   }
 
   @Test
+  void theLeaderOfThreeIsKilled() throws Exception {
+    survives(3, Remedies.ON, nodes -> nodes.kill(nodes.leader()));
+  }
+
+  @Test
   void theLeaderOfThreeIsKilledAndNoTaskRestarts() throws Exception {
-    JobStatus status = survives(3, nodes -> nodes.kill(nodes.leader()));
+    JobStatus status = survives(3, Remedies.OFF, nodes -> nodes.kill(nodes.leader()));
 
     assertThat(status.counts().lost()).isZero();
     assertThat(status.counts().grants()).isEqualTo(TASKS);
@@ -50,6 +60,7 @@ class DurableJobsTest {
   void allThreeAreKilledAndRestartTogether() throws Exception {
     survives(
         3,
+        Remedies.ON,
         nodes -> {
           for (String member : TestCluster.MEMBERS) {
             nodes.kill(member);
@@ -75,30 +86,45 @@ class DurableJobsTest {
     }
   }
 
-  @Test
-  void aLeaseWhoseWorkerDiedWithTheLeaderEnds() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void aLeaseWhoseWorkerDiedWithTheLeaderEnds(Remedies remedies) throws Exception {
     Counting counting = Counting.of(folder, 2).holdingFrom(0);
-    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.schedulers(3))) {
+    try (TestCluster cluster =
+        TestCluster.start(folder, remedies.andThen(spec -> spec.schedulers(3)))) {
       RunningJob job = cluster.submit(counting);
       counting.awaitHeld(2);
 
       // Frozen first, so that it cannot reach the next leader between the two deaths.
       String leader = cluster.nodes().leader();
-      cluster.signalWorker(counting.pid(0), "STOP");
+      long pid = counting.pid(0);
+      cluster.signalWorker(pid, "STOP");
       cluster.nodes().kill(leader);
-      cluster.signalWorker(counting.pid(0), "KILL");
+      cluster.signalWorker(pid, "KILL");
       counting.release();
 
       job.awaitExact(counting);
-      assertThat(job.audit().endings()).singleElement().isIn("EXPIRED", "OVERTAKEN");
-      assertThat(counting.starts(1)).hasSize(1);
+      Audit.Entry grant =
+          job.audit().done("grant").stream()
+              .filter(each -> each.task() == 0)
+              .findFirst()
+              .orElseThrow();
+      assertThat(job.audit().endings(grant.token()))
+          .singleElement()
+          .isIn(remedies.endingsOfSilence());
+      job.assertRuns(counting, 1, 1);
+      if (remedies == Remedies.OFF) {
+        assertThat(job.audit().endings()).containsExactly("EXPIRED");
+      }
     }
   }
 
-  @Test
-  void aPausedLeaderWakesAndChangesNothing() throws Exception {
+  @ParameterizedTest
+  @EnumSource
+  void aPausedLeaderWakesAndChangesNothing(Remedies remedies) throws Exception {
     Counting counting = Counting.of(folder, 2).holdingFrom(0);
-    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.schedulers(3))) {
+    try (TestCluster cluster =
+        TestCluster.start(folder, remedies.andThen(spec -> spec.schedulers(3)))) {
       RunningJob job = cluster.submit(counting);
       counting.awaitHeld(2);
       String old = cluster.nodes().leader();
@@ -120,16 +146,22 @@ class DurableJobsTest {
       Eventually.until("it has caught up", () -> cluster.member(old).appliedIndex() >= applied);
       counting.release();
 
-      assertThat(job.awaitExact(counting).counts().grants()).isEqualTo(2);
-      assertThat(job.audit().endings()).isEmpty();
+      JobStatus status = job.awaitExact(counting);
+      assertThat(job.audit().results()).hasSize(2);
+      if (remedies == Remedies.OFF) {
+        assertThat(status.counts().grants()).isEqualTo(2);
+        assertThat(job.audit().endings()).isEmpty();
+      }
     }
   }
 
   /** Crashes with some tasks committed, and the rest halfway. */
-  private JobStatus survives(int members, Crash crash) throws Exception {
+  private JobStatus survives(int members, Remedies remedies, Crash crash) throws Exception {
     Counting counting = Counting.of(folder, TASKS).holdingFrom(COMMITTED);
     try (TestCluster cluster =
-        TestCluster.start(folder, spec -> spec.schedulers(members).workers(TASKS - COMMITTED))) {
+        TestCluster.start(
+            folder,
+            remedies.andThen(spec -> spec.schedulers(members).workers(TASKS - COMMITTED)))) {
       RunningJob job = cluster.submit(counting);
       job.awaitFinished(COMMITTED);
       counting.awaitHeld(TASKS - COMMITTED);
@@ -142,7 +174,7 @@ class DurableJobsTest {
 
       JobStatus status = job.awaitExact(counting);
       for (int task = 0; task < COMMITTED; task++) {
-        assertThat(counting.starts(task)).as("runs of committed task %d", task).hasSize(1);
+        job.assertRuns(counting, task, 1);
       }
       assertThat(job.audit().results()).hasSize(TASKS);
       return status;

@@ -33,7 +33,7 @@ class ExactOutputTest {
   void theMainJobIsExactUnderEveryKindOfFault() throws Exception {
     Nightly nightly = new Nightly("in", 16, 40_000);
     try (TestCluster cluster =
-        TestCluster.withRemedies(
+        TestCluster.start(
             folder,
             spec ->
                 spec.schedulers(3)
@@ -82,7 +82,7 @@ class ExactOutputTest {
   void aLongAggregationIsExactAcrossManyLifetimesUnderFaults() throws Exception {
     Totals totals = new Totals(2, 16, Duration.ofSeconds(25));
     try (TestCluster cluster =
-        TestCluster.withRemedies(
+        TestCluster.start(
             folder,
             spec ->
                 spec.lifetime(Duration.ofSeconds(6))
@@ -105,7 +105,7 @@ class ExactOutputTest {
         {"slowDown": 0.1, "lostReply": 0.1, "lateWrite": 0.1, "lateBy": "2s", "stall": 0.03, "stallFor": "2s"}
         """);
     try (TestCluster cluster =
-        TestCluster.withRemedies(folder, spec -> spec.storageProfile(profile).seed(3))) {
+        TestCluster.start(folder, spec -> spec.storageProfile(profile).seed(3))) {
       cluster.runExactly(new Nightly("in", 40, 1000));
 
       assertThat(Files.readString(cluster.nodes().log("storage-1")))

@@ -11,6 +11,7 @@ import dev.mayfly.system.fixture.Audit;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.HttpProxy;
+import dev.mayfly.system.fixture.Remedies;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.WorkerProxy;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An attempt whose lease has ended never affects output or checkpoints. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -36,8 +37,8 @@ class FencingTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @EnumSource(names = {"PERIODIC", "FINISHED"})
-  void aZombiesLateMessageIsRefused(Commit.Kind kind) throws Exception {
+  @CsvSource({"PERIODIC, ON", "FINISHED, ON", "PERIODIC, OFF", "FINISHED, OFF"})
+  void aZombiesLateMessageIsRefused(Commit.Kind kind, Remedies remedies) throws Exception {
     Counting counting = Counting.of(folder, 1).withStoredState();
     if (kind == Commit.Kind.PERIODIC) {
       counting.holdingFrom(0);
@@ -45,7 +46,7 @@ class FencingTest {
     var late = new CompletableFuture<Commit>();
     var thawed = new CountDownLatch(1);
     try (WorkerProxy proxy = new WorkerProxy();
-        TestCluster cluster = proxy.startCluster(folder, _ -> {})) {
+        TestCluster cluster = proxy.startCluster(folder, remedies)) {
       proxy.fromWorkers(
           (_, message) -> {
             if (message.hasCommit() && message.getCommit().getKind() == kind && !late.isDone()) {
@@ -60,20 +61,20 @@ class FencingTest {
       // Warned in time, the zombie would give up instead of sending its message again.
       proxy.toWorkers((_, message) -> !message.hasLeaseLost());
       RunningJob job = cluster.submit(counting);
+      long zombie = Eventually.get("the worker commits", late).getLease().getToken();
       Eventually.until(
           "a successor holds the task",
-          () -> counting.gates().reached(0) && job.audit().endings().contains("EXPIRED"));
+          () -> counting.gates().reached(0) && !job.audit().endings(zombie).isEmpty());
 
       thawed.countDown();
       cluster.signalWorker(counting.starts(0).getFirst().pid(), "CONT");
-      long zombie = late.get().getLease().getToken();
       job.awaitFencedCommit(zombie, kind);
       job.await("the zombie is refused", status -> status.counts().fenced() > 0);
       counting.release();
 
       job.awaitExact(counting);
       assertThat(late.get().getCheckpoint().getSegmentsList()).isNotEmpty();
-      assertThat(job.audit().endings()).contains("EXPIRED");
+      assertThat(job.audit().endings(zombie)).singleElement().isIn(remedies.endingsOfSilence());
       assertThat(job.audit().done("commit")).extracting(Audit.Entry::token).doesNotContain(zombie);
     }
   }
@@ -159,7 +160,7 @@ class FencingTest {
       job.awaitExact(counting);
       assertThat(deliver(cluster, invocation)).as("after success").containsEntry("tasks", 0);
 
-      assertThat(job.awaitExact(counting).counts().grants()).isOne();
+      assertThat(job.awaitExact(counting).counts().grants()).isEqualTo(1 + job.audit().remedies(0));
     }
   }
 

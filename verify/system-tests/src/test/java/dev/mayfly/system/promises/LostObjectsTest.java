@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.client.submit.Submission;
-import dev.mayfly.platform.admin.Injection;
-import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.Eventually;
@@ -76,10 +74,11 @@ class LostObjectsTest {
     Counting counting = Counting.of(folder, 1).withStoredState().holdingFrom(0);
     RunningJob job = cluster.submit(counting);
     job.awaitCheckpointAt(counting.middle(0));
-    cluster.signalWorker(counting.pid(0), "STOP");
+    long pid = counting.pid(0);
+    cluster.signalWorker(pid, "STOP");
 
     inflict(damage, job.keys().stream().filter(key -> key.endsWith(".state")).toList());
-    cluster.signalWorker(counting.pid(0), "KILL");
+    cluster.signalWorker(pid, "KILL");
     counting.release();
 
     assertThat(job.awaitExact(counting).counts().rollbacks()).isPositive();
@@ -93,7 +92,7 @@ class LostObjectsTest {
     Gates gates = Gates.in(folder);
     gates.close(1);
     RunningJob job = routeWithOneProducerHeld(gates);
-    cluster.strike(Injection.any(FaultKind.KILL));
+    cluster.killEveryWorker();
     gates.open(IN_THE_FIRST_FILE);
     job.await(
         "one consumer is left",
@@ -101,7 +100,7 @@ class LostObjectsTest {
     Eventually.until("that consumer is held", () -> gates.reached(1));
 
     inflict(damage, job.audit().results().getFirst().segments());
-    cluster.strike(Injection.any(FaultKind.KILL));
+    cluster.killEveryWorker();
     gates.openAll();
 
     assertThat(job.awaitExact(new Routing(gates)).counts().rollbacks()).isPositive();
@@ -153,7 +152,7 @@ class LostObjectsTest {
     RunningJob job = routeWithOneProducerHeld(gates);
 
     inflict(damage, List.of("ids/0.csv"));
-    cluster.strike(Injection.any(FaultKind.KILL));
+    cluster.killEveryWorker();
     gates.openAll();
 
     assertThat(job.awaitFailure().message())

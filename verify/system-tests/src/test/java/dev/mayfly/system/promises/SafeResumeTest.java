@@ -67,7 +67,7 @@ class SafeResumeTest {
 
     job.awaitExact(counting);
     assertThat(job.audit().results()).hasSize(1);
-    assertThat(counting.starts(0)).hasSize(firstAttemptCounted(job, gap) ? 1 : 2);
+    job.assertRuns(counting, 0, firstAttemptCounted(job, gap) ? 1 : 2);
   }
 
   private RunningJob killIn(Gap gap, Counting counting) throws Exception {

@@ -53,7 +53,7 @@ class SqlTest {
     List<TestTable> tables = Tpch.tables(0.01);
     try (DuckDb duck = new DuckDb(tables);
         TestCluster cluster =
-            TestCluster.withRemedies(
+            TestCluster.start(
                 folder,
                 spec ->
                     spec.faults("5%")
