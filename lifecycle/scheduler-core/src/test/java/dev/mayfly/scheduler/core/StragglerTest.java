@@ -119,6 +119,17 @@ class StragglerTest {
   }
 
   @Test
+  void fetchingCodeAndStateDoesNotMakeTheStepsAfterItACrawl() {
+    rig.submit(ANA, stage(1));
+    ScriptedWorker worker = rig.dial(1, 0).getFirst();
+    worker.bytesPerBeat = 1_000_000;
+    rig.passSeconds(1);
+    worker.bytesPerBeat = 50;
+    rig.passSeconds(30);
+    assertThat(askedToYield()).isEmpty();
+  }
+
+  @Test
   void aTaskThatHasLostWorkersIsStillHelped() {
     rig.submit(ANA, stage(10));
     ScriptedWorker slow = rig.dial(10, 10).getFirst();

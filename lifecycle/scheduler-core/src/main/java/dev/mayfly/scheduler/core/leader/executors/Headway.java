@@ -112,12 +112,18 @@ public final class Headway {
 
   /** Its pace from its grant to its last heartbeat. */
   public Pace pace() {
-    double millis = (double) Math.max(1, latest.atMs() - start.atMs());
-    return first == null
-        ? new Pace(0, 0)
-        : new Pace(
-            task.weightOf(latest.position() - start.position()) / millis,
-            (double) (latest.progress() - start.progress()) / millis);
+    if (first == null) {
+      return new Pace(0, 0);
+    }
+    // The bytes of its code and state came in a burst, beside which its steps would look slow.
+    Sample fetched = latest.progress() > first.progress() ? first : start;
+    return new Pace(
+        task.weightOf(latest.position() - start.position()) / millisSince(start),
+        (double) (latest.progress() - fetched.progress()) / millisSince(fetched));
+  }
+
+  private double millisSince(Sample sample) {
+    return (double) Math.max(1, latest.atMs() - sample.atMs());
   }
 
   /**
