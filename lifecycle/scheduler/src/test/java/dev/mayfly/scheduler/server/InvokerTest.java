@@ -18,6 +18,10 @@ import dev.mayfly.storage.Tls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +35,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.http.ContentStreamProvider;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.HttpSigner;
+import software.amazon.awssdk.http.auth.spi.signer.SignedRequest;
+import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
 
 /** The Lambda client against what the real service asks of it. */
 @Timeout(120)
@@ -117,6 +128,63 @@ class InvokerTest {
                   : ScriptedPlatform.error(502, "EC2ThrottledException", "no"));
       assertThat(((InvocationEnded) reports.take()).result()).isEqualTo(InvocationResult.THROTTLED);
     }
+  }
+
+  @Test
+  void aCallIsSignedAsTheAwsSdkWouldSignIt() throws Exception {
+    start(new Credentials("a", "s", "session"));
+    invoker.invoke(
+        new Effect.Invoke(1, "arn:aws:lambda:us-east-1:123456789012:function:f:$LATEST"),
+        reports::add);
+    Exchange call = platform.nextCall();
+    assertThat(call.rawPath()).endsWith("%3Afunction%3Af%3A%24LATEST/invocations");
+
+    Instant sent =
+        DateTimeFormatter.ofPattern("yyyyMMdd'T'HHmmssX")
+            .parse(call.header("X-Amz-Date"), Instant::from);
+    SdkHttpRequest unsigned =
+        SdkHttpRequest.builder()
+            .method(SdkHttpMethod.POST)
+            .uri(platform.uri().resolve(call.rawPath()))
+            .putHeader("X-Amz-Invocation-Type", "RequestResponse")
+            .build();
+    SignedRequest signed =
+        AwsV4HttpSigner.create()
+            .sign(
+                request ->
+                    request
+                        .request(unsigned)
+                        .payload(ContentStreamProvider.fromByteArray(call.body()))
+                        .identity(AwsSessionCredentialsIdentity.create("a", "s", "session"))
+                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "lambda")
+                        .putProperty(AwsV4HttpSigner.REGION_NAME, "us-east-1")
+                        .putProperty(HttpSigner.SIGNING_CLOCK, Clock.fixed(sent, ZoneOffset.UTC)));
+    assertThat(signed.request().firstMatchingHeader("Authorization"))
+        .contains(call.header("Authorization"));
+  }
+
+  @Test
+  void refusalsAreExplainedInEachShapeThatAwsGivesThem() throws Exception {
+    start(new Credentials("a", "s"));
+    call()
+        .respond(
+            Response.json(403, "{\"Message\":\"not you\"}".getBytes(UTF_8))
+                .withHeader("x-amzn-errortype", "AccessDeniedException:http://example/"));
+    assertThat(((InvocationEnded) reports.take()).detail())
+        .endsWith("403 AccessDeniedException: not you");
+    call().respond(Response.json(504, "<html>".getBytes(UTF_8)));
+    assertThat(((InvocationEnded) reports.take()).detail())
+        .endsWith("504 without a Lambda error: no reason given");
+  }
+
+  @Test
+  void aPlatformThatGoesAwayEndsTheOpenCallAndTheNext() throws Exception {
+    start(new Credentials("a", "s"));
+    call();
+    platform.close();
+    assertThat(((InvocationEnded) reports.take()).result()).isEqualTo(InvocationResult.UNKNOWN);
+    invoker.invoke(new Effect.Invoke(++invoked, "f"), reports::add);
+    assertThat(((InvocationEnded) reports.take()).detail()).contains("refused");
   }
 
   @Test

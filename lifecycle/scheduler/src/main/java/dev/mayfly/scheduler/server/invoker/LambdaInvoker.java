@@ -7,44 +7,35 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Event.InvocationResult;
 import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.server.invoker.Connections.Reply;
 import dev.mayfly.storage.Credentials;
-import io.netty.channel.socket.nio.NioChannelOption;
+import dev.mayfly.storage.SigV4;
+import dev.mayfly.storage.UrlText;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
-import java.util.Objects;
+import java.time.Instant;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
-import software.amazon.awssdk.auth.credentials.AwsCredentials;
-import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.awscore.exception.AwsServiceException;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.SdkBytes;
-import software.amazon.awssdk.core.client.config.SdkAdvancedAsyncClientOption;
-import software.amazon.awssdk.http.nio.netty.NettyNioAsyncHttpClient;
-import software.amazon.awssdk.http.nio.netty.ProxyConfiguration;
-import software.amazon.awssdk.http.nio.netty.SdkEventLoopGroup;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.regions.Region;
-import software.amazon.awssdk.services.lambda.LambdaAsyncClient;
-import software.amazon.awssdk.services.lambda.model.InvocationType;
-import software.amazon.awssdk.services.lambda.model.InvokeResponse;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Invokes a worker function, once for each request: the core decides what to retry.
  *
  * <p>A synchronous call stays open for as long as its worker lives. That costs a socket a worker,
  * and in return the platform reports a death at once, and throttles where the scheduler can see it.
+ *
+ * <p>It does not use the AWS SDK, which took half of the leader's CPU time while a fleet started.
  */
 public final class LambdaInvoker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LambdaInvoker.class);
@@ -57,164 +48,156 @@ public final class LambdaInvoker implements AutoCloseable {
           "ENILimitReachedException",
           "SubnetIPAddressLimitReachedException");
 
-  /** AWS's gateways drop a connection after 350 silent seconds. Linux would probe after 7,200. */
-  private static final int PROBE_AFTER_SECONDS = 60;
-
-  /** A storm's calls are usually the first, and cost milliseconds each until they are compiled. */
-  private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8);
-
   /** Events are answered at once, and a socket for each would double a storm's descriptors. */
   private static final int EVENT_CALLS = 256;
 
   private static final int DETAIL_CHARACTERS = 2000;
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+  private static final String NO_REASON = "no reason given";
 
   private final InvokerSettings platform;
   private final LongFunction<Invocation> payloads;
+  private final Connections connections;
 
-  /** Signing and encoding happen on the caller's thread. The core bounds the queue by its slots. */
-  private final ExecutorService callers =
-      Executors.newFixedThreadPool(
-          THREADS, Thread.ofPlatform().name("invoker-", 1).daemon().factory());
+  /** Kept while the keys stay the same, since it holds the day's signing key. */
+  private volatile Signer signer;
 
-  private final CompletableFuture<LambdaAsyncClient> client;
+  private record Signer(Credentials keys, SigV4 v4) {
+    Signer(Credentials keys, String region) {
+      this(keys, new SigV4(keys, region, "lambda"));
+    }
+  }
 
   /**
-   * Returns at once, and loads the SDK in the background.
-   *
    * @param payloads makes the payload for an invocation's number, just before it is sent
    */
   public LambdaInvoker(
-      InvokerSettings platform, Settings settings, LongFunction<Invocation> payloads) {
+      InvokerSettings platform, Settings settings, LongFunction<Invocation> payloads)
+      throws IOException {
     this.platform = platform;
     this.payloads = payloads;
-    client = CompletableFuture.supplyAsync(() -> connect(platform, settings), callers);
-    // A dry run loads the rest of the call's path, and shows a wrong address or key early.
+    signer = new Signer(platform.credentials(), platform.region());
+    connections =
+        new Connections(
+            platform.endpoint(),
+            platform.trust(),
+            // Zombies and the workers of earlier terms keep their calls, beyond the slots.
+            platform.asEvent() ? EVENT_CALLS : 4 * settings.slots() + 64,
+            settings.slots() + 64,
+            platform.asEvent()
+                ? settings.dialTimeout()
+                : settings.workerLifetime().plus(settings.dialTimeout()).plusSeconds(30));
+    // A dry run loads the call's path, and shows a wrong address or key early.
     settings.functions().forEach(this::dryRun);
   }
 
   private void dryRun(String function) {
     var _ =
-        client
-            .thenCompose(lambda -> call(lambda, function, InvocationType.DRY_RUN, "null"))
+        connections
+            .call(() -> request(function, "DryRun", "null"))
             .whenComplete(
-                (_, failure) -> {
-                  if (failure != null) {
-                    LOG.warn("a dry run of {} failed: {}", function, explain(unwrap(failure)));
+                (reply, failure) -> {
+                  if (failure != null || isRefusal(reply)) {
+                    LOG.warn(
+                        "a dry run of {} failed: {}",
+                        function,
+                        failure == null ? explain(reply) : explain(failure));
                   }
                 });
-  }
-
-  private static LambdaAsyncClient connect(InvokerSettings platform, Settings settings) {
-    Duration longestCall =
-        platform.asEvent()
-            ? settings.dialTimeout()
-            : settings.workerLifetime().plus(settings.dialTimeout()).plusSeconds(30);
-    return LambdaAsyncClient.builder()
-        .endpointOverride(platform.endpoint())
-        .region(Region.of(platform.region()))
-        .defaultsMode(DefaultsMode.LEGACY)
-        .credentialsProvider(() -> current(platform.credentials()))
-        .overrideConfiguration(
-            overrides ->
-                overrides
-                    .retryStrategy(AwsRetryStrategy.doNotRetry())
-                    // After an error the SDK may close a connection that it has already lent to
-                    // the next call. A call that lasts a worker's life can afford its own.
-                    .putHeader("Connection", platform.asEvent() ? "keep-alive" : "close")
-                    .defaultProfileFile(ProfileFile.aggregator().build()))
-        .asyncConfiguration(
-            async ->
-                async.advancedOption(
-                    SdkAdvancedAsyncClientOption.FUTURE_COMPLETION_EXECUTOR, Runnable::run))
-        .httpClientBuilder(
-            NettyNioAsyncHttpClient.builder()
-                .eventLoopGroupBuilder(SdkEventLoopGroup.builder().numberOfThreads(THREADS))
-                // Zombies and the workers of earlier terms keep their calls, beyond the slots.
-                .maxConcurrency(platform.asEvent() ? EVENT_CALLS : 4 * settings.slots() + 64)
-                .maxPendingConnectionAcquires(settings.slots() + 64)
-                .connectionTimeout(CONNECT_TIMEOUT)
-                .connectionAcquisitionTimeout(CONNECT_TIMEOUT.multipliedBy(2))
-                .readTimeout(longestCall)
-                .tcpKeepAlive(true)
-                .putChannelOption(
-                    NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), PROBE_AFTER_SECONDS)
-                .tlsTrustManagersProvider(platform.trust()::getTrustManagers)
-                .proxyConfiguration(
-                    ProxyConfiguration.builder().useEnvironmentVariableValues(false).build()))
-        .build();
-  }
-
-  private static AwsCredentials current(Credentials credentials) {
-    try {
-      Credentials keys = credentials.current();
-      return keys.sessionToken() == null
-          ? AwsBasicCredentials.create(keys.accessKey(), keys.secretKey())
-          : AwsSessionCredentials.create(keys.accessKey(), keys.secretKey(), keys.sessionToken());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /** Starts a worker, and reports how the call ended. An accepted event is not reported. */
   public void invoke(Effect.Invoke invoke, Consumer<Event> report) {
     long number = invoke.invocation();
-    InvocationType type =
-        platform.asEvent() ? InvocationType.EVENT : InvocationType.REQUEST_RESPONSE;
+    String type = platform.asEvent() ? "Event" : "RequestResponse";
     var _ =
-        client
-            .thenComposeAsync(
-                lambda -> call(lambda, invoke.function(), type, payloads.apply(number).toJson()),
-                callers)
+        connections
+            .call(() -> request(invoke.function(), type, payloads.apply(number).toJson()))
             .whenComplete(
-                (response, failure) -> {
+                (reply, failure) -> {
                   if (failure != null) {
-                    report.accept(failed(number, unwrap(failure)));
+                    report.accept(ended(number, InvocationResult.UNKNOWN, explain(failure)));
+                  } else if (isRefusal(reply)) {
+                    report.accept(ended(number, refusal(reply), explain(reply)));
                   } else if (!platform.asEvent()) {
-                    report.accept(ended(number, response));
+                    boolean died = reply.headers().contains("X-Amz-Function-Error");
+                    report.accept(
+                        ended(
+                            number,
+                            died ? InvocationResult.DIED : InvocationResult.RETURNED,
+                            new String(reply.body(), UTF_8)));
                   }
                 });
   }
 
-  private CompletableFuture<InvokeResponse> call(
-      LambdaAsyncClient lambda, String function, InvocationType type, String payload) {
-    return lambda.invoke(
-        request ->
-            request
-                .functionName(function)
-                .invocationType(type)
-                .payload(SdkBytes.fromUtf8String(payload)));
+  private FullHttpRequest request(String function, String type, String payload) throws IOException {
+    byte[] body = payload.getBytes(UTF_8);
+    String root = platform.endpoint().getRawPath();
+    String path =
+        root
+            + (root.endsWith("/") ? "" : "/")
+            + "2015-03-31/functions/"
+            + UrlText.encode(function)
+            + "/invocations";
+    Map<String, String> covered =
+        Map.of("host", platform.endpoint().getRawAuthority(), "x-amz-invocation-type", type);
+    var request =
+        new DefaultFullHttpRequest(
+            HttpVersion.HTTP_1_1, HttpMethod.POST, path, Unpooled.wrappedBuffer(body));
+    signer()
+        .sign(new SigV4.Request("POST", path, "", covered, SigV4.sha256Hex(body)), Instant.now())
+        .forEach(request.headers()::set);
+    HttpUtil.setContentLength(request, body.length);
+    // A call that lasts a worker's life can afford a connection of its own, which is never stale.
+    HttpUtil.setKeepAlive(request, platform.asEvent());
+    return request;
   }
 
-  private static Event ended(long number, InvokeResponse response) {
-    String result =
-        response.payload() == null ? "" : new String(response.payload().asByteArray(), UTF_8);
-    return new Event.InvocationEnded(
-        number,
-        response.functionError() == null ? InvocationResult.RETURNED : InvocationResult.DIED,
-        shorten(result));
+  private SigV4 signer() throws IOException {
+    Credentials keys = platform.credentials().current();
+    Signer current = signer;
+    if (!current.keys().equals(keys)) {
+      current = new Signer(keys, platform.region());
+      signer = current;
+    }
+    return current.v4();
   }
 
-  private Event failed(long number, Throwable failure) {
-    boolean throttled =
-        failure instanceof AwsServiceException e
-            && (e.statusCode() == THROTTLED
-                || NETWORK_FULL.contains(Objects.toString(e.awsErrorDetails().errorCode(), "")));
+  private static Event ended(long number, InvocationResult result, String detail) {
     return new Event.InvocationEnded(
-        number,
-        throttled ? InvocationResult.THROTTLED : InvocationResult.UNKNOWN,
-        shorten(explain(failure)));
+        number, result, detail.substring(0, Math.min(detail.length(), DETAIL_CHARACTERS)));
+  }
+
+  private static boolean isRefusal(Reply reply) {
+    return reply.status() >= 300;
+  }
+
+  private static InvocationResult refusal(Reply reply) {
+    return reply.status() == THROTTLED || NETWORK_FULL.contains(errorType(reply))
+        ? InvocationResult.THROTTLED
+        : InvocationResult.UNKNOWN;
+  }
+
+  /** AWS may follow the name with a colon and a URL. */
+  private static String errorType(Reply reply) {
+    return reply.headers().get("X-Amzn-ErrorType", "without a Lambda error").split(":", 2)[0];
+  }
+
+  private String explain(Reply refusal) {
+    return "the platform at %s answered %d %s: %s"
+        .formatted(platform.endpoint(), refusal.status(), errorType(refusal), reason(refusal));
+  }
+
+  /** Lambda's errors spell the field in both ways, and a gateway's are not JSON. */
+  private static String reason(Reply refusal) {
+    try {
+      JsonNode error = JsonMapper.shared().readTree(refusal.body());
+      return error.path(error.has("message") ? "message" : "Message").asString(NO_REASON);
+    } catch (JacksonException notJson) {
+      return NO_REASON;
+    }
   }
 
   private String explain(Throwable failure) {
-    if (failure instanceof AwsServiceException refusal) {
-      return "the platform at %s answered %d %s: %s"
-          .formatted(
-              platform.endpoint(),
-              refusal.statusCode(),
-              Objects.toString(refusal.awsErrorDetails().errorCode(), "without a Lambda error"),
-              Objects.toString(refusal.awsErrorDetails().errorMessage(), "no reason given"));
-    }
     Throwable root = failure;
     while (root.getCause() != null) {
       root = root.getCause();
@@ -223,19 +206,8 @@ public final class LambdaInvoker implements AutoCloseable {
     return "the call to the platform at " + platform.endpoint() + " failed: " + cause;
   }
 
-  private static Throwable unwrap(Throwable failure) {
-    Throwable cause = failure.getCause();
-    return failure instanceof CompletionException && cause != null ? cause : failure;
-  }
-
-  private static String shorten(String detail) {
-    return detail.substring(0, Math.min(detail.length(), DETAIL_CHARACTERS));
-  }
-
   @Override
   public void close() {
-    callers.shutdownNow();
-    // The SDK waits two quiet seconds for its threads, and nothing depends on their end.
-    var _ = client.thenAcceptAsync(LambdaAsyncClient::close, Thread::startVirtualThread);
+    connections.close();
   }
 }
