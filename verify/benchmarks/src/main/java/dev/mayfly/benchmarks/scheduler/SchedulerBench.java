@@ -16,6 +16,7 @@ import picocli.CommandLine.Option;
 public final class SchedulerBench implements Callable<Integer> {
   enum Part {
     CAPACITY,
+    LAUNCH,
     SCALING,
     HISTORY,
     REAL
@@ -38,7 +39,7 @@ public final class SchedulerBench implements Callable<Integer> {
       names = "--parts",
       split = ",",
       paramLabel = "NAME",
-      description = "Default: capacity, scaling, history and real.")
+      description = "Default: capacity, launch, scaling, history and real.")
   private List<Part> parts = List.of(Part.values());
 
   @Override
@@ -54,6 +55,7 @@ public final class SchedulerBench implements Callable<Integer> {
     for (Part part : parts) {
       switch (part) {
         case CAPACITY -> Capacity.measure(options, workers, tasks, report);
+        case LAUNCH -> Launch.measure(options, report);
         case SCALING -> Scaling.measure(options, tasks, report);
         case HISTORY -> History.measure(options, pastJobs, report);
         case REAL -> RealWorkers.measure(options, report);

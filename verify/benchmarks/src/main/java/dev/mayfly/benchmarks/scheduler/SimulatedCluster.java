@@ -11,6 +11,7 @@ import dev.mayfly.cluster.Role;
 import dev.mayfly.http.Exchange;
 import dev.mayfly.http.HttpServer;
 import dev.mayfly.http.Response;
+import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.scheduler.api.JobStatus;
 import io.netty.channel.EventLoopGroup;
@@ -18,18 +19,22 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * Three real schedulers with a heap of 1 GB each and a real store, whose Lambda API is this
- * process: each invocation starts a {@link SimulatedWorker}. They invoke with events, since a call
- * that stays open would take a second descriptor for each worker.
+ * process: each invocation starts a {@link SimulatedWorker}.
  */
 final class SimulatedCluster implements AutoCloseable {
   /** A checked job, timed from before its plan was encoded until its manifest was reported. */
   record Timed(JobStatus status, double seconds) {}
+
+  private static final Duration JVM_START = Duration.ofMillis(300);
 
   final Tally tally = new Tally();
   final Testbed bed;
@@ -39,24 +44,53 @@ final class SimulatedCluster implements AutoCloseable {
           NioIoHandler.newFactory());
   private final HttpServer lambda;
 
+  /** Invokes with events, since an open call would take a second descriptor for each worker. */
   SimulatedCluster(Options options, ClusterSpec.Builder spec) throws IOException {
+    this(options, spec, "Event", "30m");
+  }
+
+  /** Invokes as a real cluster does, and each call has a cold start. */
+  static SimulatedCluster likeLambda(Options options, ClusterSpec.Builder spec) throws IOException {
+    return new SimulatedCluster(options, spec, "RequestResponse", "1s");
+  }
+
+  private SimulatedCluster(
+      Options options, ClusterSpec.Builder spec, String type, String idleTimeout)
+      throws IOException {
     lambda = HttpServer.start(HttpServer.Options.of("lambda", "127.0.0.1", 0), this::invoked);
     bed =
         Testbed.open(
             options,
             spec.javaOptions(Role.SCHEDULER, "-Xmx1g")
                 .schedulerOption("platform", lambda.uri().toString())
-                .schedulerOption("invocation-type", "Event")
-                .schedulerOption("idle-timeout", "30m"));
+                .schedulerOption("invocation-type", type)
+                .schedulerOption("idle-timeout", idleTimeout));
   }
 
   private void invoked(Exchange call) {
-    boolean event = "Event".equals(call.header("X-Amz-Invocation-Type"));
-    if (event) {
-      new SimulatedWorker(Invocation.parse(new String(call.body(), UTF_8)), loops.next(), tally)
-          .start();
+    switch (String.valueOf(call.header("X-Amz-Invocation-Type"))) {
+      case "DryRun" -> call.respond(Response.empty(204));
+      case "Event" -> {
+        workerFor(call, () -> {}).start();
+        call.respond(Response.empty(202));
+      }
+      default -> {
+        SimulatedWorker worker = workerFor(call, () -> call.respond(Response.empty(200)));
+        double luck = Math.pow(ThreadLocalRandom.current().nextDouble(), 3);
+        Duration start = Profile.AWS.coldStart().at(luck).plus(JVM_START);
+        var _ = loops.schedule(worker::start, start.toMillis(), TimeUnit.MILLISECONDS);
+      }
     }
-    call.respond(Response.empty(event ? 202 : 204));
+  }
+
+  private SimulatedWorker workerFor(Exchange call, Runnable ended) {
+    return new SimulatedWorker(
+        Invocation.parse(new String(call.body(), UTF_8)), loops.next(), tally, ended);
+  }
+
+  long leaderPid() throws IOException {
+    return Objects.requireNonNull(
+        bed.local().nodes().stream().filter(NodeStatus::leader).findAny().orElseThrow().pid());
   }
 
   String submit(int tasks) throws IOException {
@@ -89,10 +123,9 @@ final class SimulatedCluster implements AutoCloseable {
 
   /** The bytes that the leader's heap holds after a full collection. */
   long liveBytes() throws IOException {
-    Long pid =
-        bed.local().nodes().stream().filter(NodeStatus::leader).findAny().orElseThrow().pid();
     Process jcmd =
-        new ProcessBuilder(Installation.jdkTool("jcmd"), "" + pid, "GC.class_histogram").start();
+        new ProcessBuilder(Installation.jdkTool("jcmd"), "" + leaderPid(), "GC.class_histogram")
+            .start();
     try (InputStream out = jcmd.getInputStream()) {
       Matcher total =
           Pattern.compile("Total +\\d+ +(\\d+)").matcher(new String(out.readAllBytes(), UTF_8));

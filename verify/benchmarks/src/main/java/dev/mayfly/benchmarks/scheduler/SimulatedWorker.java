@@ -47,6 +47,7 @@ final class SimulatedWorker {
 
   private final EventLoop loop;
   private final Tally tally;
+  private final Runnable ended;
   private final LeaseKeeper keeper;
   private final long began = System.nanoTime();
   private final Map<Integer, Channel> connections = new HashMap<>();
@@ -55,7 +56,8 @@ final class SimulatedWorker {
   private @Nullable LeaseRef lease;
   private long progress;
 
-  SimulatedWorker(Invocation invocation, EventLoop loop, Tally tally) {
+  SimulatedWorker(Invocation invocation, EventLoop loop, Tally tally, Runnable ended) {
+    this.ended = ended;
     this.loop = loop;
     this.tally = tally;
     Random random = new Random();
@@ -109,7 +111,12 @@ final class SimulatedWorker {
         lease = null;
       }
       case Action.Save _, Action.Write _, Action.OpenAhead _ -> {}
-      case Action.End _ -> loop.execute(() -> connections.values().forEach(SimulatedWorker::close));
+      case Action.End _ ->
+          loop.execute(
+              () -> {
+                connections.values().forEach(SimulatedWorker::close);
+                ended.run();
+              });
     }
   }
 
