@@ -132,6 +132,9 @@ final class QueryShapesTest {
     SELECT k % 2 AS odd, count(*), 'x', upper(s), sum(n) + 1 FROM t GROUP BY ALL HAVING count(*) > 1
     SELECT *, count(*) FROM (SELECT k, b FROM t) x GROUP BY ALL
     SELECT 5, count(*) FROM e GROUP BY ALL
+    SELECT try_strptime(x, '%Y-%m-%d'), try_strptime(x, '%Y%m%d'), try_strptime(x, '%y'), try_strptime(x, '%I:%M %p'), try_strptime(x, '%S.%f'), try_strptime(x, '%b %-d'), try_strptime(x, '%Y %j') FROM (VALUES (' 2024-1-5 '), ('20240105'), ('2024-02-30'), ('69'), ('68'), ('12:05 am'), ('13:05 PM'), ('1.5'), ('Jan  5'), ('2024 60'), ('')) AS a (x)
+    SELECT count(DISTINCT s) OVER w = count(DISTINCT s || '') OVER w, row_number() OVER w, count(DISTINCT 1) OVER w FROM t WINDOW w AS (ORDER BY b ROWS UNBOUNDED PRECEDING)
+    SELECT day + 1 > day, date_diff('day', day, day + INTERVAL 1 YEAR) FROM (VALUES (DATE '9999-12-31')) AS v (day)
     SELECT trim(s, 'a '), trim(trim(s), left(s, 1)), trim(BOTH 'a' FROM replace(s, 'b', 'a')) FROM t
     SELECT json_extract(j, '$')::VARCHAR, j->>'a', j->'b'->>1, j->>('$.b[' || 2 || ']') FROM (VALUES ('{"a" : "\\/\\u00e9\\u001f", "b": [1.0, 1.50, 1e2, 1E-7, -0, 1e21, 0.000001, 0.00000012, -12.5]}')) AS v (j)
     SELECT TRY_CAST(x AS INT), TRY_CAST(lag(x) OVER (ORDER BY id) AS DOUBLE), TRY_CAST(coalesce(x, '7') AS BIGINT) FROM (SELECT id, j->'a' AS x FROM (VALUES (1, '{"a":"25"}'), (2, '{"a":null}'), (3, '{"a":4}'), (4, '{}'), (5, '{"a":"n/a"}')) AS v (id, j)) y

@@ -34,8 +34,13 @@ final class RandomAnalytics {
 
   String windows() {
     String over = partition();
-    return "SELECT id, %s FROM %s"
-        .formatted(some(1, 4, () -> window(oneIn(3) ? partition() : over)), SOURCE.formatted("t"));
+    return "SELECT id, %s FROM %s%s"
+        .formatted(
+            some(1, 4, () -> window(oneIn(3) ? partition() : over)),
+            SOURCE.formatted("t"),
+            oneIn(5)
+                ? " QUALIFY rank() OVER (" + over + " ORDER BY " + any() + direction() + ") < 4"
+                : "");
   }
 
   String groups() {
@@ -54,11 +59,15 @@ final class RandomAnalytics {
               "ROLLUP (" + by + ")",
               "CUBE (" + by + ")",
               keys.getLast() + ", ROLLUP (" + by + ")",
+              pick("ROLLUP (", "CUBE (") + by + ", " + keys.getFirst() + ")",
               "GROUPING SETS (("
                   + by
                   + "), "
                   + some(1, 3, () -> pick("()", keys.getFirst()))
                   + ")");
+    } else if (oneIn(3)) {
+      return "SELECT %s FROM %s GROUP BY ALL"
+          .formatted(String.join(", ", items), SOURCE.formatted("t"));
     }
     if (oneIn(4)) {
       items.add(pick("rank()", "sum(count(*))") + " OVER (ORDER BY count(*) DESC)");
@@ -169,7 +178,14 @@ final class RandomAnalytics {
     String total = partition + (oneIn(3) ? " ORDER BY id" : order + ", id");
     String nulls = oneIn(3) ? " IGNORE NULLS" : "";
     Kind kind = expressions.kind();
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(11)) {
+      case 10 ->
+          pick("count(DISTINCT " + any(), "sum(DISTINCT " + number())
+              + ")"
+              + filter()
+              + " OVER ("
+              + pick(partition, partition + order, total + " ROWS UNBOUNDED PRECEDING")
+              + ")";
       case 0 ->
           pick("rank", "dense_rank", "percent_rank", "cume_dist")
               + "() OVER ("

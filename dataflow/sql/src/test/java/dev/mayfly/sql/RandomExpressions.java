@@ -29,7 +29,8 @@ final class RandomExpressions {
 
   /**
    * Forms for each kind. {@code $W} and so on stand for expressions, by a kind's letter in {@link
-   * #LETTERS}; {@code $X} is any one kind throughout the form, and {@code $O} a comparison.
+   * #LETTERS}; {@code $X} is any one kind throughout the form, and {@code $O} a comparison. {@code
+   * $J} is JSON text, and {@code $U} a URL.
    */
   private static final Map<Kind, List<String>> FORMS =
       Map.of(
@@ -44,6 +45,9 @@ final class RandomExpressions {
               "abs($W)",
               "sign($D)",
               "length($S)",
+              "url_extract_port($U)",
+              "CAST(json_array_length($J, '$.b') AS BIGINT)",
+              "TRY_CAST($J->'n' AS BIGINT)",
               "strpos($S, $S)",
               "position('a' IN $S)",
               "CAST($D AS BIGINT)",
@@ -99,6 +103,20 @@ final class RandomExpressions {
               "rpad($S, 2, '.')",
               "repeat($S, 2)",
               "md5($S)",
+              "sha256($S)",
+              "sha1($S)",
+              "trim($S, $S)",
+              "concat_ws($S, $S, $W, $S)",
+              "url_encode($S || '~*+')",
+              "url_decode(url_encode($S) || '%+')",
+              "url_extract_protocol($U)",
+              "url_extract_host($U)",
+              "url_extract_path($U)",
+              "url_extract_query($U)",
+              "url_extract_fragment($U)",
+              "($J->>'a')",
+              "($J->'b'->>1)",
+              "CAST($J->'b' AS VARCHAR)",
               "strftime($T, '%Y-%m-%d %H:%M:%S.%f %g %-d %I%p %y %%')",
               "strftime($Y, '%a %A %b %B %j %u %w %G-%V %U %W')",
               "regexp_extract($S, '[[:alpha:]]+|[^[:ascii:]]')",
@@ -138,6 +156,7 @@ final class RandomExpressions {
               "($S LIKE '%!%' ESCAPE '!')",
               "starts_with($S, $S)",
               "ends_with($S, $S)",
+              "json_valid(left($J, 20 + $W % 30))",
               "contains($S, $S)"),
           Kind.DATE,
           List.of(
@@ -145,12 +164,15 @@ final class RandomExpressions {
               "CAST($Y + INTERVAL '1' MONTH AS DATE)",
               "CAST($Y - INTERVAL '1' YEAR AS DATE)",
               "($Y + CAST($W % 50 AS INTEGER))",
+              "date_add($Y, CAST($W % 50 AS INTEGER))",
               "last_day($Y)"),
           Kind.TIME,
           List.of(
               "CAST($Y AS TIMESTAMP)",
               "($T + INTERVAL '90' MINUTE)",
               "($T - INTERVAL '2' MONTH)",
+              "date_add($T, INTERVAL 3 HOUR)",
+              "strptime(strftime($T, '%a %-d %B %Y %I:%M:%S.%f %p'), '%a %d %B %Y %I:%M:%S.%f %p')",
               "date_trunc('week', $T)",
               "date_trunc('quarter', $T)",
               "date_trunc('hour', $T)"));
@@ -166,7 +188,12 @@ final class RandomExpressions {
           "least($X, $X)");
 
   private static final String LETTERS = "WDFSBYT";
-  private static final Pattern HOLE = Pattern.compile("\\$(.)");
+  private static final Pattern HOLE = Pattern.compile("\\$([A-Z])");
+
+  private static final String JSON =
+"""
+concat('{"a": "', url_encode($S), '\\/\\u00e9", "n": "', $W, '", "b": [1e2, ', coalesce($D, 0), ']}')\
+""";
 
   private final Random random;
 
@@ -201,16 +228,25 @@ final class RandomExpressions {
     }
     boolean generic = random.nextInt(6) == 0;
     Kind any = generic ? kind : kind();
-    return HOLE.matcher(pick(generic ? OF_ANY_KIND : FORMS.get(kind)))
+    return HOLE.matcher(pick(generic ? OF_ANY_KIND : FORMS.get(kind)).replace("$J", JSON))
         .replaceAll(
             hole ->
                 Matcher.quoteReplacement(
                     switch (hole.group(1)) {
                       case "O" -> comparison();
+                      case "U" -> url(of(Kind.TEXT, depth - 1, leaves));
                       case "X" -> of(any, depth - 1, leaves);
                       default ->
                           of(Kind.values()[LETTERS.indexOf(hole.group(1))], depth - 1, leaves);
                     }));
+  }
+
+  private String url(String text) {
+    return "('%s' || %s || '%s')"
+        .formatted(
+            pick(List.of("https://", "//me@", "/", "", "a:", "http://x/?")),
+            text,
+            pick(List.of("", ".com:8080/a:b?c=/d#e?", "/p#f", "?q", ":x")));
   }
 
   private String constant(Kind kind) {

@@ -159,9 +159,19 @@ final class RandomQueries {
   }
 
   private String table(List<String> own, List<String> outer) {
-    String table = nests(8) ? "(" + query(KINDS, outer) + ")" : expressions.pick(tables);
+    String table =
+        nests(8) ? "(" + query(KINDS, outer) + ")" : nests(20) ? using() : expressions.pick(tables);
     own.add("a" + aliases++);
     return table + " " + own.getLast();
+  }
+
+  /** A join on shared columns, with the columns of any other table. */
+  private String using() {
+    return "(SELECT k, n, d, f, s, b, day, at_time FROM (SELECT k, n, d, f FROM %s) x %s JOIN (SELECT k, s, b FROM v) y USING (k) %s JOIN (SELECT k, b, day, at_time FROM u) z USING (k, b))"
+        .formatted(
+            expressions.pick(tables),
+            expressions.pick(List.of("LEFT", "RIGHT", "FULL")),
+            expressions.pick(List.of("", "LEFT", "RIGHT", "FULL")));
   }
 
   /** A condition between two sets of tables: mostly an equality of columns. */

@@ -105,6 +105,16 @@ final class SemanticsTest {
     json_extract('[0.12345678901234567890120, 1E+30]', '$') = '[0.1234567890123456789012,1e30]' => true BOOLEAN
     json_extract('"/"', '$') = '"\\/"' => true BOOLEAN
     json_extract_string(' ', '$.a') IS NULL => true BOOLEAN
+    DATE '9999-12-31' + 1 => +10000-01-01 DATE
+    CAST(CAST(TIMESTAMP '9999-12-31 23:59:59' + INTERVAL 1 YEAR AS VARCHAR) AS DATE) - DATE '9999-12-31' => 366 BIGINT
+    convert_timezone('America/New_York', TIMESTAMP '0001-01-01 00:00:00') < DATE '0001-01-01' => true BOOLEAN
+    strptime('04/Jan/2027:10:15:00 +0130', '%d/%b/%Y:%H:%M:%S %z') => 2027-01-04 08:45:00 TIMESTAMP
+    strptime('1.123456789Z', '%S.%n%z') => 1900-01-01 00:00:01.123456 TIMESTAMP
+    date_add('month', 1, DATE '2024-01-31') => 2024-02-29 DATE
+    url_extract_host('https://me:p@ss@[::1]:80/a@b') => [::1] VARCHAR
+    url_extract_parameter('/s?aq=1&q=red+hat%2F100%&q=2#q=3', 'q') => red hat/100% VARCHAR
+    url_extract_parameter('/s?a=1&q', 'q') = '' AND url_extract_parameter('/s#?q=1', 'q') IS NULL => true BOOLEAN
+    url_decode('a+%e9') = 'a+\uFFFD' => true BOOLEAN
     date('2024-01-31') => 2024-01-31 DATE
     """
         .lines();
@@ -140,7 +150,8 @@ final class SemanticsTest {
     '{}'->'price' > '9' => cast it
     json_extract('{"a":"b', '$.a') => json_valid can guard
     make_date(2023, 2, 29) => There is no date 2023-2-29
-    DATE '9999-12-31' + 1 => outside the years
+    to_timestamp(1800000000000) => outside the years
+    strptime('2023-02-29', '%Y-%m-%d') => '2023-02-29' is not a time in the format
     (SELECT x FROM (VALUES (1), (1)) AS v (x)) => used as a value has 2 rows
     """
         .lines();

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * it.
  */
 public final class JsonExtractor {
-  private static final int ABSENT = -1;
+  public static final int ABSENT = -1;
 
   private final List<byte @Nullable []> keys = new ArrayList<>();
   private final int[] indexes;
@@ -74,6 +74,60 @@ public final class JsonExtractor {
     } else {
       appendSpelled(at, after, out);
     }
+  }
+
+  /**
+   * Appends the next member of an array or an object: its index or key, and its value as JSON. Any
+   * other value is its own only member, with a null key.
+   *
+   * @param offset 0 for the first member, and then what the last call returned
+   * @param index how many members came before
+   * @return where to go on, or {@link #ABSENT} if there was no member left
+   */
+  public int nextMember(Vector text, int row, int offset, int index, Vector names, Vector values) {
+    int value = find(text, row);
+    if (value == ABSENT || (bytes[value] != '{' && bytes[value] != '[')) {
+      if (value == ABSENT || index > 0) {
+        return ABSENT;
+      }
+      names.appendNull();
+      appendSpelled(value, pastValue(value), values);
+      return 0;
+    }
+    int at = pastSpaces(index == 0 ? value + 1 : start + offset);
+    if (bytes[at] == (bytes[value] == '{' ? '}' : ']')) {
+      return ABSENT;
+    }
+    at = index == 0 ? at : past(',', at);
+    if (bytes[value] == '{') {
+      require(bytes[at] == '"');
+      int after = pastString(at);
+      appendContent(at, after, names);
+      at = past(':', pastSpaces(after));
+    } else {
+      names.appendString(Integer.toString(index));
+    }
+    int after = pastValue(at);
+    appendSpelled(at, after, values);
+    return after - start;
+  }
+
+  /** Appends the number of elements of the array at the path, 0 for another value, or null. */
+  public void countElements(Vector text, int row, Vector out) {
+    int value = find(text, row);
+    if (value == ABSENT) {
+      out.appendNull();
+      return;
+    }
+    int count = 0;
+    if (bytes[value] == '[') {
+      for (int at = pastSpaces(value + 1); bytes[at] != ']'; count++) {
+        at = pastSpaces(pastValue(count == 0 ? at : past(',', at)));
+      }
+    } else {
+      pastValue(value);
+    }
+    out.appendLong(count);
   }
 
   /** Returns where the value starts. */

@@ -7,6 +7,7 @@ import dev.mayfly.operators.function.JsonFunctions;
 import dev.mayfly.operators.function.MathFunctions;
 import dev.mayfly.operators.function.TextFunctions;
 import dev.mayfly.operators.function.TimeFunctions;
+import dev.mayfly.operators.function.UrlFunctions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ public final class Functions {
     Definition found = TextFunctions.find(name);
     found = found != null ? found : TimeFunctions.find(name);
     found = found != null ? found : JsonFunctions.find(name);
+    found = found != null ? found : UrlFunctions.find(name);
     return found != null ? found : MathFunctions.find(name);
   }
 

@@ -27,6 +27,7 @@ public final class GenericFunctions {
       case "ceil" -> rounding(RoundingMode.CEILING);
       case "greatest" -> extreme(1);
       case "least" -> extreme(-1);
+      case "concat_ws" -> TextFunctions::joinTexts;
       case "high bits" -> GenericFunctions::highBits;
       case "only value" -> GenericFunctions::onlyValue;
       case "interpolate" -> ScalarFunction.strict(GenericFunctions::interpolate);
@@ -39,7 +40,8 @@ public final class GenericFunctions {
 
   /** Whether one of these succeeds on any arguments. */
   public static boolean cannotFail(String name) {
-    return Set.of("greatest", "least", "try_cast", "pack pair", "high bits").contains(name);
+    return Set.of("greatest", "least", "concat_ws", "try_cast", "pack pair", "high bits")
+        .contains(name);
   }
 
   /** An integer without the lowest 16 bits, which {@code COUNT_LOW_BITS} counts. */

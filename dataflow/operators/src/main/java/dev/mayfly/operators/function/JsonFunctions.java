@@ -20,6 +20,8 @@ public final class JsonFunctions {
   public static final String EXTRACT = "json_extract";
   public static final String EXTRACT_STRING = "json_extract_string";
 
+  public static final String LENGTH = "json_array_length";
+
   /** What a cast reads of text that may be JSON: a string's content, or null for JSON's null. */
   public static final String CONTENT = "json content";
 
@@ -39,6 +41,9 @@ public final class JsonFunctions {
                   VARCHAR,
                   List.of(VARCHAR, VARCHAR),
                   new JsonFunctions(name.equals(EXTRACT_STRING))::extract)
+              .failing();
+      case LENGTH ->
+          Definition.of(Type.BIGINT, List.of(VARCHAR, VARCHAR), new JsonFunctions(false)::count)
               .failing();
       case "json_valid" -> validity(new JsonChecker());
       case CONTENT -> content(new JsonExtractor(JsonPath.parse("$")), new JsonChecker());
@@ -73,7 +78,7 @@ public final class JsonFunctions {
 
   /** Whether a call reads its first argument only at the path that is its second. */
   public static boolean takesAPath(Expr.Call call) {
-    return call.name().equals(EXTRACT) || call.name().equals(EXTRACT_STRING);
+    return List.of(EXTRACT, EXTRACT_STRING, LENGTH).contains(call.name());
   }
 
   /** Lets a call for a string at a constant path take a stored field as it is, with no text. */
@@ -92,6 +97,14 @@ public final class JsonFunctions {
   }
 
   private void extract(Vector[] in, int row, Vector out) {
+    extractor(in, row).extract(in[0], row, plain, out);
+  }
+
+  private void count(Vector[] in, int row, Vector out) {
+    extractor(in, row).countElements(in[0], row, out);
+  }
+
+  private JsonExtractor extractor(Vector[] in, int row) {
     int from = CodePoints.start(in[1], row);
     int to = CodePoints.end(in[1], row);
     if (extractor == null || !Arrays.equals(in[1].bytes(), from, to, path, 0, path.length)) {
@@ -99,6 +112,6 @@ public final class JsonFunctions {
           new JsonExtractor(JsonPath.parse(new String(in[1].bytes(), from, to - from, UTF_8)));
       path = Arrays.copyOfRange(in[1].bytes(), from, to);
     }
-    extractor.extract(in[0], row, plain, out);
+    return extractor;
   }
 }

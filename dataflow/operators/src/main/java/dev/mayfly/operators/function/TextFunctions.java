@@ -37,7 +37,9 @@ public final class TextFunctions {
       case "upper" -> Definition.ofVectors(VARCHAR, TEXT, LetterCase.upper());
       case "fold case" -> Definition.ofVectors(VARCHAR, TEXT, LetterCase.folded());
       case "reverse" -> Definition.of(VARCHAR, TEXT, TextFunctions::reverse);
-      case "md5" -> md5();
+      case "md5" -> digest("MD5");
+      case "sha1" -> digest("SHA-1");
+      case "sha256" -> digest("SHA-256");
       case "length" ->
           Definition.of(BIGINT, TEXT, (in, row, out) -> out.appendLong(length(in[0], row)));
       case "octet_length" ->
@@ -94,9 +96,9 @@ public final class TextFunctions {
     out.appendString(new StringBuilder(in[0].getString(row)).reverse().toString());
   }
 
-  private static Definition md5() {
+  private static Definition digest(String algorithm) {
     try {
-      MessageDigest digest = MessageDigest.getInstance("MD5");
+      MessageDigest digest = MessageDigest.getInstance(algorithm);
       return Definition.of(
           VARCHAR,
           TEXT,
@@ -134,6 +136,25 @@ public final class TextFunctions {
   private static void concatenate(Vector[] in, int row, Vector out) {
     out.appendFrom(in[0], row);
     extend(out, in[1], row);
+  }
+
+  /** Joins the texts that are not null, with the first argument between them. */
+  static void joinTexts(Vector[] in, int rows, Vector out) {
+    for (int row = 0; row < rows; row++) {
+      if (in[0].isNull(row)) {
+        out.appendNull();
+        continue;
+      }
+      out.appendEmpty(1);
+      for (int part = 1, joined = 0; part < in.length; part++) {
+        if (!in[part].isNull(row)) {
+          if (joined++ > 0) {
+            extend(out, in[0], row);
+          }
+          extend(out, in[part], row);
+        }
+      }
+    }
   }
 
   /** Appends the code points {@code [from, to)}, counted from 0, as far as the text has them. */

@@ -8,11 +8,13 @@ import static dev.mayfly.api.data.Type.VARCHAR;
 
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.operators.expression.ScalarFunction;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +26,13 @@ import org.jspecify.annotations.Nullable;
 public final class TimeFunctions {
   private static final List<Type> TIME = List.of(TIMESTAMP);
 
-  /** The years 1 to 9999, which every format can write. */
-  private static final long EARLIEST = -62_135_596_800_000_000L;
+  /**
+   * The years -9999 to 19999. They leave room beside 0001-01-01 and 9999-12-31, which stand for
+   * open ends, and yet catch milliseconds that were taken for seconds.
+   */
+  private static final long EARLIEST = -377_705_116_800_000_000L;
 
-  private static final long LATEST = 253_402_300_799_999_999L;
+  private static final long LATEST = 568_971_820_799_999_999L;
 
   private TimeFunctions() {}
 
@@ -64,6 +69,7 @@ public final class TimeFunctions {
                   (in, row, out) ->
                       out.appendString(TimeText.format(time(in[0], row), in[1].getString(row))))
               .failing();
+      case "strptime", "try_strptime" -> reading(new TimeReading(), name.startsWith("try"));
       case "change zone" -> zoneChange(new Zones());
       default -> withUnit(name.split(" ", -1));
     };
@@ -123,6 +129,27 @@ public final class TimeFunctions {
         .failing();
   }
 
+  private static Definition reading(TimeReading reading, boolean orNull) {
+    return Definition.of(
+            TIMESTAMP,
+            List.of(Type.VARCHAR, Type.VARCHAR),
+            (in, row, out) -> {
+              OptionalLong time = reading.read(in[0].getString(row), in[1].getString(row));
+              if (time.isPresent()) {
+                out.appendLong(time.getAsLong());
+              } else if (orNull) {
+                out.appendNull();
+              } else {
+                throw new ArithmeticException(
+                    ColumnNames.quote(in[0].getString(row))
+                        + " is not a time in the format '"
+                        + in[1].getString(row)
+                        + "'");
+              }
+            })
+        .failing();
+  }
+
   private static Definition zoneChange(Zones zones) {
     return Definition.of(
             TIMESTAMP,
@@ -156,7 +183,7 @@ public final class TimeFunctions {
 
   private static long inRange(long time) {
     if (time < EARLIEST || time > LATEST) {
-      throw new ArithmeticException("A date is outside the years 1 to 9999");
+      throw new ArithmeticException("A date is outside the years -9999 to 19999");
     }
     return time;
   }

@@ -58,8 +58,8 @@ final class TimeText {
   }
 
   private static String digits(int value, int width) {
-    String digits = Integer.toString(value);
-    return "0".repeat(Math.max(0, width - digits.length())) + digits;
+    String digits = Integer.toString(Math.abs(value));
+    return (value < 0 ? "-" : "") + "0".repeat(Math.max(0, width - digits.length())) + digits;
   }
 
   private static String name(Enum<?> value) {

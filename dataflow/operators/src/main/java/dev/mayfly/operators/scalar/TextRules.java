@@ -25,6 +25,11 @@ final class TextRules {
                       .map(each -> Scalars.apply("coalesce", text(each), EMPTY))
                       .reduce((left, right) -> Rule.call("||", left, right))
                       .orElseThrow());
+      case "concat_ws" ->
+          new Rule(
+              2,
+              Rule.MANY,
+              in -> new Expr.Call(name, in.stream().map(TextRules::text).toList(), Type.VARCHAR));
       case "like" -> new Rule(2, 3, TextRules::like);
       case "not like" -> new Rule(2, 3, TextRules::like).negated();
       case "ilike" -> new Rule(2, 3, TextRules::likeInAnyCase);
@@ -46,6 +51,16 @@ final class TextRules {
           Objects.requireNonNull(Rule.ofEngine(name)).triedOn(EMPTY);
       case "json_extract", "json_extract_string" ->
           Rule.binary((json, path) -> Rule.call(name, json, path(path)))
+              .triedOn(Exprs.literal("{}"));
+      case "json_array_length" ->
+          new Rule(
+                  1,
+                  2,
+                  in ->
+                      Rule.call(
+                          name,
+                          in.getFirst(),
+                          in.size() == 2 ? path(in.getLast()) : Exprs.literal("$")))
               .triedOn(Exprs.literal("{}"));
       case "->" -> find("json_extract");
       case "->>" -> find("json_extract_string");

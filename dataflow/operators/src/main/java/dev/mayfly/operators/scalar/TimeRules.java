@@ -43,6 +43,16 @@ final class TimeRules {
                           "millisecond")
                       : Rule.call(name, value));
       case "strftime" -> Objects.requireNonNull(Rule.ofEngine(name)).triedOn(SOME_TIME);
+      case "try_strptime" -> Objects.requireNonNull(Rule.ofEngine(name)).triedOn(Exprs.literal(""));
+      case "strptime" -> Rule.binary(TimeRules::read);
+      case "date_add" ->
+          new Rule(
+              2,
+              3,
+              in ->
+                  in.size() == 2
+                      ? add(in.get(0), in.get(1), "day")
+                      : add(in.get(2), in.get(1), Rule.word(in.get(0))));
       case "convert_timezone" -> new Rule(2, 3, TimeRules::changeZone);
       case "microseconds between" ->
           Rule.binary((end, start) -> difference(TimeUnits.MICROSECOND, start, end));
@@ -72,6 +82,12 @@ final class TimeRules {
         .triedOn(SOME_TIME)
         .build()
         .apply(List.of(in.getLast(), from, in.get(in.size() - 2)));
+  }
+
+  private static Expr read(Expr text, Expr format) {
+    // This refuses a bad constant format before the job is submitted.
+    var _ = Scalars.apply("try_strptime", text, format);
+    return Rule.call("strptime", text, format);
   }
 
   private static Expr length(Expr count, TimeUnits unit) {

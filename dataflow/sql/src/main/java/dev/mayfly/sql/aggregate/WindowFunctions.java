@@ -100,13 +100,13 @@ public final class WindowFunctions {
    *
    * @throws IllegalArgumentException if the arguments do not suit it
    */
-  public Expr apply(String name, List<Expr> in, boolean ignoreNulls) {
+  public Expr apply(String name, List<Expr> in, boolean distinct, boolean ignoreNulls) {
     if (ignoreNulls && !name.matches("lag|lead|first_value|last_value")) {
       throw new IllegalArgumentException("It takes no IGNORE NULLS");
     }
     List<Integer> counts = ARGUMENT_COUNTS.get(name);
     if (counts == null) {
-      Aggregates.Call call = Aggregates.apply(name, in, List.of(), false);
+      Aggregates.Call call = Aggregates.apply(name, in, List.of(), distinct);
       return call.finish().apply(measure(call.measure()));
     } else if (!counts.contains(in.size())) {
       throw new IllegalArgumentException("It cannot take " + in.size() + " arguments");
@@ -150,10 +150,20 @@ public final class WindowFunctions {
                   windows.column(Exprs.cast(value, Type.VARCHAR)).index(),
                   separator,
                   false));
-      case SqlAggregate.Percentile _, SqlAggregate.Distinct _ ->
+      case SqlAggregate.Distinct(SqlAggregate ofAll) -> measure(ofAll.of(once(ofAll.value())));
+      case SqlAggregate.Percentile _ ->
           throw new IllegalArgumentException(
               "It is not supported with OVER; use GROUP BY, and join the result");
     };
+  }
+
+  /** A frame from the partition's start holds a value if it holds the first row that has it. */
+  private Expr once(Expr value) {
+    if (!frame.start().equals(Edge.FIRST)) {
+      throw new IllegalArgumentException(
+          "With DISTINCT, the frame must start at UNBOUNDED PRECEDING");
+    }
+    return windows.firstOnly(layout, value);
   }
 
   private Expr rowsBefore(Edge edge) {

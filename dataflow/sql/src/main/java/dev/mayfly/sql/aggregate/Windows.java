@@ -1,11 +1,13 @@
 package dev.mayfly.sql.aggregate;
 
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.api.plan.WindowCall;
+import dev.mayfly.operators.scalar.Scalars;
 import dev.mayfly.sql.subquery.Relations;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -13,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * Collects the window calls of some expressions over one input, and then plans them. Until then a
@@ -30,6 +34,9 @@ public final class Windows {
   private final List<Expr> columns = new ArrayList<>();
 
   private final List<Call> calls = new ArrayList<>();
+
+  /** The columns that keep only the first of equal values, and the layout in which it is first. */
+  private final SortedMap<Integer, Layout> firstOnly = new TreeMap<>();
 
   /** Whether an expression reads the result of a window call. */
   public static boolean anyIn(Expr expr) {
@@ -73,6 +80,40 @@ public final class Windows {
         .toList();
   }
 
+  /** A value in the first row of each partition that has it, and null in the others. */
+  Expr firstOnly(Layout layout, Expr value) {
+    Expr marked = new Expr.Call("first only in " + layout, List.of(value), value.type());
+    firstOnly.put(column(marked).index(), layout);
+    return marked;
+  }
+
+  /**
+   * Computes the columns. A null sorts after the value that it replaces, and the columns are masked
+   * in the order in which they break ties, so a row that keeps its value stays the first.
+   */
+  private Plan withColumns(Plan input) {
+    List<Expr> values = new ArrayList<>(columns);
+    firstOnly
+        .keySet()
+        .forEach(column -> values.set(column, Exprs.children(values.get(column)).getFirst()));
+    Plan plan = Relations.project(input, values);
+    WindowCall earlier =
+        new WindowCall.Size(new WindowCall.Frame(WindowCall.Edge.FIRST, new WindowCall.Rows(0)));
+    for (Map.Entry<Integer, Layout> each : firstOnly.entrySet()) {
+      Layout layout = each.getValue();
+      List<Expr> row = new ArrayList<>(Relations.columns(plan));
+      Expr isFirst =
+          Scalars.apply("=", new Expr.Column(row.size(), Type.BIGINT), Exprs.literal(0L));
+      Expr value = row.get(each.getKey());
+      row.set(each.getKey(), new Expr.Case(isFirst, value, new Expr.Literal(null, value.type())));
+      List<Integer> keys = Relations.concat(layout.keys(), List.of(each.getKey()));
+      plan =
+          Relations.project(
+              new Plan.Window(plan, keys, layout.order(), layout.ties(), List.of(earlier)), row);
+    }
+    return plan;
+  }
+
   /** Returns the placeholder of a call. */
   Expr add(Layout layout, WindowCall call) {
     return placeholder(place(calls, new Call(layout, call)));
@@ -98,7 +139,7 @@ public final class Windows {
       return Relations.project(input, exprs);
     }
     List<Expr> moved = exprs.stream().map(this::overColumns).toList();
-    Plan plan = Relations.project(input, columns);
+    Plan plan = withColumns(input);
     Map<Expr, Expr> results = new HashMap<>();
     for (Layout layout : layouts()) {
       List<WindowCall> here = new ArrayList<>();

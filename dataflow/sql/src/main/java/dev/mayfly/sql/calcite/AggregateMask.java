@@ -21,8 +21,10 @@ import java.util.function.Supplier;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelectKeyword;
 import org.apache.calcite.sql.SqlWindow;
 import org.jspecify.annotations.Nullable;
 
@@ -186,7 +188,9 @@ final class AggregateMask {
         !aggregates && !WindowFunctions.exists(parts.name()),
         call,
         "The window function " + parts.shown());
-    refuseIf(call.getFunctionQuantifier() != null, call, "DISTINCT with OVER");
+    SqlLiteral quantifier = call.getFunctionQuantifier();
+    boolean distinct = quantifier != null && quantifier.getValue() == SqlSelectKeyword.DISTINCT;
+    refuseIf(distinct && !aggregates, call, "DISTINCT with " + parts.shown());
     refuseIf(!parts.order().isEmpty(), call, "An ordered aggregate with OVER");
     refuseIf(!aggregates && parts.filter() != null, call, "FILTER with " + parts.shown());
     SqlWindow window = resolve(over.operand(1));
@@ -196,6 +200,7 @@ final class AggregateMask {
     Meaning.Window meaning =
         new Meaning.Window(
             parts.name(),
+            distinct,
             parts.ignoreNulls(),
             operands.size(),
             window.getPartitionList().size(),

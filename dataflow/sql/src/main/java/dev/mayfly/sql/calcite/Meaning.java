@@ -35,6 +35,7 @@ public sealed interface Meaning {
    */
   record Window(
       String function,
+      boolean distinct,
       boolean ignoreNulls,
       int arguments,
       int keys,

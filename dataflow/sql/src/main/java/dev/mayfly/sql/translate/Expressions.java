@@ -201,7 +201,8 @@ final class Expressions {
             new Bound(window.start(), operands.get(bounds), operands.get(bounds + 1)),
             new Bound(window.end(), operands.get(bounds + 2), operands.get(bounds + 3)));
     return new WindowFunctions(windows, over)
-        .apply(window.function(), operands.subList(0, keys), window.ignoreNulls());
+        .apply(
+            window.function(), operands.subList(0, keys), window.distinct(), window.ignoreNulls());
   }
 
   private Expr opaque(RexCall call, Opaque operator) {

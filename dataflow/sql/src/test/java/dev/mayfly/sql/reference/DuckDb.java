@@ -15,6 +15,13 @@ import java.util.Properties;
 
 /** An in-memory DuckDB that holds the tables. */
 public final class DuckDb implements AutoCloseable {
+  /** DuckDB lacks functions for the parts of a URL. This is the pattern of RFC 3986, made finer. */
+  private static final String URL =
+      "(?s)^(?:([^:/?#]+):)?(?://(?:[^/?#]*@)?([^:/?#]*)(?::([^/?#]*))?)?([^?#]*)(?:\\?([^#]*))?(?:#(.*))?";
+
+  private static final List<String> URL_PARTS =
+      List.of("protocol", "host", "port", "path", "query", "fragment");
+
   private final Connection connection;
 
   public DuckDb(List<TestTable> tables) throws SQLException, IOException {
@@ -31,6 +38,15 @@ public final class DuckDb implements AutoCloseable {
             "false"));
     connection = DriverManager.getConnection("jdbc:duckdb:", settings);
     execute("SET integer_division = true");
+    for (String part : URL_PARTS) {
+      execute(
+          "CREATE MACRO url_extract_%s(u) AS TRY_CAST(nullif(regexp_extract(u, '%s', %d), '') AS %s)"
+              .formatted(
+                  part,
+                  URL,
+                  1 + URL_PARTS.indexOf(part),
+                  part.equals("port") ? "BIGINT" : "VARCHAR"));
+    }
     for (TestTable table : tables) {
       Path file = Files.writeString(Files.createTempFile("mayfly", ".csv"), table.csv());
       try {
