@@ -4,6 +4,7 @@ import dev.mayfly.cli.files.GetCommand;
 import dev.mayfly.cli.files.ListCommand;
 import dev.mayfly.cli.files.PruneCommand;
 import dev.mayfly.cli.files.PutCommand;
+import dev.mayfly.cli.files.RemoveCommand;
 import dev.mayfly.cli.jobs.CancelCommand;
 import dev.mayfly.cli.jobs.JobsCommand;
 import dev.mayfly.cli.jobs.LogsCommand;
@@ -140,6 +141,7 @@ public final class Main {
     commands.put("ls", ListCommand.class);
     commands.put("get", GetCommand.class);
     commands.put("prune", PruneCommand.class);
+    commands.put("rm", RemoveCommand.class);
     commands.put("doctor", DoctorCommand.class);
     commands.put("web", WebCommand.class);
     commands.put("user", UserCommand.class);

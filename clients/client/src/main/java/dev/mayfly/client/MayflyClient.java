@@ -11,9 +11,12 @@ import dev.mayfly.client.submit.Submission;
 import dev.mayfly.client.submit.Submitter;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
+import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.scheduler.api.PruneRequest;
+import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.Patience;
 import dev.mayfly.storage.S3Store;
@@ -22,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** One user's connection to one cluster. Thread-safe. */
@@ -177,6 +181,35 @@ public final class MayflyClient implements AutoCloseable {
     api.requireCurrent();
     api.allowPrune(new PruneRequest(path, oldestKept));
     return manifests.pruneBelow(path, oldestKept);
+  }
+
+  /**
+   * Removes one of this user's outputs, with all its versions and their data, or finishes a removal
+   * that was interrupted. Readers find nothing from the moment when its tombstone is written.
+   *
+   * @return the versions that were deleted, oldest first
+   */
+  public List<Manifest> remove(String output) throws IOException {
+    String path = OutputPaths.normalise(output);
+    Manifests manifests = new Manifests(store);
+    List<ManifestKey> keys = reading(() -> manifests.keys(path));
+    if (keys.isEmpty()) {
+      throw new IOException("nothing is published at '" + path + "'");
+    }
+    ManifestKey newest = keys.getLast();
+    if (!newest.isTombstone()) {
+      String key = UUID.randomUUID().toString();
+      var removal = ReserveRequest.removal(key, System.currentTimeMillis(), path, newest.version());
+      JobStatus job = await(api.reserve(removal).id());
+      if (job.state() != JobState.SUCCEEDED) {
+        JobStatus.Failure failure = job.failure();
+        throw new IOException(
+            "'%s' was not removed: %s"
+                .formatted(
+                    path, failure == null ? "the removal was cancelled" : failure.message()));
+      }
+    }
+    return manifests.pruneBelow(path, newest.version() + 1);
   }
 
   /** Copies what a job's code printed. The text is the job's own, escapes and all. */

@@ -27,8 +27,13 @@ public final class Manifests {
     store.put(manifest.key().toString(), manifest.toBytes());
   }
 
-  /** Lists the versions of a path, oldest first. Nested paths and other files are ignored. */
+  /** Lists the versions of a path since its last removal, oldest first. */
   public List<ManifestKey> versions(String path) throws IOException {
+    return ManifestKey.withoutRemoved(keys(path), ManifestKey::toString);
+  }
+
+  /** Lists a path's manifests and tombstones. Nested paths and other files are ignored. */
+  public List<ManifestKey> keys(String path) throws IOException {
     return keysUnder("", path);
   }
 
@@ -103,7 +108,7 @@ public final class Manifests {
   }
 
   /**
-   * Deletes the versions of a path that are older than one, with their data.
+   * Deletes the versions of a path that are older than one, with their data. Tombstones stay.
    *
    * <p>A manifest goes before its files, so no reader finds one that names missing data. A copy of
    * it is put aside first, and is deleted only after its files. So however prunes race or are
@@ -112,9 +117,11 @@ public final class Manifests {
    * @return the versions that were deleted, oldest first
    */
   public List<Manifest> pruneBelow(String path, long oldestKept) throws IOException {
-    for (ManifestKey old : versions(path)) {
+    for (ManifestKey old : keys(path)) {
       Optional<Manifest> manifest =
-          old.version() < oldestKept ? readIfPresent("", old) : Optional.empty();
+          old.version() < oldestKept && !old.isTombstone()
+              ? readIfPresent("", old)
+              : Optional.empty();
       if (manifest.isPresent()) {
         requireOwnFiles(manifest.get());
         store.put(PRUNING + old, manifest.get().toBytes());
@@ -162,6 +169,9 @@ public final class Manifests {
   }
 
   private Manifest readUnder(String root, ManifestKey key) throws IOException {
+    if (key.isTombstone()) {
+      throw new NotAManifestException(key + " only says that '" + key.path() + "' was removed");
+    }
     Manifest manifest = Manifest.parse(root + key, store.get(root + key));
     if (!manifest.key().equals(key)) {
       throw new NotAManifestException(

@@ -48,6 +48,23 @@ class ManifestsTest {
     return manifest;
   }
 
+  @Test
+  void aTombstoneEndsOlderVersionsAndOutlivesEveryPrune() throws IOException {
+    Manifest first = publish("out", 1);
+    ManifestKey tombstone = ManifestKey.tombstone("out", 2, "rm");
+    store.put(tombstone.toString(), FILE);
+    assertThat(manifests.newest("out")).isEmpty();
+
+    assertThat(manifests.pruneBelow("out", 3)).containsExactly(first);
+    manifests.write(first);
+    assertThat(manifests.newest("out")).as("after a late write").isEmpty();
+
+    Manifest third = publish("out", 3);
+    assertThat(manifests.versions("out")).containsExactly(third.key());
+    assertThat(manifests.prune("out", 2)).containsExactly(first);
+    assertThat(manifests.keys("out")).containsExactly(tombstone, third.key());
+  }
+
   /** Leaders of different builds must write the same bytes for one seal. */
   @Test
   void theKeyAndBytesOfFormatOneNeverChange() throws IOException {

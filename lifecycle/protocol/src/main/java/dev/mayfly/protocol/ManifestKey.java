@@ -1,18 +1,26 @@
 package dev.mayfly.protocol;
 
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * The key {@code PATH/manifest-VERSION-JOB.json}, which {@link #toString} spells. The version has
  * ten digits, so keys sort by version.
  *
  * @param path a normalised output path
+ * @param job its id, after {@code removed-} for a tombstone, so that a listing tells the two apart
  */
 public record ManifestKey(String path, long version, String job) {
   private static final long MAX_VERSION = 9_999_999_999L;
+  private static final String REMOVED = "removed-";
   private static final Pattern AFTER_PREFIX =
       Pattern.compile("(?!0{10})(\\d{10})-([\\w-]+)\\.json");
 
@@ -21,6 +29,47 @@ public record ManifestKey(String path, long version, String job) {
       throw new IllegalArgumentException(
           "a manifest's version is from 1 to " + MAX_VERSION + ", not " + version);
     }
+  }
+
+  /** The version that says that a job has removed the output, with every version before it. */
+  public static ManifestKey tombstone(String path, long version, String job) {
+    return new ManifestKey(path, version, REMOVED + job);
+  }
+
+  public boolean isTombstone() {
+    return job.startsWith(REMOVED);
+  }
+
+  /** Whether a job wrote this manifest or tombstone. */
+  public boolean isBy(String id) {
+    return job.equals(id) || job.equals(REMOVED + id);
+  }
+
+  /** Leaves out of a listing the tombstones, and the manifests that they have ended. */
+  public static <T> List<T> withoutRemoved(List<T> listed, Function<T, String> keyOf) {
+    Map<String, Long> removedUpTo = new HashMap<>();
+    listed.stream()
+        .flatMap(each -> parse(keyOf.apply(each)).stream())
+        .filter(ManifestKey::isTombstone)
+        .forEach(key -> removedUpTo.merge(key.path, key.version, Math::max));
+    return listed.stream()
+        .filter(
+            each ->
+                parse(keyOf.apply(each))
+                    .filter(key -> key.version <= removedUpTo.getOrDefault(key.path, 0L))
+                    .isEmpty())
+        .toList();
+  }
+
+  /** The paths that lie inside none of the others. An output hides those inside it from tables. */
+  public static List<String> outermost(Set<String> paths) {
+    return paths.stream()
+        .filter(
+            path ->
+                IntStream.range(0, path.length())
+                    .filter(at -> path.charAt(at) == '/')
+                    .noneMatch(slash -> paths.contains(path.substring(0, slash))))
+        .toList();
   }
 
   /** Reads a key, if it names a manifest of any path. */

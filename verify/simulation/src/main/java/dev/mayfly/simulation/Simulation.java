@@ -8,6 +8,7 @@ import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.scheduler.Cluster;
 import dev.mayfly.simulation.scheduler.Rewind;
 import dev.mayfly.simulation.scheduler.Surroundings;
+import dev.mayfly.simulation.scheduler.WrongDisk;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.worker.Platform;
 import dev.mayfly.simulation.world.Connection;
@@ -100,6 +101,7 @@ public final class Simulation {
     long lifetimeMs = conditions.settings().workerLifetime().toMillis();
     oracle.output().requireOnlyOutput(2 * lifetimeMs - conditions.skewMs());
     Rewind.run(around, old, backUp());
+    WrongDisk.run(around, backUp());
   }
 
   private Rewind.Backup backUp() {

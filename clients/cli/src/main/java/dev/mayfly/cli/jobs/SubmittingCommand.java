@@ -31,6 +31,13 @@ public abstract class SubmittingCommand extends FollowingCommand {
       description = "Name this submit. Repeating it returns the same job, and starts no other.")
   private @Nullable String key;
 
+  @Option(
+      names = "--retry",
+      description =
+          "With --key: join its job if that runs, and start anew if it failed or its input has"
+              + " changed. An append is applied once.")
+  private boolean retry;
+
   @Option(names = "--name", paramLabel = "NAME", description = "What lists of jobs call it.")
   private @Nullable String name;
 
@@ -72,6 +79,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
         .replacing(replace)
         .limitedTo(new JobLimits(deadlineMs, maxCost, priority))
         .withKey(key)
+        .retrying(retry)
         .named(name == null ? plain.name() : name);
   }
 

@@ -37,7 +37,7 @@ final class TrialJob {
 
   /** A name in storage that nothing else uses. */
   static String newPath() {
-    return "mayfly-doctor/" + UUID.randomUUID();
+    return "mayfly-doctor-" + UUID.randomUUID();
   }
 
   /** Returns how it went, or throws the explanation. Either way it leaves nothing behind. */

@@ -123,7 +123,7 @@ public final class JobText {
   /** Where its result is, or will be. */
   public static String output(JobStatus job) {
     if (job.pruned()) {
-      return "output: pruned; " + job.output() + " holds a newer version";
+      return "output: pruned or removed from " + job.output();
     }
     return "output: " + (job.manifest() == null ? job.output() : job.manifest());
   }
@@ -134,7 +134,7 @@ public final class JobText {
         "this is a repeat: the key already names job %s of %s, so nothing new was started%s",
         job.id(),
         Instant.ofEpochMilli(job.reservedAt()).truncatedTo(ChronoUnit.SECONDS),
-        job.pruned() ? "; its result has since been pruned" : "");
+        job.pruned() ? "; its result has since been pruned or removed" : "");
   }
 
   /** What went wrong and where, or nothing. */

@@ -44,7 +44,7 @@ public final class Downloads {
     Optional<ManifestKey> version = ManifestKey.parse(OutputPaths.normalise(location));
     if (version.isEmpty()) {
       List<String> paths =
-          TableMembers.outermost(new TreeSet<>(FolderContents.outputsAt(store, location)));
+          ManifestKey.outermost(new TreeSet<>(FolderContents.outputsAt(store, location)));
       return Parallel.map(paths, Parallel.TRANSFERS, path -> newest(store, path));
     }
     try {

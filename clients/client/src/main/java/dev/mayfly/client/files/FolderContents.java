@@ -40,7 +40,8 @@ public record FolderContents(List<Input> inputs, List<Output> outputs) {
   public static FolderContents of(ObjectStore store, String location) throws IOException {
     String name = location.replaceAll("^/+|/+$", "");
     String folder = name.isEmpty() ? "" : name + "/";
-    List<ObjectInfo> objects = new ArrayList<>(store.list(folder));
+    List<ObjectInfo> objects =
+        new ArrayList<>(ManifestKey.withoutRemoved(store.list(folder), ObjectInfo::key));
     if (!name.isEmpty()) {
       store.head(name).ifPresent(objects::addFirst);
     }
@@ -75,7 +76,7 @@ public record FolderContents(List<Input> inputs, List<Output> outputs) {
       return List.of(path);
     }
     List<String> inside =
-        store.list(path + "/").stream()
+        ManifestKey.withoutRemoved(store.list(path + "/"), ObjectInfo::key).stream()
             .flatMap(object -> ManifestKey.parse(object.key()).stream())
             .map(ManifestKey::path)
             .distinct()

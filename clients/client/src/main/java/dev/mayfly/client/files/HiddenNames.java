@@ -1,15 +1,12 @@
 package dev.mayfly.client.files;
 
+import dev.mayfly.protocol.OutputSites;
 import java.util.regex.Pattern;
 
 /**
  * Tells what tools leave beside a table from rows whose name happens to start with an underscore.
  */
 final class HiddenNames {
-  /** A name that starts with {@code .} or {@code _}, but not a partition such as {@code _day=3}. */
-  private static final Pattern HIDDEN =
-      Pattern.compile("(?<![^/])(\\.|_(?![^/]*=))|_\\$folder\\$$");
-
   private static final Pattern MARKER =
       Pattern.compile(
           """
@@ -29,7 +26,7 @@ final class HiddenNames {
 
   /** Whether some name in a key is hidden, from an index on. */
   static boolean isHidden(String key, int from) {
-    return HIDDEN.matcher(key).find(from);
+    return OutputSites.HIDDEN.matcher(key).find(from);
   }
 
   /** Whether a hidden key could be meant as part of a table. */

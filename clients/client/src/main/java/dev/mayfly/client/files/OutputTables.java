@@ -70,6 +70,9 @@ final class OutputTables {
   }
 
   private static NavigableSet<String> sorted(List<ObjectInfo> objects) {
-    return new TreeSet<>(objects.stream().map(ObjectInfo::key).toList());
+    return new TreeSet<>(
+        ManifestKey.withoutRemoved(objects, ObjectInfo::key).stream()
+            .map(ObjectInfo::key)
+            .toList());
   }
 }

@@ -1,5 +1,7 @@
 package dev.mayfly.client.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.CheckedInput;
@@ -7,6 +9,7 @@ import dev.mayfly.api.task.InputFile;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
+import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.OutputPaths;
@@ -17,7 +20,9 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.MessageDigest;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -40,6 +45,9 @@ public final class StoreCatalog implements Catalog {
 
   /** The versions of {@link #output} that planning has read. Zero stands for finding none. */
   private final NavigableSet<Long> versionsRead = new ConcurrentSkipListSet<>();
+
+  /** A hash of the files of each location that planning has read. */
+  private final NavigableSet<String> locationsRead = new ConcurrentSkipListSet<>();
 
   public StoreCatalog(ObjectStore store, int slots) {
     this(store, slots, _ -> {});
@@ -72,21 +80,11 @@ public final class StoreCatalog implements Catalog {
     return versionsRead.stream().findFirst();
   }
 
-  /** Refuses an output path that is already a table of files, or of other outputs. */
-  public void requirePublishable(String path) throws IOException {
-    Location place = Location.literal(path + "/");
-    List<String> keys =
-        files(path + "/").stream().map(ObjectInfo::key).filter(place::takes).toList();
-    if (!keys.isEmpty()
-        && keys.stream().noneMatch(key -> ManifestKey.parse(path, key).isPresent())) {
-      String held =
-          ManifestKey.parse(keys.getFirst())
-              .map(inner -> "other outputs, such as '" + inner.path() + "'")
-              .orElse("files, such as " + keys.getFirst());
-      throw new BadInputException(
-          "the output path '%s' is a folder of %s, and a result there would change that table; publish it elsewhere"
-              .formatted(path, held));
-    }
+  /** Equal for two plannings only if they found the same files, unchanged. */
+  public String inputHash() {
+    MessageDigest digest = Hashes.sha256();
+    locationsRead.forEach(hash -> digest.update(hash.getBytes(UTF_8)));
+    return HexFormat.of().formatHex(digest.digest());
   }
 
   @Override
@@ -96,6 +94,14 @@ public final class StoreCatalog implements Catalog {
 
   @Override
   public List<InputFile> resolve(String location, HiddenFiles hidden) throws IOException {
+    List<InputFile> files = find(location, hidden);
+    MessageDigest digest = Hashes.sha256();
+    files.forEach(file -> digest.update((file.key() + "\0" + file.etag() + "\0").getBytes(UTF_8)));
+    locationsRead.add(HexFormat.of().formatHex(digest.digest()));
+    return files;
+  }
+
+  private List<InputFile> find(String location, HiddenFiles hidden) throws IOException {
     BucketKey url = BucketKey.parse(location.replaceFirst("^s3[an]://", "s3://"));
     if (url != null) {
       return resolveIn(url, hidden);
@@ -259,9 +265,9 @@ public final class StoreCatalog implements Catalog {
     return file.map(List::of).orElse(folder);
   }
 
-  /** Leaves out the empty objects that stand for folders, and uncommitted output. */
+  /** Leaves out the empty objects that stand for folders, and uncommitted or removed output. */
   private List<ObjectInfo> files(String prefix) throws IOException {
-    return store.list(prefix).stream()
+    return ManifestKey.withoutRemoved(store.list(prefix), ObjectInfo::key).stream()
         .filter(object -> !object.key().endsWith("/") && !object.key().startsWith(Layout.ROOT))
         .toList();
   }

@@ -8,7 +8,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * What a location takes of the objects that it covers. It is a table of files or a table of
@@ -39,23 +38,12 @@ record TableMembers(List<ObjectInfo> files, List<String> outputs, List<String> p
           }
         }
       }
-      (hasFiles ? passedOver : outputs).addAll(outermost(published));
+      (hasFiles ? passedOver : outputs).addAll(ManifestKey.outermost(published));
     }
     passedOver.removeAll(outputs);
     return new TableMembers(
         covered.stream().filter(files::contains).toList(),
         List.copyOf(outputs),
         List.copyOf(passedOver));
-  }
-
-  /** The paths that lie inside none of the others. */
-  static List<String> outermost(Set<String> paths) {
-    return paths.stream()
-        .filter(
-            path ->
-                IntStream.range(0, path.length())
-                    .filter(at -> path.charAt(at) == '/')
-                    .noneMatch(slash -> paths.contains(path.substring(0, slash))))
-        .toList();
   }
 }

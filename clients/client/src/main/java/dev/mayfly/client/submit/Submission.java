@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  *     equal, even when the inputs have changed between them. If empty, the plans must be equal.
  * @param key the analyst's name for this submit, or null for a random one. Submitting a key again
  *     returns the job that it started.
+ * @param retry whether the key starts another job if its last one failed, or succeeded on other
+ *     input. It never does once a job that read its own output has succeeded.
  */
 public record Submission(
     String name,
@@ -28,7 +30,8 @@ public record Submission(
     boolean replace,
     @Nullable String key,
     JobLimits limits,
-    String description) {
+    String description,
+    boolean retry) {
 
   public Submission {
     source = List.copyOf(source);
@@ -39,9 +42,26 @@ public record Submission(
               + " read a version that has been replaced since; give Submission.of the code that"
               + " plans it");
     }
+    if (retry && key == null) {
+      throw new IllegalArgumentException("--retry needs a --key, which is the same on every try");
+    }
     if (limits.problem().isPresent()) {
       throw new IllegalArgumentException(limits.problem().get());
     }
+  }
+
+  /** With a key that never starts another job. */
+  public Submission(
+      String name,
+      @Nullable Path jar,
+      Work work,
+      List<String> source,
+      String output,
+      boolean replace,
+      @Nullable String key,
+      JobLimits limits,
+      String description) {
+    this(name, jar, work, source, output, replace, key, limits, description, false);
   }
 
   /** With the cluster's limits. */
@@ -62,7 +82,8 @@ public record Submission(
         replace,
         key,
         JobLimits.DEFAULTS,
-        String.join("\n", source));
+        String.join("\n", source),
+        false);
   }
 
   /** Where the plan comes from. */
@@ -109,26 +130,36 @@ public record Submission(
 
   /** Whether to publish a new version if the output path already has one. */
   public Submission replacing(boolean newVersion) {
-    return new Submission(name, jar, work, source, output, newVersion, key, limits, description);
+    return new Submission(
+        name, jar, work, source, output, newVersion, key, limits, description, retry);
   }
 
   /** Sets the submit key. */
   public Submission withKey(@Nullable String submitKey) {
-    return new Submission(name, jar, work, source, output, replace, submitKey, limits, description);
+    return new Submission(
+        name, jar, work, source, output, replace, submitKey, limits, description, retry);
+  }
+
+  /** Makes its key, which must be set, one for a task that is retried. */
+  public Submission retrying(boolean again) {
+    return new Submission(
+        name, jar, work, source, output, replace, key, limits, description, again);
   }
 
   /** Sets the name that lists of jobs show. */
   public Submission named(String shown) {
-    return new Submission(shown, jar, work, source, output, replace, key, limits, description);
+    return new Submission(
+        shown, jar, work, source, output, replace, key, limits, description, retry);
   }
 
   /** Sets its deadline, cost limit and priority. They are no part of what its key stands for. */
   public Submission limitedTo(JobLimits newLimits) {
-    return new Submission(name, jar, work, source, output, replace, key, newLimits, description);
+    return new Submission(
+        name, jar, work, source, output, replace, key, newLimits, description, retry);
   }
 
   /** Sets what its page shows of what it runs. At first that is its source, one part a line. */
   public Submission describedAs(String text) {
-    return new Submission(name, jar, work, source, output, replace, key, limits, text);
+    return new Submission(name, jar, work, source, output, replace, key, limits, text, retry);
   }
 }

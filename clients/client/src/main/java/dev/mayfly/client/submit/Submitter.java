@@ -56,8 +56,7 @@ public final class Submitter {
       StoreCatalog catalog = bucket.publishingAt(submission.output());
       try {
         EncodedJob encoded = encode(submission, catalog);
-        catalog.requirePublishable(submission.output());
-        return reserveAndStart(submission, key, encoded, catalog.versionRead());
+        return reserveAndStart(submission, key, encoded, catalog);
       } catch (RefusedException | BadInputException e) {
         // A plan that names an old version by its manifest would only read the same again.
         Optional<Long> read = catalog.versionRead();
@@ -83,7 +82,7 @@ public final class Submitter {
   private boolean isOutdated(Exception failure, String output, long read) throws IOException {
     return failure instanceof RefusedException refused
         ? refused.refusal().reason() == Refusal.Reason.OUTDATED
-        : new Manifests(store).versions(output).stream().anyMatch(key -> key.version() > read);
+        : new Manifests(store).keys(output).stream().anyMatch(key -> key.version() > read);
   }
 
   private static EncodedJob encode(Submission submission, Catalog catalog) throws IOException {
@@ -108,7 +107,7 @@ public final class Submitter {
   }
 
   private JobStatus reserveAndStart(
-      Submission submission, String key, EncodedJob encoded, Optional<Long> read)
+      Submission submission, String key, EncodedJob encoded, StoreCatalog catalog)
       throws IOException {
     String tryId = UUID.randomUUID().toString();
     ReserveRequest reservation =
@@ -118,8 +117,11 @@ public final class Submitter {
             System.currentTimeMillis(),
             submission.output(),
             submission.replace(),
-            read.orElse(null),
-            tryId);
+            catalog.versionRead().orElse(null),
+            tryId,
+            submission.retry(),
+            catalog.inputHash(),
+            false);
     try {
       JobStatus job = api.reserve(reservation);
       return job.state() == JobState.RESERVED ? start(job.id(), tryId, encoded, submission) : job;

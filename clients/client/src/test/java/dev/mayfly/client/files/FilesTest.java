@@ -105,16 +105,8 @@ class FilesTest {
   void aFolderOfOutputsIsOneTableAndNoPlaceForAResult() throws IOException {
     publish(1, "a");
     publishAt("results/weekly", 2, "b");
-    put("logs/d1/a.csv", "marked/_SUCCESS");
-    StoreCatalog catalog = new StoreCatalog(store, 1);
 
     assertThat(resolve("results")).hasSize(2);
-    assertThatThrownBy(() -> catalog.requirePublishable("results"))
-        .hasMessageContaining("'results/daily'");
-    assertThatThrownBy(() -> catalog.requirePublishable("logs"))
-        .hasMessageContaining("logs/d1/a.csv");
-    catalog.requirePublishable("results/daily");
-    catalog.requirePublishable("marked");
   }
 
   @Test

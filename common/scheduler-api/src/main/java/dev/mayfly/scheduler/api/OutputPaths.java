@@ -1,5 +1,7 @@
 package dev.mayfly.scheduler.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -30,9 +32,12 @@ public final class OutputPaths {
     }
     if (parts.contains(".")
         || parts.contains("..")
-        || normal.chars().anyMatch(Character::isISOControl)) {
+        || normal.chars().anyMatch(Character::isISOControl)
+        || !UTF_8.newEncoder().canEncode(normal)) {
       throw new IllegalArgumentException(
-          "the output path '" + path + "' has a '.' or '..' part, or a control character");
+          "the output path '"
+              + path
+              + "' has a '.' or '..' part, or a control or broken character");
     }
     if (parts.getFirst().equals("_mayfly")) {
       throw new IllegalArgumentException(

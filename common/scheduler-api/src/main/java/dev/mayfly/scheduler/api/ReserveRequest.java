@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param readVersion the version of {@code output} that the plan reads, zero if it found none
  *     there, or null if it does not read that path. The job publishes only on top of that version.
  * @param tryId a random name for this client's try, with which it can release the reservation
+ * @param retry whether the key may start another job after a failure, or after a success with
+ *     another {@code requestHash} or {@code inputHash}. It needs a {@code tryId}
+ * @param inputHash identifies the files that the plan reads
+ * @param remove asks for a job that starts at once, and removes {@code readVersion} of the output
  */
 public record ReserveRequest(
     String key,
@@ -20,7 +24,29 @@ public record ReserveRequest(
     String output,
     boolean replace,
     @Nullable Long readVersion,
-    @Nullable String tryId) {
+    @Nullable String tryId,
+    boolean retry,
+    @Nullable String inputHash,
+    boolean remove) {
+
+  /** For a job whose key never starts another. */
+  public ReserveRequest(
+      String key,
+      String requestHash,
+      long firstTriedAt,
+      String output,
+      boolean replace,
+      @Nullable Long readVersion,
+      @Nullable String tryId) {
+    this(key, requestHash, firstTriedAt, output, replace, readVersion, tryId, false, null, false);
+  }
+
+  /** Asks to remove an output, provided that this version is still its newest. */
+  public static ReserveRequest removal(String key, long firstTriedAt, String output, long version) {
+    return new ReserveRequest(
+        key, "rm", firstTriedAt, output, true, version, null, false, null, true);
+  }
+
   /** For a job that does not read its output path, from a client that never releases. */
   public ReserveRequest(
       String key, String requestHash, long firstTriedAt, String output, boolean replace) {

@@ -61,8 +61,9 @@ public sealed interface Effect {
   /** Stores an object. */
   record Put(String key, ByteString bytes) implements StorageWork {}
 
-  /** Checks that files are as they were written, and finds the newest manifest at a path. */
-  record CheckOutput(String path, List<ObjectRef> files) implements StorageWork {}
+  /** Checks that files are as they were written, and looks at a job's path: see OutputSites. */
+  record CheckOutput(String path, String analyst, boolean removes, List<ObjectRef> files)
+      implements StorageWork {}
 
   /** Writes a sealed job's manifest. Its key and bytes must depend on these fields alone. */
   record WriteManifest(
@@ -82,6 +83,9 @@ public sealed interface Effect {
 
   /** Lists the markers, and makes sure before it leaves out the one that is expected. */
   record ListMarkers(@Nullable MarkerKey expected) implements StorageWork {}
+
+  /** Asks for one object by name. The answer lists its key if it is there. */
+  record FindKey(String key) implements StorageWork {}
 
   /** Lists the keys under a prefix. */
   record ListKeys(String prefix) implements StorageWork {}

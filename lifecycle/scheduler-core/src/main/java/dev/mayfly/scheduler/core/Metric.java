@@ -10,6 +10,7 @@ public enum Metric {
   LEASES_ENDED("ending", false, "Leases by how they ended"),
   FENCED_MESSAGES("kind", false, "Messages refused because their lease had ended"),
   JOBS_ENDED("state", false, "Jobs by how they ended"),
+  COST_DOLLARS("analyst", false, "What jobs have cost, as their statuses show it"),
   REFUSED_REQUESTS("reason", false, "Reservations, submits and cancels that were refused"),
   LOSSES("step", false, "Losses of history in the log or the bucket, found and accepted"),
   WORKER_STORAGE_REQUESTS("kind", false, "Storage reads and writes that workers reported"),

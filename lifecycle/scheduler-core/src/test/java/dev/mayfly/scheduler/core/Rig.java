@@ -267,6 +267,13 @@ final class Rig {
       case Effect.ListKeys(String prefix) -> {
         return new Event.Listed(objects.stream().filter(key -> key.startsWith(prefix)).toList());
       }
+      case Effect.FindKey(String key) -> {
+        return new Event.Listed(
+            objects.contains(key)
+                    || manifests.stream().anyMatch(manifest -> key.contains(manifest.job()))
+                ? List.of(key)
+                : List.of());
+      }
       case Effect.ListMarkers _ -> {
         return new Event.Listed(List.copyOf(markers));
       }

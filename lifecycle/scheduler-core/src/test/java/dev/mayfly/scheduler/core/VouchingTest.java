@@ -82,12 +82,14 @@ class VouchingTest {
   void aJobThatPublishedJustBeforeItsLogWentBackDoesNotPublishAgain() {
     String job = rig.submit(ANA, stage(1));
     byte[] submitted = rig.core.snapshot();
-    rig.storageFails = work -> work instanceof Effect.Put;
+    rig.storageFails = work -> work instanceof Effect.Put && !rig.manifests.isEmpty();
+    List<String> markers = List.copyOf(rig.markers);
     String file = rig.dial().finish();
     assertThat(rig.status(job).state()).as("with no marker").isEqualTo(JobState.PUBLISHING);
     assertThat(rig.status(job).waitingFor()).contains("SlowDown");
 
     rig.storageFails = _ -> false;
+    restoreMarkers(markers);
     rig.restartFrom(submitted);
     rig.dial().finish();
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
@@ -108,11 +110,46 @@ class VouchingTest {
     rig.failOver();
     rig.passSeconds(20);
     assertThat(refusalOf(ask(Kind.MARK)).message()).contains("bucket is older");
-    assertThat(rig.status(job).state()).isEqualTo(JobState.PUBLISHING);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING);
+    assertThat(rig.manifests).isEmpty();
 
     restoreMarkers(current);
     rig.passSeconds(6);
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void outputThatOnlyAnOldDiskHoldsIsComputedAgain() {
+    List<String> old = List.copyOf(rig.markers);
+    String job = rig.submit(ANA, stage(1));
+    List<String> current = List.copyOf(rig.markers);
+    restoreMarkers(old);
+    String onTheOldDisk = rig.dial().finish();
+
+    rig.objects.remove(onTheOldDisk);
+    restoreMarkers(current);
+    rig.passSeconds(6);
+    String again = rig.nextAttempt("host").finish();
+
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rig.manifests)
+        .singleElement()
+        .satisfies(manifest -> assertThat(manifest.files().getFirst().getKey()).isEqualTo(again));
+  }
+
+  @Test
+  void aManifestThatWentToAnotherDiskIsWrittenAgain() {
+    String job = rig.submit(ANA, stage(1));
+    rig.storageFails = work -> work instanceof Effect.Put && !rig.manifests.isEmpty();
+    rig.dial().finish();
+    assertThat(rig.manifests).hasSize(1);
+
+    rig.manifests.clear();
+    rig.storageFails = _ -> false;
+    rig.passSeconds(1);
+
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+    assertThat(rig.manifests).hasSize(1);
   }
 
   @ParameterizedTest

@@ -8,7 +8,7 @@ import dev.mayfly.replication.LogTls;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.server.chores.ChoreRunner;
-import dev.mayfly.scheduler.server.chores.OutputCheck;
+import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.http.Api;
 import dev.mayfly.scheduler.server.http.Users;
@@ -108,7 +108,8 @@ final class Scheduler implements AutoCloseable {
     Files.createDirectories(options.dir);
     Upgrade.check(options.dir, logSettings());
     LambdaInvoker invoker = own(new LambdaInvoker(platform(), settings, this::invocation));
-    Outside outside = new Outside(invoker::invoke, own(new ChoreRunner(store))::start);
+    StoredOutputs outputs = new StoredOutputs(store, options.sharedFolders());
+    Outside outside = new Outside(invoker::invoke, own(new ChoreRunner(store, outputs))::start);
     AuditTrail audit = options.audit == null ? null : own(new AuditTrail(options.audit));
     Driver driver =
         own(
@@ -131,9 +132,9 @@ final class Scheduler implements AutoCloseable {
             driver,
             log,
             directory,
-            new OutputCheck(store),
+            outputs,
             own(new TimelineArchive(driver, store)),
-            options.defaultLimits(),
+            options.limits(),
             metrics);
     own(
         HttpServer.start(

@@ -3,13 +3,16 @@ package dev.mayfly.scheduler.server;
 import dev.mayfly.http.Durations;
 import dev.mayfly.replication.LogTuning;
 import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.scheduler.core.leader.stragglers.Remedies;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
+import dev.mayfly.scheduler.server.http.LimitPolicy;
 import dev.mayfly.scheduler.server.members.MemberAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -89,6 +92,21 @@ final class SchedulerOptions {
   @Option(names = "--default-priority", description = "For a job that sets no --priority.")
   int defaultPriority;
 
+  @Option(names = "--deadline-ceiling", description = "Only an administrator's job may set more.")
+  Duration deadlineCeiling = Duration.ofDays(7);
+
+  @Option(
+      names = "--cost-ceiling",
+      description = "Dollars. Only an administrator's job may set more.")
+  double costCeiling = 1000;
+
+  @Option(
+      names = "--shared-folders",
+      split = ",",
+      paramLabel = "FOLDER",
+      description = "Folders that belong to nobody, so that any analyst may add outputs to them.")
+  List<String> sharedFolders = List.of();
+
   @Option(names = "--hello-timeout", description = "How long a connection has to show a ticket.")
   Duration helloTimeout = Duration.ofSeconds(30);
 
@@ -160,12 +178,15 @@ final class SchedulerOptions {
     return noRemedies ? _ -> StragglerPolicy.Remedy.WAIT : new Remedies();
   }
 
-  JobLimits defaultLimits() {
-    JobLimits limits = new JobLimits(defaultDeadline.toMillis(), defaultMaxCost, defaultPriority);
-    if (limits.problem().isPresent()) {
-      throw new IllegalArgumentException(limits.problem().get());
-    }
-    return limits;
+  LimitPolicy limits() {
+    return new LimitPolicy(
+        new JobLimits(defaultDeadline.toMillis(), defaultMaxCost, defaultPriority),
+        deadlineCeiling,
+        costCeiling);
+  }
+
+  Set<String> sharedFolders() {
+    return Set.copyOf(sharedFolders.stream().map(OutputPaths::normalise).toList());
   }
 
   LogTuning logTuning() {

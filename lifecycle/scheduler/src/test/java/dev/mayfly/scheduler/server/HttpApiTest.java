@@ -3,11 +3,13 @@ package dev.mayfly.scheduler.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.protocol.Limits;
+import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.SubmitRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,6 +47,19 @@ class HttpApiTest {
   void dataNeedsAKnownToken(String path) {
     assertThat(api.as(null).refused("GET", path, "").reason()).isEqualTo(Reason.UNAUTHENTICATED);
     assertThat(api.as("old").refused("GET", path, "").reason()).isEqualTo(Reason.UNAUTHENTICATED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000000, 1000, --max-cost", "1, 1000000000, --deadline"})
+  void onlyAnAdministratorPassesACeiling(double dollars, long deadlineMs, String option) {
+    var limits = new JobLimits(deadlineMs, dollars, null);
+    var plan =
+        new SubmitRequest("", null, ApiClient.plan("", 1).stages(), "", List.of(), null, limits);
+    assertThat(api.refused("PUT", planPath, plan).message()).contains(option, "ceiling");
+
+    ApiClient admin = api.as(Rig.ADMIN);
+    String job = admin.submit(ApiClient.reservation("dear" + option, false), plan);
+    assertThat(admin.send("POST", "/v1/jobs/" + job + "/cancel", "").statusCode()).isEqualTo(200);
   }
 
   @Test

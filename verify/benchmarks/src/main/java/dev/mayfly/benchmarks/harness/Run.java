@@ -55,7 +55,8 @@ public record Run(JobStatus status, double seconds, double billedSeconds, double
   }
 
   public static String freshOutput() {
-    return "bench-out/" + UUID.randomUUID();
+    // Not in a folder, which would belong to the first analyst who used it.
+    return "bench-out-" + UUID.randomUUID();
   }
 
   /** The part of its time before the scheduler had the job. */

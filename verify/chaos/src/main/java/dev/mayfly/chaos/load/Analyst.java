@@ -106,14 +106,14 @@ final class Analyst implements Crew.Round {
   }
 
   private Submission prepare(String key, Work work) throws IOException {
-    String output = shared.prefix() + "out/" + number + "-" + round;
+    String output = shared.folder("analyst-" + number) + "/" + round;
     boolean replace = false;
     int choice = outputs.isEmpty() ? Integer.MAX_VALUE : random.nextInt(10);
     if (choice < 4) {
       output = outputs.get(random.nextInt(outputs.size()));
       replace = choice > 0;
     } else if (choice == 4) {
-      output = shared.prefix() + "out/contested-" + shared.jobs().all().size() / 20;
+      output = shared.folder("contested-" + shared.jobs().all().size() / 20);
     } else {
       outputs.add(output);
     }

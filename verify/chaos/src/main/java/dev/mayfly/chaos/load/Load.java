@@ -48,6 +48,11 @@ public final class Load implements AutoCloseable {
     String prefix() {
       return "chaos/" + run + "/";
     }
+
+    /** At the top of the bucket, since a folder around it would belong to one analyst. */
+    String folder(String name) {
+      return "chaos-" + run + "-" + name;
+    }
   }
 
   /** Starts an analyst for each profile. */

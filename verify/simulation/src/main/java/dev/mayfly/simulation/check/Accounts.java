@@ -3,16 +3,19 @@ package dev.mayfly.simulation.check;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.Violation;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /** Every job that was ever planned or reserved. */
 final class Accounts {
@@ -20,6 +23,8 @@ final class Accounts {
 
   private final Map<String, Plan> plans = new HashMap<>();
   private final Map<String, JobAccount> jobs = new LinkedHashMap<>();
+
+  private final Set<String> triesThatStarted = new HashSet<>();
 
   void planned(Plan plan) {
     plans.put(plan.key(), plan);
@@ -29,7 +34,7 @@ final class Accounts {
     Plan plan = Objects.requireNonNull(plans.get(reservation.getKey()));
     for (JobAccount other : all()) {
       Invariant.DURABLE_JOBS.require(
-          !other.plan.equals(plan) || other.state == JobState.ABANDONED,
+          !other.plan.equals(plan) || hasFreedItsKey(other, reservation),
           () -> plan.key() + " became a second job after " + other.id);
       String held = other.plan.output() + "/";
       String wanted = plan.output() + "/";
@@ -37,7 +42,25 @@ final class Accounts {
           other.state.ended() || !(held.startsWith(wanted) || wanted.startsWith(held)),
           () -> wanted + " was reserved while job " + other.id + " held " + held);
     }
-    jobs.put(reservation.getJob(), new JobAccount(reservation.getJob(), plan));
+    JobAccount job = new JobAccount(reservation.getJob(), plan);
+    jobs.put(job.id, job);
+    if (plan.removes()) {
+      job.versionsRead.add(reservation.getReadVersion());
+      job.start();
+    }
+    Invariant.DURABLE_JOBS.require(
+        !reservation.getRetry() || triesThatStarted.add(reservation.getTryId()),
+        () -> "the try " + reservation.getTryId() + " started a second job");
+  }
+
+  /** A retried task may start again after a success too, unless it appends. */
+  private static boolean hasFreedItsKey(JobAccount job, ReserveJob by) {
+    boolean hasAppended = job.state == JobState.SUCCEEDED && by.hasReadVersion();
+    return by.getRetry() ? job.state.ended() && !hasAppended : job.state == JobState.ABANDONED;
+  }
+
+  JobAccount writerOf(ManifestKey manifest) {
+    return all().stream().filter(job -> manifest.isBy(job.id)).findAny().orElseThrow();
   }
 
   Collection<JobAccount> all() {

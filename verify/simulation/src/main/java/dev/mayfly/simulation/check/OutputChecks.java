@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.simulation.job.Row;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.storage.Listing;
+import dev.mayfly.simulation.storage.Outputs;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.Violation;
@@ -20,6 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Exact output, all or nothing, and clean-up: watches the bucket and what readers find in it. */
@@ -53,19 +57,34 @@ public final class OutputChecks implements Bucket.Watcher {
         job.state == JobState.RUNNING && job.isFinished(),
         () -> "job " + job.id + " was sealed unfinished");
     Invariant.ALL_OR_NOTHING.require(
-        !isBarred(job), () -> "job " + job.id + " was sealed over output that it may not replace");
+        !mayNotReplace(job),
+        () -> "job " + job.id + " was sealed over output that it may not replace");
     PublishedVersion there = Listing.published(bucket, job.plan.output());
     job.owner = there.getVersion() == 0 ? job.plan.analyst() : there.getOwner();
-    world.reachIf(!job.owner.equals(job.plan.analyst()), Branch.REPLACED_BY_ADMINISTRATOR);
+    if (there.getVersion() == 0 && job.plan.byAdministrator()) {
+      // It goes to whoever owned the folder when the leader looked.
+      job.owner = "";
+    }
+    world.reachIf(
+        there.getVersion() > 0 && !job.owner.equals(job.plan.analyst()),
+        Branch.REPLACED_BY_ADMINISTRATOR);
     job.state = JobState.PUBLISHING;
     job.sealed = job.segmentsOf(job.stages.size() - 1);
     requireExact(job, job.sealed);
   }
 
-  /**
-   * Whether the job's path holds output that it has no right to replace, or that it did not read.
-   */
+  /** Whether a job may fail at its seal. The leader looked earlier, so removed outputs count. */
   boolean isBarred(JobAccount job) {
+    String path = job.plan.output();
+    String top = path.split("/", -1)[0];
+    return mayNotReplace(job)
+        || (!top.equals(Outputs.SHARED)
+            && bucket.list(top + "/").stream()
+                .anyMatch(key -> ManifestKey.parse(path, key).isEmpty()));
+  }
+
+  /** Whether its path holds output that it has no right to replace, or that it did not read. */
+  private boolean mayNotReplace(JobAccount job) {
     PublishedVersion there = Listing.published(bucket, job.plan.output());
     boolean mayReplace =
         job.plan.replace()
@@ -85,6 +104,8 @@ public final class OutputChecks implements Bucket.Watcher {
         replaced == null || replaced.version() < manifest.version(),
         () -> manifest + " is not above " + replaced);
     world.reachIf(replaced != null, Branch.OUTPUT_REPLACED);
+    world.reachIf(manifest.isTombstone(), Branch.OUTPUT_REMOVED);
+    world.reachIf(replaced != null && replaced.isTombstone(), Branch.PUBLISHED_OVER_A_TOMBSTONE);
   }
 
   @Override
@@ -99,21 +120,59 @@ public final class OutputChecks implements Bucket.Watcher {
     }
     ManifestKey manifest =
         ManifestKey.parse(key.substring(0, key.lastIndexOf('/')), key).orElseThrow();
-    JobAccount job = accounts.job(manifest.job());
+    JobAccount job = accounts.writerOf(manifest);
     Invariant.ALL_OR_NOTHING.require(
         job.state == JobState.PUBLISHING || job.state == JobState.SUCCEEDED,
         () -> key + " appeared while its job was " + job.state);
     Invariant.ALL_OR_NOTHING.require(
         job.manifest == null || job.manifest.equals(manifest),
         () -> key + " is a second manifest of its job");
-    job.manifest = manifest;
     Invariant.ALL_OR_NOTHING.require(
-        Listing.decode(bytes).owner().equals(job.owner),
+        manifest.isTombstone() == job.plan.removes(), () -> key + " is of the wrong kind");
+    boolean isNew = job.manifest == null;
+    job.manifest = manifest;
+    if (manifest.isTombstone()) {
+      return;
+    }
+    if (isNew) {
+      requireOwnTables(job);
+    }
+    Invariant.ALL_OR_NOTHING.require(
+        job.owner.isEmpty() || Listing.decode(bytes).owner().equals(job.owner),
         () -> key + " takes its path from " + job.owner);
     List<String> files = Listing.decode(bytes).files();
     Invariant.FENCING.require(
         job.sealed.containsAll(files), () -> key + " names a file that was not committed");
     requireExact(job, files);
+  }
+
+  /** A new output hides no other, and joins only a folder in which its analyst has one. */
+  private void requireOwnTables(JobAccount job) {
+    String path = job.plan.output();
+    if (Listing.published(bucket, path).getVersion() > 0) {
+      return;
+    }
+    Invariant.TABLES_STAY_THEIR_OWNERS.require(
+        ownersUnder(path + "/").isEmpty(), () -> path + " hides the outputs in it");
+    for (int slash = path.indexOf('/'); slash > 0; slash = path.indexOf('/', slash + 1)) {
+      String folder = path.substring(0, slash);
+      Set<String> owners = ownersUnder(folder + "/");
+      owners.remove("root");
+      Invariant.TABLES_STAY_THEIR_OWNERS.require(
+          owners.isEmpty()
+              || owners.contains(job.plan.analyst())
+              || job.plan.byAdministrator()
+              || folder.equals(Outputs.SHARED),
+          () -> job.plan.analyst() + " added " + path + " to a table of " + owners);
+    }
+  }
+
+  private Set<String> ownersUnder(String folder) {
+    return bucket.list(folder).stream()
+        .map(key -> Listing.published(bucket, key.substring(0, key.lastIndexOf('/'))))
+        .filter(output -> output.getVersion() > 0)
+        .map(PublishedVersion::getOwner)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   @Override
@@ -150,7 +209,7 @@ public final class OutputChecks implements Bucket.Watcher {
 
   /** A reader fetches the files of a manifest that it listed some time ago. */
   public void read(ManifestKey manifest) {
-    requireExact(accounts.job(manifest.job()), Listing.read(bucket, manifest).files());
+    requireExact(accounts.writerOf(manifest), Listing.read(bucket, manifest).files());
     world.reach(Branch.OUTPUT_READ);
   }
 

@@ -27,7 +27,9 @@ public final class Reader {
     String path = world.pick(paths);
     Optional<ManifestKey> newest = Listing.newest(bucket, path);
     checks.listed(path, newest);
-    newest.ifPresent(manifest -> world.after(world.between(0, 5000), () -> checks.read(manifest)));
+    newest
+        .filter(key -> !key.isTombstone())
+        .ifPresent(manifest -> world.after(world.between(0, 5000), () -> checks.read(manifest)));
     world.after(world.between(500, 6000), this::poll);
   }
 }

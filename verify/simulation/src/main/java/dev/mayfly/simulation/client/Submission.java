@@ -13,6 +13,7 @@ import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.scheduler.Cluster;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.storage.Listing;
+import dev.mayfly.simulation.storage.Outputs;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Fault;
 import dev.mayfly.simulation.world.World;
@@ -38,7 +39,11 @@ public final class Submission {
   /** Whether the job reads the output that it replaces. */
   private final boolean appends;
 
+  /** Whether a workflow runs it as a task, which it retries whatever became of the last try. */
+  private final boolean retried;
+
   private long firstTriedAtMs;
+  private @Nullable String lastJob;
   private int tries;
   private int conflicts;
 
@@ -52,7 +57,8 @@ public final class Submission {
     this.oracle = oracle;
     this.plan = plan;
     caller = new Event.Caller(plan.analyst(), plan.byAdministrator());
-    appends = plan.replace() && world.chance(0.4);
+    appends = plan.removes() || (plan.replace() && world.chance(0.4));
+    retried = !plan.removes() && world.chance(0.3);
     oracle.planned(plan);
   }
 
@@ -65,6 +71,14 @@ public final class Submission {
     open--;
     firstTriedAtMs = World.EPOCH_MS + world.nowMs();
     newTry();
+    for (int retries = retried ? world.between(1, 2) : 0; retries > 0; retries--) {
+      later(world.between(0, 90_000), this::retry);
+    }
+  }
+
+  private void retry() {
+    firstTriedAtMs = World.EPOCH_MS + world.nowMs();
+    newTry();
   }
 
   /** Another job may publish at the path between a try's planning and its reservation. */
@@ -73,13 +87,23 @@ public final class Submission {
     Long read = appends ? Listing.published(bucket, plan.output()).getVersion() : null;
     ReserveRequest body =
         new ReserveRequest(
-            plan.key(), "hash", firstTriedAtMs, plan.output(), plan.replace(), read, tryId);
+            plan.key(),
+            "hash",
+            firstTriedAtMs,
+            plan.output(),
+            plan.replace(),
+            read,
+            tryId,
+            retried,
+            retried ? "input-" + world.between(1, 2) : null,
+            plan.removes());
     later(
         appends ? world.between(0, 20_000) : 0,
         () ->
             call(
                 () -> {
-                  PublishedVersion seen = Listing.published(bucket, plan.output());
+                  PublishedVersion seen =
+                      new Outputs(bucket).look(plan.output(), plan.analyst(), plan.removes());
                   return number -> new Event.Reserve(number, caller, body, seen);
                 },
                 status -> reserved(status, tryId, read)));
@@ -87,6 +111,12 @@ public final class Submission {
 
   private void reserved(JobStatus status, String tryId, @Nullable Long read) {
     String job = status.id();
+    if (retried && lastJob != null) {
+      world.reachIf(!job.equals(lastJob), Branch.RETRY_STARTED_ANEW);
+      world.reachIf(status.state() == JobState.RUNNING, Branch.RETRY_JOINED_ITS_JOB);
+      world.reachIf(appends && status.state() == JobState.SUCCEEDED, Branch.RETRY_FOUND_ITS_APPEND);
+    }
+    lastJob = job;
     if (status.state() != JobState.RESERVED) {
       poll(job, false);
       return;
@@ -203,6 +233,10 @@ public final class Submission {
       world.reachIf(refusal.retryAfterSeconds() > 0, Branch.REFUSED_AS_OVERLOADED);
       world.reachIf(refusal.message().contains("job history"), Branch.REFUSED_AS_FORGOTTEN);
       world.reachIf(refusal.message().contains("too late to cancel"), Branch.CANCEL_LOST_TO_SEAL);
+      world.reachIf(
+          refusal.message().contains("would add rows"), Branch.REFUSED_BY_A_FOLDERS_OWNER);
+      world.reachIf(
+          refusal.message().startsWith("the folder '"), Branch.REFUSED_BY_A_FOLDERS_FOUNDER);
       boolean pathIsBusy = refusal.message().contains("is writing to");
       return refusal.retryAfterSeconds() == 0 && !(pathIsBusy && ++conflicts < CONFLICT_TRIES);
     }

@@ -5,6 +5,7 @@ import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.simulation.storage.Outputs;
 import dev.mayfly.simulation.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 public record Plan(
     String key, String analyst, String output, boolean replace, JobSpec spec, ByteString jar) {
   private static final List<String> ANALYSTS = List.of("ana", "bo", "root");
+  private static final JobSpec REMOVAL =
+      JobSpec.newBuilder().addStages(StageSpec.getDefaultInstance()).build();
 
   /** Draws the job that is submitted under this number. */
   public static Plan draw(World world, int number) {
@@ -31,9 +34,22 @@ public record Plan(
     for (int i = 0; i < stages; i++) {
       spec.addStages(drawStage(world, i, positions));
     }
+    if (world.chance(0.15)) {
+      String output = world.pick(List.of("by-" + analyst, "shared", "bill/day"));
+      return new Plan(key, analyst, output, true, REMOVAL, jar);
+    }
     String output =
-        world.pick(List.of("own/" + key, "own/" + key, "by/" + analyst, "shared", "shared/nested"));
+        world.pick(
+            world.chance(0.3)
+                ? List.of("bill/day", "bill/" + key, "bill/deep/" + key)
+                : List.of(
+                    key, Outputs.SHARED + "/" + key, "by-" + analyst, "shared", "shared/nested"));
     return new Plan(key, analyst, output, world.chance(0.8), spec.build(), jar);
+  }
+
+  /** Whether it removes the output at its path. */
+  public boolean removes() {
+    return spec.equals(REMOVAL);
   }
 
   private static StageSpec drawStage(World world, int index, int positions) {

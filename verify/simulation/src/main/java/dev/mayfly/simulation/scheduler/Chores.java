@@ -9,6 +9,7 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.simulation.job.Blobs;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.storage.Listing;
+import dev.mayfly.simulation.storage.Outputs;
 import dev.mayfly.simulation.storage.StorageClient;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Fault;
@@ -42,12 +43,17 @@ final class Chores {
       case Effect.CheckOutput check -> storage.read(() -> check(check), ended, failed);
       case Effect.FindManifest(String path, String job) ->
           storage.read(() -> Listing.publishedBy(bucket, path, job), ended, failed);
+      case Effect.FindKey(String key) ->
+          storage.read(
+              () -> new Event.Listed(bucket.get(key).map(_ -> key).stream().toList()),
+              ended,
+              failed);
       case Effect.ListMarkers _ ->
           storage.read(() -> new Event.Listed(bucket.list(MarkerKey.PREFIX)), ended, failed);
       case Effect.ListKeys(String prefix) ->
           storage.read(() -> new Event.Listed(bucket.list(prefix)), ended, failed);
       case Effect.Put(String key, ByteString bytes) -> {
-        world.reachIf(!key.startsWith(MarkerKey.PREFIX), Branch.SEGMENT_LIST_STORED);
+        world.reachIf(key.contains("/lists/"), Branch.SEGMENT_LIST_STORED);
         storage.write(() -> put(key, bytes), done, failed);
       }
       case Effect.WriteManifest sealed -> storage.write(() -> publish(sealed), done, failed);
@@ -59,7 +65,7 @@ final class Chores {
   private Event.ChoreResult check(Effect.CheckOutput check) {
     return new Event.Checked(
         check.files().stream().filter(this::isLost).map(ObjectRef::getKey).toList(),
-        Listing.published(bucket, check.path()));
+        new Outputs(bucket).look(check.path(), check.analyst(), check.removes()));
   }
 
   private boolean isLost(ObjectRef file) {

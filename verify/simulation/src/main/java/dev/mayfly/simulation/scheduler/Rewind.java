@@ -1,13 +1,10 @@
 package dev.mayfly.simulation.scheduler;
 
 import com.google.protobuf.ByteString;
-import dev.mayfly.proto.LogEntry;
-import dev.mayfly.proto.LogRecord;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.state.Job;
@@ -15,10 +12,8 @@ import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.storage.Listing;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
-import dev.mayfly.simulation.world.Node;
 import dev.mayfly.simulation.world.World;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,26 +22,20 @@ import org.jspecify.annotations.Nullable;
  * oracle knows only one history, so a lone leader takes over, on a copy of the bucket.
  */
 public final class Rewind implements Bucket.Watcher {
-  private static final int TICK_MS = 250;
-
   /** A member's state and the bucket, at one moment. */
   public record Backup(byte[] state, Bucket bucket) {}
 
   private final World world;
   private final Bucket bucket;
-  private final Node node;
-  private final Chores chores;
+  private final LoneLeader leader;
   private final SchedulerCore core;
-  private Duration skipped = Duration.ZERO;
   private boolean mustHoldStill;
-  private @Nullable Effect answer;
 
   private Rewind(Surroundings around, String cluster, Bucket bucket) {
     this.bucket = bucket;
     world = around.world();
-    node = new Node(world);
-    chores = new Chores(world, bucket, node, () -> false);
-    core = new SchedulerCore(around.settings(), cluster, world.newRandom(), this::perform);
+    leader = new LoneLeader(around, cluster, bucket);
+    core = leader.core;
     bucket.watch(this);
   }
 
@@ -94,8 +83,15 @@ public final class Rewind implements Bucket.Watcher {
         .toList();
   }
 
+  private @Nullable Job jobOf(ManifestKey manifest) {
+    return core.state().jobs().stream()
+        .filter(job -> manifest.isBy(job.id()))
+        .findAny()
+        .orElse(null);
+  }
+
   private boolean knowsSeal(ManifestKey manifest) {
-    Job job = core.state().job(manifest.job());
+    Job job = jobOf(manifest);
     return job != null && job.seal().getVersion() > 0;
   }
 
@@ -103,8 +99,8 @@ public final class Rewind implements Bucket.Watcher {
    * @param matters whether a result that was reported is at stake
    */
   private void play(Branch loss, boolean matters) {
-    core.lead(now());
-    boolean noticed = !isVouchedFor(Event.Vouch.Kind.LOOK);
+    leader.lead();
+    boolean noticed = !leader.isVouchedFor(Event.Vouch.Kind.LOOK);
     Invariant.LOSS_IS_NOTICED.require(noticed || !matters, () -> "no " + loss);
     if (noticed) {
       world.reach(loss);
@@ -112,59 +108,25 @@ public final class Rewind implements Bucket.Watcher {
       letSweep();
       mustHoldStill = false;
       Invariant.LOSS_IS_NOTICED.require(
-          isVouchedFor(Event.Vouch.Kind.ACCEPT_LOSS), () -> "the loss cannot be accepted");
+          leader.isVouchedFor(Event.Vouch.Kind.ACCEPT_LOSS), () -> "the loss cannot be accepted");
       for (ManifestKey manifest : manifests(bucket)) {
-        Job job = core.state().job(manifest.job());
+        Job job = jobOf(manifest);
         Invariant.ALL_OR_NOTHING.require(
             job == null || job.state() == JobState.SUCCEEDED,
             () -> manifest + " is published, but its job is not shown as succeeded");
       }
     }
     letSweep();
-    node.kill();
-  }
-
-  private boolean isVouchedFor(Event.Vouch.Kind kind) {
-    answer = null;
-    core.handle(new Event.Vouch(1, kind), now());
-    for (int ticks = 0; answer == null; ticks++) {
-      Invariant.JOBS_FINISH.require(ticks < 100, () -> kind + " is never answered");
-      tick();
-    }
-    return answer instanceof Effect.Vouched;
+    leader.stop();
   }
 
   /** Long enough for a first sweep, a last one, and for jobs to be forgotten. */
   private void letSweep() {
     for (int round = 0; round < 3; round++) {
       for (int ticks = 0; ticks < 6; ticks++) {
-        tick();
+        leader.tick();
       }
-      skipped = skipped.plusDays(8);
-    }
-  }
-
-  private void tick() {
-    core.handle(new Event.Tick(), now());
-    world.runUntil(world.nowMs() + TICK_MS);
-  }
-
-  private Instant now() {
-    return Instant.ofEpochMilli(World.EPOCH_MS + world.nowMs()).plus(skipped);
-  }
-
-  private void perform(Effect effect) {
-    switch (effect) {
-      case Effect.Propose(LogRecord record) -> {
-        LogEntry.Builder entry = LogEntry.newBuilder().setFormatVersion(SchedulerCore.LOG_FORMAT);
-        node.after(1, () -> core.apply(entry.addRecords(record).build(), now()));
-      }
-      case Effect.Chore(long chore, Effect.StorageWork work) ->
-          chores.start(work, result -> core.handle(new Event.ChoreEnded(chore, result), now()));
-      case Effect.Applied applied ->
-          world.reachIf(applied.record().hasAdopt(), Branch.MANIFEST_ADOPTED);
-      case Effect.Vouched _, Effect.Refuse _ -> answer = effect;
-      default -> {}
+      leader.skip(Duration.ofDays(8));
     }
   }
 

@@ -42,6 +42,15 @@ public final class Bucket {
     return copy;
   }
 
+  /** Exchanges disks with another bucket, as an operator might while storage is stopped. */
+  public void swapDisks(Bucket other) {
+    Map<String, ByteString> mine = new TreeMap<>(objects);
+    objects.clear();
+    objects.putAll(other.objects);
+    other.objects.clear();
+    other.objects.putAll(mine);
+  }
+
   public void watch(Watcher watcher) {
     watchers.add(watcher);
   }

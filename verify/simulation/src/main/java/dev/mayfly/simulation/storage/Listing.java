@@ -10,16 +10,17 @@ import java.util.Set;
 
 /** A manifest, cut down to what the promises are about. */
 public record Listing(String owner, long sealedAtMs, List<String> files) {
-  /** The key of the newest manifest at a path. */
+  /** The key of the newest manifest or tombstone at a path. */
   public static Optional<ManifestKey> newest(Bucket bucket, String path) {
     return bucket.list(path + "/").stream()
         .flatMap(key -> ManifestKey.parse(path, key).stream())
         .reduce((_, later) -> later);
   }
 
-  /** What a scheduler sees at a path. */
+  /** What a reader finds at a path. */
   public static PublishedVersion published(Bucket bucket, String path) {
     return newest(bucket, path)
+        .filter(key -> !key.isTombstone())
         .map(
             key ->
                 PublishedVersion.newBuilder()
@@ -33,14 +34,16 @@ public record Listing(String owner, long sealedAtMs, List<String> files) {
   public static Event.Found publishedBy(Bucket bucket, String path, String job) {
     return bucket.list(path + "/").stream()
         .flatMap(key -> ManifestKey.parse(path, key).stream())
-        .filter(key -> key.job().equals(job))
+        .filter(key -> key.isBy(job))
         .findAny()
         .map(key -> new Event.Found(key.version(), Set.copyOf(read(bucket, key).files())))
         .orElse(new Event.Found(0, Set.of()));
   }
 
   public static Listing read(Bucket bucket, ManifestKey key) {
-    return decode(bucket.get(key.toString()).orElseThrow());
+    return key.isTombstone()
+        ? new Listing("", 0, List.of())
+        : decode(bucket.get(key.toString()).orElseThrow());
   }
 
   public static Listing decode(ByteString bytes) {

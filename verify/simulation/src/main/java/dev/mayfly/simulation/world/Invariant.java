@@ -9,6 +9,8 @@ public enum Invariant {
   FENCING,
   DURABLE_JOBS,
   SAFE_RESUME,
+  /** Publishing at one path changes no table at another, but for an owner's own folder. */
+  TABLES_STAY_THEIR_OWNERS,
   OWN_CODE_RUNS_ALONE,
   MEMBERS_AGREE,
   NOTHING_NEEDED_IS_DELETED,

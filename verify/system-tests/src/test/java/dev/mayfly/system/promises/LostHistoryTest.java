@@ -142,6 +142,25 @@ class LostHistoryTest {
   }
 
   @Test
+  void aJobThatFinishesUnwatchedOnAnOldDiskPublishesOnTheRightOne() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      whileStopped(cluster, List.of(STORAGE), (disk, copy) -> Folders.copy(disk, copy));
+      Counting counting = Counting.of(folder, 1).holdingFrom(0);
+      RunningJob job = cluster.submit(counting);
+      counting.awaitHeld(1);
+      cluster.client().api().markBucket();
+
+      whileStopped(cluster, List.of(STORAGE), this::swap);
+      counting.release();
+      Eventually.until("the task ends on the old disk", () -> !job.audit().results().isEmpty());
+      whileStopped(cluster, List.of(STORAGE), this::swap);
+
+      Eventually.until("the job succeeds", () -> !job.audit().done("publish").isEmpty());
+      assertThat(job.awaitExact(counting).counts().rollbacks()).isOne();
+    }
+  }
+
+  @Test
   void anEmptiedLogDoesNotRunARepeatedKeyAgain() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder)) {
       Counting counting = Counting.of(folder, 1);

@@ -3,28 +3,41 @@ package dev.mayfly.system.promises;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.cluster.Installation;
+import dev.mayfly.cluster.Minio;
+import dev.mayfly.cluster.Role;
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.manifest.Manifests;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.sql.Sql;
 import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Counting;
+import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.HttpProxy;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -89,15 +102,16 @@ class OutputPathsTest {
   }
 
   @Test
-  void listsGetsAndPrunesAFolderOfOutputs() throws Exception {
-    try (TestCluster cluster = TestCluster.start(folder)) {
+  void listsGetsAndPrunesASharedFolderOfOutputs() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(folder, spec -> spec.option(Role.SCHEDULER, "shared-folders", "days"))) {
       Path ana = user(cluster, "ana");
       Path query = startLedger(cluster, ana);
       cluster.store().put("logs/1/bad.csv", "n\nseven\n".getBytes(UTF_8));
       for (String day : List.of("days/1", "days/1", "days/2")) {
         Command.run(ana, "sql", query, "--output", day, "--replace").assertSucceeded();
       }
-      Command.run(cluster.folder(), "sql", query, "--output", "days/3").assertSucceeded();
+      Command.run(user(cluster, "bo"), "sql", query, "--output", "days/3").assertSucceeded();
 
       assertThat(Command.run(ana, "ls").assertSucceeded())
           .containsPattern("logs/ +1 +8 B")
@@ -124,6 +138,94 @@ class OutputPathsTest {
       assertThat(bad.err())
           .contains("logs/1/bad.csv", "'seven'")
           .doesNotContain("Exception", "\tat ");
+    }
+  }
+
+  @Test
+  void onlyItsOwnerAddsToAFolderOrRemovesFromIt() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder)) {
+      Path ana = user(cluster, "ana");
+      Path bo = user(cluster, "bo");
+      Path query = startLedger(cluster, ana);
+      for (String day : List.of("bill/day=1", "bill/day=1", "bill/day=2")) {
+        Command.run(ana, "sql", query, "--output", day, "--replace").assertSucceeded();
+      }
+      Command.run(bo, "sql", query, "--output", "bill/x/sample").assertFailedWith("belongs to ana");
+      Command.run(bo, "rm", "bill/day=1").assertFailedWith("belongs to ana");
+      Command.run(ana, "rm", "bill").assertFailedWith("--recursive");
+      Manifest old = cluster.client().newest("bill/day=1");
+
+      assertThat(Command.run(ana, "rm", "bill/day=1").assertSucceeded()).contains("2 versions");
+      assertThat(cluster.store().head(old.files().getFirst().key())).isEmpty();
+      // As a deposed leader might, long after.
+      new Manifests(cluster.store()).write(old);
+      assertThat(cluster.client().catalog().resolve("bill"))
+          .extracting(InputFile::folder)
+          .containsExactly("bill/day=2");
+      assertThat(Command.run(ana, "ls").assertSucceeded()).doesNotContain("day=1");
+      Command.run(ana, "get", "bill/day=1", folder.resolve("got"))
+          .assertFailedWith("nothing is published");
+
+      Command.run(cluster.folder(), "rm", "-r", "bill").assertSucceeded();
+      assertThat(cluster.keys("bill/")).hasSize(2).allMatch(key -> key.contains("-removed-"));
+      assertThat(Command.run(bo, "sql", query, "--output", "bill/day=1").assertSucceeded())
+          .contains("manifest-0000000004");
+    }
+  }
+
+  @Test
+  void aPathThatTheStoreCannotHoldIsRefusedAtOnce() throws Exception {
+    assumeTrue(Minio.find(Installation.find()).isPresent() || Boolean.getBoolean("mayfly.ci"));
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.storageNodes(4))) {
+      Counting counting = Counting.of(folder, 1);
+      for (String path : List.of("reports/" + "日".repeat(90), "reports/ .. ")) {
+        assertThatThrownBy(() -> cluster.submit(counting.submission(path)))
+            .hasMessageContaining("storage can't hold");
+      }
+      assertThat(cluster.client().api().jobs()).isEmpty();
+
+      cluster.submit(counting.submission("reports/" + "日".repeat(80))).awaitExact(counting);
+    }
+  }
+
+  @Test
+  void aRetriedTaskSeesLateDataAndAppendsOnce() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.schedulers(3))) {
+      startLedger(cluster, cluster.folder());
+      String tables = "CREATE EXTERNAL TABLE t (n INT) LOCATION 'in';";
+      Path sum = Files.writeString(folder.resolve("sum.sql"), tables + "SELECT sum(n) AS n FROM t");
+      Callable<Command> task =
+          () ->
+              Command.run(
+                  cluster.folder(), "sql", sum, "--output=sum", "--replace", "--key=k", "--retry");
+      cluster.store().put("in/a.csv", "n\nseven\n".getBytes(UTF_8));
+      task.call().assertFailedWith("'seven'");
+      cluster.store().put("in/a.csv", "n\n7\n".getBytes(UTF_8));
+      task.call().assertSucceeded();
+      assertThat(task.call().err()).contains("this is a repeat");
+      cluster.store().put("in/late.csv", "n\n1\n".getBytes(UTF_8));
+      assertThat(task.call().assertSucceeded()).contains("manifest-0000000002");
+      assertThat(cluster.lines("sum")).containsExactly("n", "8");
+
+      Submission append =
+          Submission.compiled("a", List.of("a"), catalog -> append(5, false, catalog), "ledger")
+              .withKey("append")
+              .retrying(true);
+      List<Future<?>> tries = new ArrayList<>();
+      try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+        for (int i = 0; i < 4; i++) {
+          tries.add(threads.submit(() -> run(cluster.client(), append)));
+        }
+        Eventually.until("a try is accepted", () -> cluster.client().api().jobs().size() > 4);
+        cluster.nodes().kill(cluster.nodes().leader());
+      }
+      for (Future<?> each : tries) {
+        each.get();
+      }
+      run(cluster.client(), append);
+      assertThat(cluster.lines("ledger"))
+          .filteredOn(line -> !line.equals("n"))
+          .containsExactlyInAnyOrder("0", "5");
     }
   }
 
@@ -196,8 +298,9 @@ class OutputPathsTest {
     return graph;
   }
 
-  private static void run(MayflyClient client, Submission submission) throws IOException {
+  private static String run(MayflyClient client, Submission submission) throws IOException {
     String job = client.submit(submission.replacing(true)).id();
     assertThat(client.await(job).state()).isEqualTo(JobState.SUCCEEDED);
+    return job;
   }
 }

@@ -49,6 +49,7 @@ final class Billing {
   }
 
   private final LeaderContext context;
+  private final CostMeter meter;
 
   /** More than one for an invocation that the platform ran twice. */
   private final Map<Long, List<Run>> byInvocation = new HashMap<>();
@@ -65,6 +66,7 @@ final class Billing {
 
   Billing(LeaderContext context) {
     this.context = context;
+    meter = new CostMeter(context);
     context.state.activeJobs().forEach(job -> latestJob = job.id());
   }
 
@@ -183,6 +185,7 @@ final class Billing {
       return;
     }
     loggedAtMs = context.nowMs();
+    meter.count();
     log();
     long tooOldMs =
         context.wallMs()

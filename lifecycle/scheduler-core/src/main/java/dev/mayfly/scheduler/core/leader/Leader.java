@@ -169,6 +169,7 @@ public final class Leader {
       case Change.JobEnded(Job job) -> {
         workforce.jobEnded(job);
         recovery.jobEnded(job);
+        publisher.jobEnded(job);
         context.emit(new Effect.JobEnded(job.id()));
       }
     }

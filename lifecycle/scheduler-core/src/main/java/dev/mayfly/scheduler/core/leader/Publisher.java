@@ -1,7 +1,9 @@
 package dev.mayfly.scheduler.core.leader;
 
+import com.google.protobuf.ByteString;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.PublishJob;
+import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.Seal;
 import dev.mayfly.proto.SealJob;
 import dev.mayfly.scheduler.api.JobState;
@@ -10,15 +12,24 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
- * Takes a finished job through: check its output, seal, write the manifest, write a marker, log
- * success.
+ * Takes a finished job through: check its output, seal, write the manifest, log success. The check
+ * and the write each lie between a new marker and a listing, and are done again unless those show
+ * the right bucket.
  */
 final class Publisher {
   private static final int MANIFEST_FORMAT = 1;
+
+  /** Its format is no manifest's, so a reader that knows of no tombstones refuses it. */
+  private static final ByteString TOMBSTONE =
+      ByteString.copyFromUtf8("{\"formatVersion\":2,\"removed\":true}");
 
   private final LeaderContext context;
   private final Chores chores;
@@ -28,6 +39,9 @@ final class Publisher {
 
   /** Jobs of earlier leaders. A log that went back by a moment may not know that one published. */
   private final Set<Job> inherited;
+
+  /** Jobs whose seal is proposed. The marker before the check also comes before their manifest. */
+  private final Map<Job, BooleanSupplier> checked = new HashMap<>();
 
   Publisher(
       LeaderContext context,
@@ -48,6 +62,11 @@ final class Publisher {
     vouching.whenTrusted(() -> step(job));
   }
 
+  void jobEnded(Job job) {
+    inherited.remove(job);
+    checked.remove(job);
+  }
+
   private void step(Job job) {
     if (job.readyToSeal() && inherited.contains(job)) {
       adoption.find(
@@ -62,52 +81,97 @@ final class Publisher {
             }
           });
     } else if (job.readyToSeal()) {
-      check(job);
+      afterNewMarker(unbroken -> check(job, unbroken));
     } else if (job.state() == JobState.PUBLISHING) {
-      writeManifest(job);
+      BooleanSupplier sinceCheck = checked.remove(job);
+      if (sinceCheck != null && sinceCheck.getAsBoolean()) {
+        writeManifest(job, sinceCheck);
+      } else {
+        afterNewMarker(unbroken -> writeManifest(job, unbroken));
+      }
     }
   }
 
-  private void check(Job job) {
-    int epoch = job.epoch();
-    chores.run(
-        job,
-        new Effect.CheckOutput(job.output(), job.outputSegments()),
-        () -> job.readyToSeal() && job.epoch() == epoch,
-        result -> {
-          Event.Checked checked = (Event.Checked) result;
-          if (!checked.lostKeys().isEmpty()) {
-            recovery.found(job, checked.lostKeys());
-            return;
-          }
-          context.propose(
-              LogRecord.newBuilder()
-                  .setSeal(
-                      SealJob.newBuilder()
-                          .setJob(job.id())
-                          .setEpoch(epoch)
-                          .setSeen(checked.seen())
-                          .setOwner(checked.seen().getOwner())
-                          .setManifestFormat(MANIFEST_FORMAT)));
-        });
+  private void afterNewMarker(Consumer<BooleanSupplier> work) {
+    BooleanSupplier unbroken = vouching.unbroken();
+    vouching.mark(() -> work.accept(unbroken));
   }
 
-  private void writeManifest(Job job) {
-    Seal seal = job.seal();
-    PublishJob success = PublishJob.newBuilder().setJob(job.id()).build();
+  private void check(Job job, BooleanSupplier unbroken) {
+    if (!job.readyToSeal()) {
+      return;
+    }
+    int epoch = job.epoch();
+    BooleanSupplier wanted = () -> job.readyToSeal() && job.epoch() == epoch;
     chores.run(
         job,
-        new Effect.WriteManifest(
-            seal.getManifestFormat(),
-            job.output(),
-            seal.getVersion(),
-            job.id(),
-            job.owner(),
-            seal.getAtMs(),
-            job.spec().getOutput(),
-            job.files(),
-            job.findings().getBadFilesList()),
+        new Effect.CheckOutput(job.output(), job.analyst(), job.removes(), job.outputSegments()),
+        wanted,
+        result ->
+            vouching.look(
+                () -> {
+                  if (wanted.getAsBoolean()) {
+                    seal(job, (Event.Checked) result, unbroken);
+                  }
+                }));
+  }
+
+  private void seal(Job job, Event.Checked found, BooleanSupplier unbroken) {
+    if (!unbroken.getAsBoolean()) {
+      advance(job);
+    } else if (!found.lostKeys().isEmpty()) {
+      recovery.found(job, found.lostKeys());
+    } else {
+      checked.put(job, unbroken);
+      PublishedVersion seen = found.seen();
+      context.propose(
+          LogRecord.newBuilder()
+              .setSeal(
+                  SealJob.newBuilder()
+                      .setJob(job.id())
+                      .setEpoch(job.epoch())
+                      .setSeen(seen)
+                      .setOwner(seen.hasFolderOwner() ? seen.getFolderOwner() : seen.getOwner())
+                      .setManifestFormat(MANIFEST_FORMAT)));
+    }
+  }
+
+  /** The second marker shows a later return to a disk that has the first, but not the manifest. */
+  private void writeManifest(Job job, BooleanSupplier unbroken) {
+    chores.run(
+        job,
+        job.removes() ? new Effect.Put(job.manifest().toString(), TOMBSTONE) : manifestOf(job),
         () -> job.state() == JobState.PUBLISHING,
-        _ -> vouching.markAndPublish(success));
+        _ -> vouching.markAhead(() -> publish(job, unbroken)));
+  }
+
+  private static Effect.WriteManifest manifestOf(Job job) {
+    Seal seal = job.seal();
+    return new Effect.WriteManifest(
+        seal.getManifestFormat(),
+        job.output(),
+        seal.getVersion(),
+        job.id(),
+        job.owner(),
+        seal.getAtMs(),
+        job.spec().getOutput(),
+        job.files(),
+        job.findings().getBadFilesList());
+  }
+
+  /** No marker shows a disk that was there for the write alone, so the manifest is asked for. */
+  private void publish(Job job, BooleanSupplier unbroken) {
+    chores.run(
+        job,
+        new Effect.FindKey(job.manifest().toString()),
+        () -> job.state() == JobState.PUBLISHING,
+        result -> {
+          if (unbroken.getAsBoolean() && !((Event.Listed) result).keys().isEmpty()) {
+            context.propose(
+                LogRecord.newBuilder().setPublish(PublishJob.newBuilder().setJob(job.id())));
+          } else {
+            advance(job);
+          }
+        });
   }
 }

@@ -62,7 +62,7 @@ final class Recovery {
     }
     chores.run(
         job,
-        new Effect.CheckOutput(job.output(), segments),
+        new Effect.CheckOutput(job.output(), job.analyst(), job.removes(), segments),
         () -> job.state() == JobState.RUNNING,
         result -> {
           auditing.remove(job);

@@ -62,6 +62,9 @@ final class Requests {
             .setOutput(body.output())
             .setReplace(body.replace())
             .setTryId(Objects.requireNonNullElse(body.tryId(), ""))
+            .setRetry(body.retry())
+            .setInputHash(Objects.requireNonNullElse(body.inputHash(), ""))
+            .setRemove(body.remove())
             .setSeen(request.seen())
             .setExpiresAtMs(context.wallMs() + context.settings.reservation().toMillis())
             .setMaxJobs(context.settings.maxJobs())
@@ -137,7 +140,10 @@ final class Requests {
       context.emit(new Effect.Refuse(request, refusal));
     } else {
       JobStatus status = report.apply(Objects.requireNonNull(verdict.job()));
-      boolean repeat = record.hasReserve() && status.state() != JobState.RESERVED;
+      boolean repeat =
+          record.hasReserve()
+              && verdict.outcome() == Outcome.REPEAT
+              && status.state() != JobState.RESERVED;
       context.emit(new Effect.Answer(request, repeat ? status.asRepeat() : status));
     }
   }

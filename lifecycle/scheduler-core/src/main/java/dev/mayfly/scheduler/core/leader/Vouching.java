@@ -3,7 +3,6 @@ package dev.mayfly.scheduler.core.leader;
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.Marker;
-import dev.mayfly.proto.PublishJob;
 import dev.mayfly.proto.Vouch;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Effect;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +50,7 @@ final class Vouching {
   private boolean tidying;
   private long listings;
   private long listedAtMs;
+  private long doubts;
 
   /** The newest listing that has been judged. */
   private @Nullable Evidence judged;
@@ -103,14 +104,23 @@ final class Vouching {
   }
 
   /**
-   * Like {@link #mark}, but proposes the job's success straight behind the confirmation, which
-   * saves a round of the log. Only an accepted loss can refuse a confirmation, and that fails the
-   * job.
+   * Like {@link #mark}, but calls back as soon as the confirmation is proposed, which saves a round
+   * of the log. It is for a caller that only goes on to propose a record about a job. Only an
+   * accepted loss can refuse a confirmation, and that fails the job.
    */
-  void markAndPublish(PublishJob job) {
-    awaitingMarker.add(
-        new Waiter(() -> context.propose(LogRecord.newBuilder().setPublish(job)), () -> {}));
+  void markAhead(Runnable then) {
+    awaitingMarker.add(new Waiter(then, () -> {}));
     advance();
+  }
+
+  /**
+   * Holds for as long as every listing from now on shows the bucket that the log knows. Work counts
+   * only if this lasts from before a new marker, through the work, to a listing after it. Otherwise
+   * the work may have been done on a disk that has since been taken away.
+   */
+  BooleanSupplier unbroken() {
+    long before = doubts;
+    return () -> doubts == before;
   }
 
   /** Logs that what is lost stays lost, and ties the log to the bucket anew. */
@@ -182,6 +192,7 @@ final class Vouching {
    */
   private void confirm(MarkerKey marker, Evidence evidence, List<Waiter> served) {
     if (evidence.loss(markers, cluster).isPresent() || !evidence.listed().contains(marker)) {
+      doubts++;
       endMarking(false, served);
       return;
     }
@@ -240,9 +251,12 @@ final class Vouching {
       examine(then);
       return;
     }
+    String found = evidence.loss(markers, cluster).orElse(null);
+    if (found != null) {
+      doubts++;
+    }
     if (judged == null || evidence.number() > judged.number()) {
       judged = evidence;
-      String found = evidence.loss(markers, cluster).orElse(null);
       if (found != null && loss == null) {
         context.count(Metric.LOSSES, "found");
       }

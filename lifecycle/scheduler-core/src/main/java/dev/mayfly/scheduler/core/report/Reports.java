@@ -2,7 +2,6 @@ package dev.mayfly.scheduler.core.report;
 
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
-import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -34,9 +33,7 @@ public final class Reports {
         stages,
         live.waitingFor(job),
         failure(job),
-        job.state() == JobState.SUCCEEDED
-            ? new ManifestKey(job.output(), job.seal().getVersion(), job.id()).toString()
-            : null,
+        job.state() == JobState.SUCCEEDED ? job.manifest().toString() : null,
         job.pruned(),
         false,
         counts(job),

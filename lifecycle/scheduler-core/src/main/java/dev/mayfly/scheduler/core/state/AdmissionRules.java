@@ -3,11 +3,11 @@ package dev.mayfly.scheduler.core.state;
 import dev.mayfly.proto.CancelJob;
 import dev.mayfly.proto.ExpireReservation;
 import dev.mayfly.proto.JobSpec;
-import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.ReleaseReservation;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.SubmitJob;
+import dev.mayfly.protocol.OutputSites;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
@@ -25,6 +25,16 @@ final class AdmissionRules {
   private static final int MOST_TRIES = 64;
   private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(15);
 
+  /** A removal is a job, so it holds its path and is sealed and published as any other is. */
+  private static final JobSpec REMOVAL =
+      JobSpec.newBuilder()
+          .setName("rm")
+          .addStages(StageSpec.newBuilder().setName("remove the output"))
+          .build();
+
+  /** Equals no request's hash, for a job whose plan may have come from either of two tries. */
+  private static final String EITHER_INPUT = "?";
+
   private final State state;
   private final Consumer<Change> changes;
   private final Endings endings;
@@ -36,14 +46,14 @@ final class AdmissionRules {
   }
 
   Verdict reserve(ReserveJob request, long at) {
-    Job earlier = state.jobWithKey(request.getAnalyst(), request.getKey());
-    if (earlier != null && !hasFreedItsKey(earlier, request)) {
-      return repeat(earlier, request);
+    Optional<Job> earlier = state.keys.repeatedBy(request);
+    if (earlier.isPresent()) {
+      return repeat(earlier.get(), request);
     }
     Optional<Refusal> refusal =
-        timeProblem(request, at)
-            .or(() -> pathProblem(request))
-            .or(() -> OutputRules.overwriteProblem(request, newestAt(request)))
+        spentProblem(request)
+            .or(() -> timeProblem(request, at))
+            .or(() -> PathRules.reservationProblem(state, request))
             .or(() -> loadProblem(request));
     if (refusal.isPresent()) {
       return Verdict.refused(refusal.get());
@@ -54,14 +64,22 @@ final class AdmissionRules {
     Job job = new Job(request, at);
     state.add(job);
     share(job, request);
+    if (job.removes()) {
+      start(job, REMOVAL, at);
+    }
     return Verdict.done(job);
   }
 
-  /** An abandoned job can never start, so a new try may have its key. A late old one may not. */
-  private static boolean hasFreedItsKey(Job earlier, ReserveJob request) {
-    return earlier.state == JobState.ABANDONED
-        && !request.getTryId().isEmpty()
-        && !earlier.tries.containsKey(request.getTryId());
+  private Optional<Refusal> spentProblem(ReserveJob request) {
+    return state
+        .keys
+        .spentBy(request)
+        .map(
+            job ->
+                new Refusal(
+                    Reason.EXPIRED,
+                    "job %s has already appended under the key '%s', and has since left the history; give a new key only to append again"
+                        .formatted(job, request.getKey())));
   }
 
   private static Verdict repeat(Job earlier, ReserveJob request) {
@@ -75,11 +93,17 @@ final class AdmissionRules {
     }
     if (earlier.state == JobState.RESERVED) {
       // This try may be the one whose plan runs, and it was made at another time than the first.
-      long newest = first.hasReadVersion() ? first.getReadVersion() : first.getSeen().getVersion();
-      Optional<Refusal> outdated = OutputRules.outdatedProblem(request, newest);
+      long newest =
+          first.hasReadVersion() ? first.getReadVersion() : OutputSites.readable(first.getSeen());
+      Optional<Refusal> outdated = PathRules.outdatedProblem(request, newest);
       if (outdated.isPresent()) {
         return Verdict.refused(outdated.get());
       }
+      if (!first.getInputHash().equals(request.getInputHash())) {
+        earlier.reservation = first.toBuilder().setInputHash(EITHER_INPUT).build();
+      }
+    }
+    if (earlier.state == JobState.RESERVED || request.getRetry()) {
       share(earlier, request);
     }
     return Verdict.repeat(earlier);
@@ -123,39 +147,6 @@ final class AdmissionRules {
               Reason.INVALID, "the client's clock is over 15 minutes ahead of the scheduler's"));
     }
     return Optional.empty();
-  }
-
-  private Optional<Refusal> pathProblem(ReserveJob request) {
-    String wanted = request.getOutput() + "/";
-    for (Job other : state.activeJobs()) {
-      String held = other.output() + "/";
-      if (held.startsWith(wanted) || wanted.startsWith(held)) {
-        return Optional.of(
-            new Refusal(
-                Reason.CONFLICT,
-                "the output path '%s' is taken: %s's job %s is writing to '%s'"
-                    .formatted(request.getOutput(), other.analyst(), other.id(), other.output())));
-      }
-    }
-    return Optional.empty();
-  }
-
-  /**
-   * What the leader saw at the path, or what a job has published there while it looked. Of earlier
-   * jobs storage knows better, since someone may have deleted their manifests.
-   */
-  private PublishedVersion newestAt(ReserveJob request) {
-    long lookedAtMs = request.getSeen().getLookedAtMs();
-    PublishedVersion.Builder newest = request.getSeen().toBuilder();
-    for (Job other : state.jobs()) {
-      if (lookedAtMs > 0
-          && other.endedAtMs >= lookedAtMs
-          && other.seal.getVersion() > newest.getVersion()
-          && other.output().equals(request.getOutput())) {
-        newest.setVersion(other.seal.getVersion()).setOwner(other.owner());
-      }
-    }
-    return newest.build();
   }
 
   private Optional<Refusal> loadProblem(ReserveJob request) {
@@ -227,7 +218,10 @@ final class AdmissionRules {
 
   private void start(Job job, JobSpec spec, long at) {
     job.state = JobState.RUNNING;
-    job.tries.clear();
+    // A late copy of a retried submit must find the job that it started, and start no other.
+    if (!job.reservation.getRetry()) {
+      job.tries.clear();
+    }
     job.submittedAtMs = at;
     job.planBytes = spec.getSerializedSize();
     job.spec = spec.toBuilder().clearStages().build();

@@ -83,6 +83,12 @@ final class Endings {
       stage.dropTasks();
     }
     state.deactivate(job);
+    if (how == JobState.SUCCEEDED && job.removes()) {
+      state.jobs().stream()
+          .filter(other -> other.output().equals(job.output()) && !other.removes())
+          .filter(other -> other.state == JobState.SUCCEEDED)
+          .forEach(other -> other.pruned = true);
+    }
     changes.accept(new Change.JobEnded(job));
   }
 }

@@ -11,6 +11,7 @@ import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One job, from its reservation until it is forgotten. An ended job keeps only a summary. */
 public final class Job {
-  final ReserveJob reservation;
+  ReserveJob reservation;
   final long reservedAtMs;
   final List<Stage> stages = new ArrayList<>();
   final long[] tallies = new long[Tally.values().length];
@@ -68,7 +69,7 @@ public final class Job {
     return seal.getOwner().isEmpty() ? analyst() : seal.getOwner();
   }
 
-  /** Whether a prune has been allowed to delete its result. */
+  /** Whether its result was removed, or a prune has been allowed to delete it. */
   public boolean pruned() {
     return pruned;
   }
@@ -120,6 +121,18 @@ public final class Job {
   /** All zeros until the job is sealed. */
   public Seal seal() {
     return seal;
+  }
+
+  /** The key that its seal has fixed. */
+  public ManifestKey manifest() {
+    return removes()
+        ? ManifestKey.tombstone(output(), seal.getVersion(), id())
+        : new ManifestKey(output(), seal.getVersion(), id());
+  }
+
+  /** Whether it removes the output at its path, and publishes none. */
+  public boolean removes() {
+    return reservation.getRemove();
   }
 
   /** The sealed output, until the job is swept. */

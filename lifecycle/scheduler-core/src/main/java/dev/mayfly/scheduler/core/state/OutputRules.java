@@ -5,8 +5,6 @@ import dev.mayfly.proto.ForgetJob;
 import dev.mayfly.proto.MarkPruned;
 import dev.mayfly.proto.MarkSwept;
 import dev.mayfly.proto.PublishJob;
-import dev.mayfly.proto.PublishedVersion;
-import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.Seal;
 import dev.mayfly.proto.SealJob;
 import dev.mayfly.scheduler.api.JobState;
@@ -27,50 +25,13 @@ final class OutputRules {
     this.endings = endings;
   }
 
-  /** Why a job may not publish over what its path holds, if it may not. */
-  static Optional<Refusal> overwriteProblem(ReserveJob job, PublishedVersion seen) {
-    if (seen.getVersion() == 0) {
-      return outdatedProblem(job, 0);
-    }
-    if (!job.getReplace()) {
-      return Optional.of(
-          new Refusal(
-              Refusal.Reason.CONFLICT,
-              "the output path '%s' is taken: it holds version %s; add --replace to publish a new one"
-                  .formatted(job.getOutput(), seen.getVersion())));
-    }
-    if (!job.getAdmin() && !seen.getOwner().equals(job.getAnalyst())) {
-      return Optional.of(
-          new Refusal(
-              Refusal.Reason.FORBIDDEN,
-              "the output at '%s' belongs to %s".formatted(job.getOutput(), seen.getOwner())));
-    }
-    return outdatedProblem(job, seen.getVersion());
-  }
-
-  /** Publishing on top of any version but the one that the job read would undo that version. */
-  static Optional<Refusal> outdatedProblem(ReserveJob job, long newest) {
-    if (!job.hasReadVersion() || job.getReadVersion() == newest) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new Refusal(
-            Refusal.Reason.OUTDATED,
-            "the job read %s of '%s', which now holds %s, so replacing it would lose rows"
-                .formatted(version(job.getReadVersion()), job.getOutput(), version(newest))));
-  }
-
-  private static String version(long number) {
-    return number == 0 ? "no version" : "version " + number;
-  }
-
   Verdict seal(SealJob seal, long at) {
     Job job = state.job(seal.getJob());
     if (job == null || !job.readyToSeal() || job.epoch != seal.getEpoch()) {
       return Verdict.REFUSED;
     }
     // The look at storage before the reservation may have just missed another job's manifest.
-    Optional<Refusal> problem = overwriteProblem(job.reservation, seal.getSeen());
+    Optional<Refusal> problem = PathRules.problem(job.reservation, seal.getSeen());
     if (problem.isPresent()) {
       endings.failJob(job, problem.get().message(), at);
       return Verdict.REFUSED;

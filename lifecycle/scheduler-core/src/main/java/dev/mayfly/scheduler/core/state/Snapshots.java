@@ -32,6 +32,7 @@ public final class Snapshots {
           .setForgottenUntilMs(state.forgottenUntilMs)
           .setJobs(state.jobs().size())
           .setMarkers(state.markers().save())
+          .addAllSpentKeys(state.keys.spent())
           .build()
           .writeDelimitedTo(out);
       for (Job job : state.jobs()) {
@@ -59,6 +60,7 @@ public final class Snapshots {
     State state = new State();
     state.lastToken = saved.getLastToken();
     state.markers().load(saved.getMarkers());
+    saved.getSpentKeysList().forEach(state.keys::spend);
     state.forgottenUntilMs = saved.getForgottenUntilMs();
     for (int i = 0; i < saved.getJobs(); i++) {
       Job job = load(next(in, SavedJob.parser()));

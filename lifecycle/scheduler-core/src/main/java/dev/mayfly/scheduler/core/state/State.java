@@ -1,27 +1,20 @@
 package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.LeaseRef;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that survives a change of leader. */
 public final class State {
-  record SubmitKey(String analyst, String key) {}
-
   private final Map<String, Job> jobs = new LinkedHashMap<>();
   private final Set<Job> active = new LinkedHashSet<>();
 
-  /** Oldest first. An abandoned job frees its key, and may be forgotten after its successor. */
-  private final Map<SubmitKey, List<Job>> byKey = new HashMap<>();
-
+  final SubmitKeys keys = new SubmitKeys();
   private final Map<String, Lease> leaseByWorker = new LinkedHashMap<>();
   private final Markers markers = new Markers();
 
@@ -80,18 +73,9 @@ public final class State {
     return lastToken;
   }
 
-  @Nullable Job jobWithKey(String analyst, String key) {
-    List<Job> all = byKey.get(new SubmitKey(analyst, key));
-    return all == null ? null : all.getLast();
-  }
-
-  private static SubmitKey keyOf(Job job) {
-    return new SubmitKey(job.analyst(), job.reservation.getKey());
-  }
-
   void add(Job job) {
     jobs.put(job.id(), job);
-    byKey.computeIfAbsent(keyOf(job), _ -> new ArrayList<>(1)).add(job);
+    keys.add(job);
     if (!job.state.ended()) {
       active.add(job);
     }
@@ -103,7 +87,7 @@ public final class State {
 
   void forget(Job job) {
     jobs.remove(job.id());
-    byKey.computeIfPresent(keyOf(job), (_, all) -> all.remove(job) && all.isEmpty() ? null : all);
+    keys.forget(job);
     forgottenUntilMs = Math.max(forgottenUntilMs, job.firstTriedAtMs());
   }
 

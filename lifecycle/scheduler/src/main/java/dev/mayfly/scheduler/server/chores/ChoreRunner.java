@@ -35,10 +35,12 @@ public final class ChoreRunner implements AutoCloseable {
 
   private final ObjectStore store;
   private final OutputCheck outputCheck;
+  private final StoredOutputs outputs;
   private final ExecutorService awaited = pool("chore-", 32);
   private final ExecutorService cleanUp = pool("clean-up-", 4);
 
-  public ChoreRunner(ObjectStore store) {
+  public ChoreRunner(ObjectStore store, StoredOutputs outputs) {
+    this.outputs = outputs;
     this.store = store;
     outputCheck = new OutputCheck(store);
   }
@@ -61,6 +63,7 @@ public final class ChoreRunner implements AutoCloseable {
               Effect.CheckOutput _,
               Effect.WriteManifest _,
               Effect.FindManifest _,
+              Effect.FindKey _,
               Effect.ListMarkers _ ->
               awaited;
           case Effect.ListKeys _, Effect.Delete _, Effect.AbortUploads _ -> cleanUp;
@@ -85,11 +88,14 @@ public final class ChoreRunner implements AutoCloseable {
 
   private Event.ChoreResult run(Effect.StorageWork work) throws IOException {
     switch (work) {
-      case Effect.CheckOutput(var path, var files) -> {
-        return new Event.Checked(outputCheck.lost(files), outputCheck.published(path));
+      case Effect.CheckOutput(var path, var analyst, var removes, var files) -> {
+        return new Event.Checked(outputCheck.lost(files), outputs.look(path, analyst, removes));
       }
       case Effect.FindManifest(var path, var job) -> {
-        return outputCheck.publishedBy(job, path);
+        return outputs.publishedBy(job, path);
+      }
+      case Effect.FindKey(var key) -> {
+        return new Event.Listed(store.head(key).map(ObjectInfo::key).stream().toList());
       }
       case Effect.ListMarkers(var expected) -> {
         return new Event.Listed(markers(expected));

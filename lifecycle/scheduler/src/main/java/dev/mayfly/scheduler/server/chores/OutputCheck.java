@@ -1,38 +1,25 @@
 package dev.mayfly.scheduler.server.chores;
 
+import static dev.mayfly.scheduler.server.chores.Lookups.inParallel;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
 import dev.mayfly.manifest.Checksums;
-import dev.mayfly.manifest.Manifests;
-import dev.mayfly.manifest.NotAManifestException;
 import dev.mayfly.proto.ObjectRef;
-import dev.mayfly.proto.PublishedVersion;
-import dev.mayfly.protocol.Layout;
-import dev.mayfly.protocol.ManifestKey;
-import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
-/** Finds out what storage holds of a job's output, and at its output path. Thread-safe. */
+/** Finds out what storage holds of a job's output. Thread-safe. */
 public final class OutputCheck {
-  private static final int PARALLEL_CALLS = 32;
-
   /** Output within these limits is quick to read, which finds damage that storage has missed. */
   private static final long WORTH_READING_BYTES = 16 << 20;
 
@@ -47,54 +34,10 @@ public final class OutputCheck {
    */
   private static final Pattern NEIGHBOURHOOD = Pattern.compile("(.*/\\d+)\\d\\d-[^/]*/[^/]*");
 
-  private interface Lookup<T> {
-    List<ObjectRef> doubtful(T subject) throws IOException;
-  }
-
   private final ObjectStore store;
-  private final Manifests manifests;
 
   public OutputCheck(ObjectStore store) {
     this.store = store;
-    manifests = new Manifests(store);
-  }
-
-  /**
-   * Returns the newest version at a path. One that cannot be read has no owner, so it takes an
-   * administrator to replace it.
-   */
-  public PublishedVersion published(String path) throws IOException {
-    List<ManifestKey> versions = manifests.versions(path);
-    if (versions.isEmpty()) {
-      return PublishedVersion.getDefaultInstance();
-    }
-    String owner;
-    try {
-      owner = manifests.read(versions.getLast()).owner();
-    } catch (NotAManifestException e) {
-      owner = "";
-    }
-    return PublishedVersion.newBuilder()
-        .setVersion(versions.getLast().version())
-        .setOwner(owner)
-        .build();
-  }
-
-  /** Returns what a job has published at its path. */
-  Event.Found publishedBy(String job, String path) throws IOException {
-    long version = 0;
-    Set<String> files = new HashSet<>();
-    for (ManifestKey key : manifests.versions(path)) {
-      if (key.job().equals(job)) {
-        version = key.version();
-        try {
-          manifests.read(key).files().forEach(file -> files.add(file.key()));
-        } catch (NotAManifestException mayYetBeRepaired) {
-          store.list(Layout.jobFolder(job)).forEach(object -> files.add(object.key()));
-        }
-      }
-    }
-    return new Event.Found(version, files);
   }
 
   /**
@@ -169,26 +112,5 @@ public final class OutputCheck {
     return (!mustRead && looksWhole(file, stored))
         || Checksums.match(
             store, file.getKey(), file.getSize(), Integer.toUnsignedLong(file.getCrc32C()));
-  }
-
-  private static <T> List<ObjectRef> inParallel(Collection<T> subjects, Lookup<T> lookup)
-      throws IOException {
-    List<ObjectRef> found = new ArrayList<>();
-    try {
-      subjects.stream()
-          .gather(Gatherers.mapConcurrent(PARALLEL_CALLS, subject -> ask(lookup, subject)))
-          .forEach(found::addAll);
-    } catch (UncheckedIOException e) {
-      throw new IOException(e.getMessage(), e);
-    }
-    return found;
-  }
-
-  private static <T> List<ObjectRef> ask(Lookup<T> lookup, T subject) {
-    try {
-      return lookup.doubtful(subject);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
-    }
   }
 }

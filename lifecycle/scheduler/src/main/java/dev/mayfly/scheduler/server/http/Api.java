@@ -5,11 +5,10 @@ import dev.mayfly.http.Exchange;
 import dev.mayfly.http.RequestHandler;
 import dev.mayfly.http.Response;
 import dev.mayfly.replication.ReplicatedLog;
-import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.core.Event.Caller;
-import dev.mayfly.scheduler.server.chores.OutputCheck;
+import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
@@ -54,9 +53,9 @@ public final class Api implements RequestHandler, AutoCloseable {
       Driver driver,
       ReplicatedLog log,
       Directory directory,
-      OutputCheck outputs,
+      StoredOutputs outputs,
       TimelineArchive timelines,
-      JobLimits defaultLimits,
+      LimitPolicy limits,
       Metrics metrics) {}
 
   private record Route(Pattern request, int maxBody, Function<Call, Response> action) {

@@ -4,10 +4,10 @@ import static dev.mayfly.scheduler.server.http.Call.await;
 
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.OutputSites;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
-import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -20,7 +20,7 @@ import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
-import dev.mayfly.scheduler.server.chores.OutputCheck;
+import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
@@ -42,9 +42,9 @@ final class JobRoutes {
 
   private final Driver driver;
   private final ReplicatedLog log;
-  private final OutputCheck outputs;
+  private final StoredOutputs outputs;
   private final TimelineArchive timelines;
-  private final JobLimits defaultLimits;
+  private final LimitPolicy limits;
   private final Turns<List<String>> reservations = new Turns<>();
 
   JobRoutes(Api.Services services) {
@@ -52,7 +52,7 @@ final class JobRoutes {
     log = services.log();
     outputs = services.outputs();
     timelines = services.timelines();
-    defaultLimits = services.defaultLimits();
+    limits = services.limits();
   }
 
   JobStatus reserve(Call call) {
@@ -64,14 +64,19 @@ final class JobRoutes {
 
   private JobStatus reserve(Call call, ReserveRequest body) {
     requireDiskSpace();
-    PublishedVersion seen = look(body.output());
+    PublishedVersion seen =
+        look(() -> outputs.look(body.output(), call.caller().analyst(), body.remove()));
     return await(driver.request(number -> new Event.Reserve(number, call.caller(), body, seen)));
   }
 
-  private PublishedVersion look(String output) {
+  private interface Look {
+    PublishedVersion take() throws IOException;
+  }
+
+  private PublishedVersion look(Look look) {
     long lookedAtMs = driver.now().toEpochMilli();
     try {
-      return outputs.published(output).toBuilder().setLookedAtMs(lookedAtMs).build();
+      return look.take().toBuilder().setLookedAtMs(lookedAtMs).build();
     } catch (IOException e) {
       throw RefusedException.unavailable("cannot look at the output path: " + e.getMessage());
     }
@@ -80,14 +85,19 @@ final class JobRoutes {
   private static ReserveRequest checked(ReserveRequest body) {
     Json.check(!Json.text(body.key(), "key", KEY_CHARACTERS).isEmpty(), "key is empty");
     Json.check(body.firstTriedAt() > 0, "firstTriedAt must be a time in Unix milliseconds");
+    Json.check(
+        !body.retry() || (body.tryId() != null && !body.tryId().isEmpty()), "retry needs a tryId");
     return new ReserveRequest(
         body.key(),
         Json.text(body.requestHash(), "requestHash", KEY_CHARACTERS),
         body.firstTriedAt(),
         outputPath(body.output()),
-        body.replace(),
+        body.replace() || body.remove(),
         body.readVersion(),
-        body.tryId() == null ? null : Json.text(body.tryId(), "tryId", KEY_CHARACTERS));
+        body.tryId() == null ? null : Json.text(body.tryId(), "tryId", KEY_CHARACTERS),
+        body.retry(),
+        body.inputHash() == null ? null : Json.text(body.inputHash(), "inputHash", KEY_CHARACTERS),
+        body.remove());
   }
 
   private static String outputPath(String output) {
@@ -108,8 +118,8 @@ final class JobRoutes {
   List<JobStatus> prune(Call call) {
     PruneRequest body = call.json(PruneRequest.class);
     String output = outputPath(body.output());
-    PublishedVersion newest = look(output);
-    if (newest.getVersion() == 0) {
+    PublishedVersion newest = look(() -> outputs.newest(output));
+    if (OutputSites.readable(newest) == 0) {
       throw new RefusedException(
           Refusal.Reason.NOT_FOUND, "nothing is published at '" + output + "'");
     }
@@ -129,7 +139,10 @@ final class JobRoutes {
   }
 
   JobStatus submit(Call call) {
-    JobSpec spec = SubmittedPlans.encode(call.json(SubmitRequest.class), defaultLimits);
+    JobSpec spec = SubmittedPlans.encode(call.json(SubmitRequest.class), limits.defaults());
+    if (!call.caller().admin()) {
+      limits.requireWithinCeilings(spec);
+    }
     // A repeat of a submit that was accepted gets its answer even on a full disk.
     if (log.diskShortage().isPresent() && job(call.job()).state() == JobState.RESERVED) {
       requireDiskSpace();

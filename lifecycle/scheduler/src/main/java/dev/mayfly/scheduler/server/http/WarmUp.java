@@ -7,7 +7,7 @@ import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
-import dev.mayfly.scheduler.server.chores.OutputCheck;
+import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +29,7 @@ final class WarmUp {
 
   private WarmUp() {}
 
-  static void run(OutputCheck outputs) {
+  static void run(StoredOutputs outputs) {
     Json.read("{}".getBytes(UTF_8), ReserveRequest.class);
     var _ =
         SubmittedPlans.encode(
@@ -37,7 +37,7 @@ final class WarmUp {
             .toByteArray();
     Json.ok(Json.read(STATUS.getBytes(UTF_8), JobStatus.class));
     try {
-      outputs.published(Layout.ROOT + "warm-up");
+      outputs.look(Layout.ROOT + "warm-up", "", false);
     } catch (IOException e) {
       LOG.warn("a first look at storage failed: {}", e.getMessage());
     }

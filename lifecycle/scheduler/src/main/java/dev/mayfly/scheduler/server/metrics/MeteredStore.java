@@ -65,6 +65,11 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
+  public List<ObjectInfo> listSome(String prefix) throws IOException {
+    return call("list", () -> store.listSome(prefix));
+  }
+
+  @Override
   public void delete(List<String> keys) throws IOException {
     act("delete", () -> store.delete(keys));
   }

@@ -69,7 +69,8 @@ public final class Metrics {
   private DoubleConsumer register(Series series) {
     Metric metric = series.metric();
     String name = metric.name().toLowerCase(Locale.ROOT).replace('_', '.');
-    String label = series.label().toLowerCase(Locale.ROOT);
+    String label =
+        metric == Metric.COST_DOLLARS ? series.label() : series.label().toLowerCase(Locale.ROOT);
     if (!metric.isDuration()) {
       return counter(name, metric.help()).tag(metric.labelName(), label).register(registry)
           ::increment;

@@ -1,0 +1,110 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.idOf;
+import static dev.mayfly.scheduler.core.Rig.refusalOf;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.Refusal.Reason;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** A key for a task that a workflow retries. */
+class RetriedKeyTest {
+  private final Rig rig = new Rig(4);
+
+  private ReserveRequest attempt(String query, String input, @Nullable Long read) {
+    String tryId = "try" + rig.nextNumber();
+    return new ReserveRequest(
+        "night", query, rig.now.toEpochMilli(), "daily", true, read, tryId, true, input, false);
+  }
+
+  private String start(ReserveRequest request) {
+    return idOf(rig.plan(ANA, idOf(rig.reserve(ANA, request)), stage(1)));
+  }
+
+  private String succeed(ReserveRequest request) {
+    String job = start(request);
+    rig.nextAttempt("host").finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+    rig.published =
+        PublishedVersion.newBuilder().setVersion(rig.manifests.size()).setOwner("ana").build();
+    return job;
+  }
+
+  @Test
+  void joinsATryThatRunsThroughAFailoverButNotWithAnotherQuery() {
+    String job = start(attempt("query", "monday", null));
+    rig.failOver();
+
+    assertThat(idOf(rig.reserve(ANA, attempt("query", "late data", null)))).isEqualTo(job);
+    assertThat(refusalOf(rig.reserve(ANA, attempt("other", "monday", null))).reason())
+        .isEqualTo(Reason.CONFLICT);
+  }
+
+  @Test
+  void startsOneNewJobAfterAFailureAndNoneForALateCopyOfAnOldTry() {
+    ReserveRequest first = attempt("query", "monday", null);
+    ReserveRequest joiner = attempt("query", "monday", null);
+    String failed = start(first);
+    rig.reserve(ANA, joiner);
+    rig.dial().fail(Failure.Cause.BAD_INPUT, "");
+    rig.failOver();
+
+    assertThat(idOf(rig.reserve(ANA, first))).isEqualTo(failed);
+    assertThat(idOf(rig.reserve(ANA, joiner))).isEqualTo(failed);
+    String second = idOf(rig.reserve(ANA, attempt("mended", "monday", null)));
+    assertThat(second).isNotEqualTo(failed);
+    assertThat(idOf(rig.reserve(ANA, attempt("mended", "monday", null)))).isEqualTo(second);
+    assertThat(idOf(rig.reserve(ANA, first))).isEqualTo(failed);
+  }
+
+  @Test
+  void runsAgainAfterASuccessOnlyIfSomethingHasChanged() {
+    String job = succeed(attempt("query", "monday", null));
+    rig.failOver();
+
+    assertThat(idOf(rig.reserve(ANA, attempt("query", "monday", null)))).isEqualTo(job);
+    assertThat(succeed(attempt("query", "late data", null))).isNotEqualTo(job);
+    succeed(attempt("mended", "late data", null));
+    assertThat(rig.manifests).hasSize(3);
+  }
+
+  @Test
+  void aPlanThatMayHaveMissedLateDataIsNotTakenForOneThatReadIt() {
+    String job = idOf(rig.reserve(ANA, attempt("query", "late data", null)));
+    assertThat(succeed(attempt("query", "monday", null))).isEqualTo(job);
+
+    assertThat(idOf(rig.reserve(ANA, attempt("query", "late data", null)))).isNotEqualTo(job);
+  }
+
+  @Test
+  void anAppendIsAppliedOnceEvenAfterItHasLeftTheHistory() {
+    String job = succeed(attempt("append", "monday", 0L));
+
+    assertThat(idOf(rig.reserve(ANA, attempt("append", "late data", 1L)))).isEqualTo(job);
+    assertThat(refusalOf(rig.reserve(ANA, attempt("mended", "monday", 1L))).reason())
+        .isEqualTo(Reason.CONFLICT);
+
+    rig.now = rig.now.plus(Duration.ofDays(8));
+    rig.passSeconds(5);
+    assertThat(rig.core.job(job)).isEmpty();
+    rig.failOver();
+    assertThat(refusalOf(rig.reserve(ANA, attempt("append", "monday", 1L))).message())
+        .contains(job, "already appended");
+  }
+
+  @Test
+  void aRunThatStartedTheOutputIsNotAppendedToItByItsRetry() {
+    succeed(attempt("create", "monday", null));
+
+    assertThat(refusalOf(rig.reserve(ANA, attempt("append", "monday", 1L))).reason())
+        .isEqualTo(Reason.CONFLICT);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.mayfly.scheduler.server.chores;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Gatherers;
+
+/** Asks storage about many things at once. */
+final class Lookups {
+  private static final int PARALLEL_CALLS = 32;
+
+  interface Lookup<T, R> {
+    List<R> find(T subject) throws IOException;
+  }
+
+  private Lookups() {}
+
+  /** All that was found, in the order of the subjects. */
+  static <T, R> List<R> inParallel(Collection<T> subjects, Lookup<T, R> lookup) throws IOException {
+    try {
+      return subjects.stream()
+          .gather(Gatherers.mapConcurrent(PARALLEL_CALLS, subject -> ask(lookup, subject)))
+          .flatMap(List::stream)
+          .toList();
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private static <T, R> List<R> ask(Lookup<T, R> lookup, T subject) {
+    try {
+      return lookup.find(subject);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+}

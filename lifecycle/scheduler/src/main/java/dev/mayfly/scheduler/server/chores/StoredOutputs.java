@@ -1,0 +1,146 @@
+package dev.mayfly.scheduler.server.chores;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.manifest.Manifests;
+import dev.mayfly.manifest.NotAManifestException;
+import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.protocol.OutputSites;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.storage.KeyRefusals;
+import dev.mayfly.storage.NoSuchObjectException;
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
+/** Finds out what storage holds at an output path, and whether it can hold one. Thread-safe. */
+public final class StoredOutputs {
+  private static final String PROBES = Layout.ROOT + "probes/";
+  private static final int LOOKS = 3;
+  private static final int NAME_BYTES = 255;
+
+  /** Every store takes such a path, at any length that an output path may have. */
+  private static final Pattern PLAIN = Pattern.compile("[\\w=/-]+");
+
+  private final ObjectStore store;
+  private final Manifests manifests;
+  private final OutputSites sites;
+
+  public StoredOutputs(ObjectStore store, Set<String> sharedFolders) {
+    this.store = store;
+    manifests = new Manifests(store);
+    sites = new OutputSites(new StoreShelf(), sharedFolders);
+  }
+
+  /** Returns the newest version at a path. */
+  public PublishedVersion newest(String path) throws IOException {
+    return sites.newest(path);
+  }
+
+  /** As {@link OutputSites#look}, and finds an obstacle in a path that this store can't hold. */
+  public PublishedVersion look(String path, String analyst, boolean removes) throws IOException {
+    Optional<String> refusal = PLAIN.matcher(path).matches() ? Optional.empty() : refusalOf(path);
+    if (refusal.isPresent()) {
+      return PublishedVersion.newBuilder()
+          .setObstacle(
+              "storage can't hold the output path '%s', so choose shorter or plainer names: %s"
+                  .formatted(path, refusal.get()))
+          .build();
+    }
+    for (int look = 1; ; look++) {
+      try {
+        return sites.look(path, analyst, removes);
+      } catch (NoSuchObjectException prunedSinceTheListing) {
+        if (look == LOOKS) {
+          throw prunedSinceTheListing;
+        }
+      }
+    }
+  }
+
+  /**
+   * MinIO answers a name that its disks can't hold as it answers an outage, so no probe can tell. A
+   * store that already has such a path has shown that it can hold it.
+   */
+  private Optional<String> refusalOf(String path) throws IOException {
+    boolean tooLong =
+        Arrays.stream(path.split("/", -1))
+            .anyMatch(name -> name.getBytes(UTF_8).length > NAME_BYTES);
+    return tooLong && manifests.keys(path).isEmpty()
+        ? Optional.of("a name between slashes may have " + NAME_BYTES + " bytes of UTF-8")
+        : probe(path);
+  }
+
+  /** Stores differ in the names that they take, and MinIO tells only when it is asked to write. */
+  private Optional<String> probe(String path) throws IOException {
+    String key = PROBES + new ManifestKey(path, 1, UUID.randomUUID().toString());
+    try {
+      store.put(key, new byte[0]);
+    } catch (IOException e) {
+      if (KeyRefusals.isOne(e)) {
+        return Optional.of(
+            String.valueOf(e.getMessage()).replaceFirst("^.* was answered", "it answered"));
+      }
+      throw e;
+    }
+    store.delete(List.of(key));
+    return Optional.empty();
+  }
+
+  /** Returns what a job has published at its path. */
+  Event.Found publishedBy(String job, String path) throws IOException {
+    long version = 0;
+    Set<String> files = new HashSet<>();
+    for (ManifestKey key : manifests.keys(path)) {
+      if (key.isBy(job)) {
+        version = key.version();
+        try {
+          manifests.read(key).files().forEach(file -> files.add(file.key()));
+        } catch (NotAManifestException mayYetBeRepaired) {
+          store.list(Layout.jobFolder(job)).forEach(object -> files.add(object.key()));
+        }
+      }
+    }
+    return new Event.Found(version, files);
+  }
+
+  private final class StoreShelf implements OutputSites.Shelf {
+    @Override
+    public List<String> keys(String prefix) throws IOException {
+      return store.list(prefix).stream().map(ObjectInfo::key).toList();
+    }
+
+    @Override
+    public List<String> someKeys(String prefix) throws IOException {
+      return store.listSome(prefix).stream().map(ObjectInfo::key).toList();
+    }
+
+    @Override
+    public boolean has(String key) throws IOException {
+      return store.head(key).isPresent();
+    }
+
+    @Override
+    public String owner(ManifestKey version) throws IOException {
+      try {
+        return manifests.read(version).owner();
+      } catch (NotAManifestException e) {
+        return "";
+      }
+    }
+
+    @Override
+    public boolean ownsAny(String analyst, List<ManifestKey> versions) throws IOException {
+      return Lookups.inParallel(versions, version -> List.of(owner(version))).contains(analyst);
+    }
+  }
+}
