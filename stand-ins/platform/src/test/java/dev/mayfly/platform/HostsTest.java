@@ -96,6 +96,21 @@ public final class HostsTest {
   }
 
   @Test
+  void aQuietHostIsPassedOverAndHoldsNoPlaceLongBeforeItIsDropped() throws Exception {
+    Process quiet = rig.startPlatform("--host-timeout", "9m", "--workers", "2").startHost("a");
+    rig.invoke(EVENT, "work 60000");
+    rig.awaitWorking(1);
+    assertThat(rig.answerTo("warm")).isEqualTo("warm");
+    rig.admin.changeProfile(Map.of("workers", 1));
+    rig.startHost("b");
+    rig.invoke(EVENT, "work 60000");
+    assertThat(rig.admin.meter().queued()).isOne();
+
+    signal("STOP", quiet);
+    assertThat(rig.awaitWorking(2)).extracting(InvocationView::host).containsExactly("a", "b");
+  }
+
+  @Test
   void aHostThatCannotStartWorkersSwallowsNothing() throws Exception {
     rig.startPlatform().startHost("broken", List.of("/no/such/worker"));
     assertThat(Rig.error(rig.invoke("alone"))).contains("/no/such/worker");

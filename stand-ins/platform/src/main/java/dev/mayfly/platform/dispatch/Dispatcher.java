@@ -82,7 +82,7 @@ public final class Dispatcher {
   @Nullable ThrottleCause start(
       InvokeRequest request, Origin origin, Consumer<InvokeRequest.Result> caller) {
     boolean limited = origin != Origin.DUPLICATE;
-    if (limited && runs.size() >= profile.workers()) {
+    if (limited && atLimit()) {
       return ThrottleCause.CONCURRENCY;
     }
     SandboxName sandbox = fleet.takeWarm();
@@ -108,6 +108,12 @@ public final class Dispatcher {
       holdBack(run, beforeStart);
     }
     return null;
+  }
+
+  /** A quiet host's runs do not count, so that their places can be filled on other hosts. */
+  private boolean atLimit() {
+    return runs.size() >= profile.workers()
+        && runs.size() - fleet.runsInDoubt() >= profile.workers();
   }
 
   private void track(Run run) {

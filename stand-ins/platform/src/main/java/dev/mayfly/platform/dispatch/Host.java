@@ -22,7 +22,7 @@ public final class Host {
   }
 
   boolean hasRoom() {
-    return running < hello.slots();
+    return running < hello.slots() && !link.quiet();
   }
 
   /**

@@ -46,6 +46,9 @@ final class HostPool {
   @Nullable SandboxName takeWarm() {
     Idle onBenchedHost = null;
     for (Idle idle : warm.reversed().values()) {
+      if (idle.sandbox().host().link.quiet()) {
+        continue;
+      }
       if (!idle.sandbox().host().benched()) {
         return take(idle);
       }
@@ -106,6 +109,14 @@ final class HostPool {
       retired++;
     }
     return retired;
+  }
+
+  /** The runs on hosts that have fallen quiet, and are probably cut off or dead. */
+  int runsInDoubt() {
+    return hostsByInstance.values().stream()
+        .filter(host -> host.link.quiet())
+        .mapToInt(host -> host.running)
+        .sum();
   }
 
   int warmCount() {

@@ -29,6 +29,8 @@ public final class HostLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(HostLink.class);
   private static final int MAX_FRAME_BYTES = 2 * Payloads.MAX_BYTES;
   private static final int HEARTBEATS_PER_TIMEOUT = 8;
+  private static final long LONGEST_HEARTBEAT_MS = 400;
+  private static final long QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(5 * LONGEST_HEARTBEAT_MS);
 
   /** Hears what comes over a link. */
   public interface Listener<I> {
@@ -42,6 +44,7 @@ public final class HostLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> {
   private final Class<I> incoming;
   private final Listener<I> listener;
   private boolean silent;
+  private long heardAtNanos = System.nanoTime();
 
   /** Takes over a channel whose other end has been authenticated. */
   public HostLink(Channel channel, Duration timeout, Class<I> incoming, Listener<I> listener) {
@@ -50,11 +53,12 @@ public final class HostLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> {
     this.incoming = incoming;
     this.listener = listener;
     long millis = timeout.toMillis();
+    long heartbeatMs = Math.min(millis / HEARTBEATS_PER_TIMEOUT, LONGEST_HEARTBEAT_MS);
     channel
         .pipeline()
         .addLast(
             new FlushConsolidationHandler(256, true),
-            new IdleStateHandler(millis, millis / HEARTBEATS_PER_TIMEOUT, 0, TimeUnit.MILLISECONDS),
+            new IdleStateHandler(millis, heartbeatMs, 0, TimeUnit.MILLISECONDS),
             new LengthFieldBasedFrameDecoder(MAX_FRAME_BYTES, 0, 4, 0, 4),
             new LengthFieldPrepender(4),
             this);
@@ -63,6 +67,11 @@ public final class HostLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> {
   /** A message sent on a closed link is lost. */
   public void send(O message) {
     write(Unpooled.wrappedBuffer(PlatformJson.MAPPER.writeValueAsBytes(message)));
+  }
+
+  /** Whether the other end has missed several heartbeats. It may yet come back. */
+  public boolean quiet() {
+    return System.nanoTime() - heardAtNanos > QUIET_NANOS;
   }
 
   public void close() {
@@ -75,6 +84,7 @@ public final class HostLink<I, O> extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    heardAtNanos = System.nanoTime();
     if (frame.isReadable()) {
       listener.received(PlatformJson.MAPPER.readValue(ByteBufUtil.getBytes(frame), incoming));
     }

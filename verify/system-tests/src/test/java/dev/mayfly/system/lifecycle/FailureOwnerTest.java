@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Counting;
@@ -38,6 +39,30 @@ class FailureOwnerTest {
         cluster.runExactly(Counting.of(folder, 4));
       }
       assertThat(cluster.metric("mayfly_leases_ended_total{ending=\"failed")).isPositive();
+    }
+  }
+
+  @Test
+  void theSlotsOfAHostThatIsCutOffAreFilledOnAnother() throws Exception {
+    Counting counting = Counting.of(folder, 4).holdingFrom(0);
+    try (TestCluster cluster =
+        TestCluster.start(folder, spec -> spec.hosts(2).platformOption("host-timeout", "9m"))) {
+      RunningJob job = cluster.submit(counting);
+      counting.awaitHeld(4);
+      assertThat(job.attempts()).extracting(Attempt::host).contains("host-1");
+
+      // Its workers dial through its relays.
+      cluster.nodes().pause("host-1");
+      Eventually.until(
+          "the other host runs every task",
+          () ->
+              job.attempts().stream()
+                  .filter(each -> each.endedAt() == 0 && each.host().equals("host-2"))
+                  .count(),
+          running -> running == 4);
+      counting.release();
+      job.awaitExact(counting);
+      cluster.nodes().resume("host-1");
     }
   }
 
