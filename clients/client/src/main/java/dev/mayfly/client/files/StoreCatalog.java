@@ -6,12 +6,15 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.CheckedInput;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.Speeds;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.api.ClusterSpeeds;
+import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.NoSuchObjectException;
@@ -21,6 +24,7 @@ import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -39,6 +43,7 @@ public final class StoreCatalog implements Catalog {
   private final ObjectStore store;
   private final PutJournal puts;
   private final int slots;
+  private final Speeds speeds;
   private final Optional<String> output;
   private final Consumer<String> notices;
   private final CheckedInput inputs = new CheckedInput(this::readUnchecked);
@@ -55,14 +60,34 @@ public final class StoreCatalog implements Catalog {
 
   /** A catalog that says which outputs a table leaves out. */
   public StoreCatalog(ObjectStore store, int slots, Consumer<String> notices) {
-    this(store, slots, Optional.empty(), notices);
+    this(store, slots, Speeds.CLOUD, Optional.empty(), notices);
+  }
+
+  /** The same, for a cluster's own slots and speeds. */
+  public StoreCatalog(ObjectStore store, ClusterStatus cluster, Consumer<String> notices) {
+    this(store, cluster.slots(), speedsOf(cluster.speeds()), Optional.empty(), notices);
+  }
+
+  static Speeds speedsOf(ClusterSpeeds set) {
+    return new Speeds(
+        set.linkBytesPerSecond(),
+        set.storeBytesPerSecond(),
+        set.readsPerSecond(),
+        set.writesPerSecond(),
+        Duration.ofMillis(set.latencyMs()),
+        1);
   }
 
   private StoreCatalog(
-      ObjectStore store, int slots, Optional<String> output, Consumer<String> notices) {
+      ObjectStore store,
+      int slots,
+      Speeds speeds,
+      Optional<String> output,
+      Consumer<String> notices) {
     this.store = store;
     this.puts = new PutJournal(store);
     this.slots = slots;
+    this.speeds = speeds;
     this.output = output;
     this.notices = notices;
   }
@@ -72,7 +97,8 @@ public final class StoreCatalog implements Catalog {
    * would join, and notes which version of that path the plan reads.
    */
   public StoreCatalog publishingAt(String path) {
-    return new StoreCatalog(store, slots, Optional.of(OutputPaths.normalise(path)), notices);
+    return new StoreCatalog(
+        store, slots, speeds, Optional.of(OutputPaths.normalise(path)), notices);
   }
 
   /** The oldest version of its own output path that the job read, or zero if it found none. */
@@ -249,6 +275,11 @@ public final class StoreCatalog implements Catalog {
   @Override
   public int slots() {
     return slots;
+  }
+
+  @Override
+  public Speeds speeds() {
+    return speeds;
   }
 
   private List<ObjectInfo> literally(String name) throws IOException {

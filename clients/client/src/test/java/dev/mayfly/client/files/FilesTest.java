@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog.HiddenFiles;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.Speeds;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
+import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.storage.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +49,11 @@ class FilesTest {
     put("logs/", "logs/a.csv", "logs/d1/b.csv", "logs/d2/é.tsv", "logs2/a.csv", "odd/x[1].csv");
     put("odd/x1.csv", "_mayfly/jobs/j/1-w/a.csv");
     assertThat(resolve(location)).containsExactly(expected.split(" ", -1));
+  }
+
+  @Test
+  void aClustersDefaultSpeedsAreThoseThatATestPlansWith() {
+    assertThat(StoreCatalog.speedsOf(ClusterSpeeds.DEFAULTS)).isEqualTo(Speeds.CLOUD);
   }
 
   @Test

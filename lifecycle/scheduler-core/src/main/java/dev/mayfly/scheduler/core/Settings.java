@@ -71,42 +71,6 @@ public record Settings(
     }
   }
 
-  /** With the default speeds. */
-  public Settings(
-      int slots,
-      List<String> functions,
-      Duration heartbeat,
-      Duration lease,
-      Duration workerLifetime,
-      Duration idleTimeout,
-      Duration dialTimeout,
-      Duration stuckAfter,
-      Duration headStart,
-      Duration reservation,
-      Duration history,
-      int maxHistory,
-      int maxJobs,
-      int maxJobsPerAnalyst,
-      long maxTasks) {
-    this(
-        slots,
-        functions,
-        heartbeat,
-        lease,
-        workerLifetime,
-        idleTimeout,
-        dialTimeout,
-        stuckAfter,
-        headStart,
-        reservation,
-        history,
-        maxHistory,
-        maxJobs,
-        maxJobsPerAnalyst,
-        maxTasks,
-        ClusterSpeeds.DEFAULTS);
-  }
-
   public Settings withSlots(int count) {
     return withFleet(count, functions);
   }

@@ -72,6 +72,18 @@ class RecallTest {
   }
 
   @Test
+  void aFairShareWaitsForShortTasksToFinish() {
+    Rig rig = new Rig(4);
+    rig.submit(ANA, stage(100));
+    List<ScriptedWorker> workers = rig.dial(4, 1);
+    rig.submit(BO, stage(100));
+    rig.pass(Duration.ofMillis(1900));
+    assertThat(workers).noneMatch(worker -> worker.got(ToWorker.MessageCase.YIELD));
+    rig.pass(Duration.ofMillis(200));
+    assertThat(workers).filteredOn(worker -> worker.got(ToWorker.MessageCase.YIELD)).hasSize(2);
+  }
+
+  @Test
   void wholeLivesWithoutProgressFailAJob() {
     Rig rig = new Rig(1);
     String job = rig.submit(ANA, stage(1));

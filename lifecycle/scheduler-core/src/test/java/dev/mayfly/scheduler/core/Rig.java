@@ -79,7 +79,8 @@ final class Rig {
             3,
             6,
             4,
-            10_000);
+            10_000,
+            base.speeds());
     core = new SchedulerCore(settings, "ours", random, effects::add);
     core.lead(now);
     settle();

@@ -18,10 +18,16 @@ import java.util.stream.Stream;
  * price}. Nothing that it does costs a task any of its failure budget.
  */
 public final class Recalls {
-  /** How long an attempt runs at least, so that short tasks give up their slots by finishing. */
-  private static final long TURN_MS = 500;
+  /**
+   * An attempt runs for this many times its price, up to a lease, before a fair share stops it. So
+   * short tasks give up their slots by finishing, and waste nothing that they have fetched.
+   */
+  private static final int PRICES_IN_A_TURN = 8;
 
-  /** The same while a job with a head start waits. In a burst, most attempts are young. */
+  /**
+   * Its turn while a job with a head start or a higher priority waits. In a burst, most attempts
+   * are young.
+   */
   private static final long URGENT_TURN_MS = 100;
 
   private static final Comparator<LiveAttempt> CHEAPEST_FIRST =
@@ -65,12 +71,16 @@ public final class Recalls {
             .map(ExecutorProxy::attempt)
             .filter(Objects::nonNull)
             .toList();
+    boolean pressed = urgent || isOutranked(job);
     long leaving = attempts.stream().filter(each -> !each.working()).count();
     attempts.stream()
         .filter(
             each ->
                 each.working() && (each.hasPaidItsWay() || !spared.contains(each.lease.token())))
-        .filter(each -> context.since(each.startedAtMs) >= (urgent ? URGENT_TURN_MS : TURN_MS))
+        .filter(
+            each ->
+                context.since(each.startedAtMs)
+                    >= (pressed ? URGENT_TURN_MS : upToALease(PRICES_IN_A_TURN * each.priceMs())))
         .sorted(CHEAPEST_FIRST)
         .limit(Math.max(0, excess - leaving))
         .forEach(this::askToYield);
@@ -90,13 +100,26 @@ public final class Recalls {
    * does not wait for one that was blocked before it was asked.
    */
   private boolean outstays(LiveAttempt attempt, boolean urgent) {
-    if (attempt.state() != LiveAttempt.State.YIELDING || attempt.blockedMs() < TURN_MS) {
+    if (attempt.state() != LiveAttempt.State.YIELDING
+        || 2 * attempt.blockedMs() < context.settings.heartbeat().toMillis()) {
       return false;
     }
     long waitedMs = context.since(attempt.enteredAtMs());
-    long worthMs = Math.min(attempt.priceMs() - waitedMs, context.settings.lease().toMillis());
+    long worthMs = upToALease(attempt.priceMs() - waitedMs);
     return Math.min(waitedMs, attempt.blockedMs()) >= worthMs
         || (urgent && waitedMs >= URGENT_TURN_MS && attempt.blockedMs() > waitedMs);
+  }
+
+  private boolean isOutranked(Job job) {
+    return context.state.activeJobs().stream()
+        .anyMatch(
+            other ->
+                other.analyst().equals(job.analyst())
+                    && other.spec().getPriority() > job.spec().getPriority());
+  }
+
+  private long upToALease(long millis) {
+    return Math.min(millis, context.settings.lease().toMillis());
   }
 
   /** Frees the slot of the cheapest of these attempts, if one can be stopped without a setback. */
