@@ -3,11 +3,13 @@ package dev.mayfly.benchmarks;
 import dev.mayfly.benchmarks.finish.FinishBench;
 import dev.mayfly.benchmarks.front.FrontCommand;
 import dev.mayfly.benchmarks.fullsize.FullSizeBench;
+import dev.mayfly.benchmarks.fullsize.OutageBench;
 import dev.mayfly.benchmarks.fullsize.StragglerBench;
 import dev.mayfly.benchmarks.join.JoinBench;
 import dev.mayfly.benchmarks.longtask.LongBench;
 import dev.mayfly.benchmarks.night.CrowdBench;
 import dev.mayfly.benchmarks.night.NightBench;
+import dev.mayfly.benchmarks.night.SqlNightBench;
 import dev.mayfly.benchmarks.nightly.Demo;
 import dev.mayfly.benchmarks.nightly.FaultsBench;
 import dev.mayfly.benchmarks.nightly.NightlyBench;
@@ -41,6 +43,8 @@ public final class BenchMain {
         NightlyBench.class,
         LongBench.class,
         NightBench.class,
+        SqlNightBench.class,
+        OutageBench.class,
         CrowdBench.class,
         RecoveryBench.class,
         StragglerBench.class,

@@ -1,5 +1,6 @@
 package dev.mayfly.benchmarks.front;
 
+import dev.mayfly.scheduler.api.Prices;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -53,6 +54,12 @@ public record Traffic(Map<Cell, Long> counts) {
   /** The count in the second in which it was highest. */
   public long peak(Count count) {
     return bySecond(count).max().orElse(0);
+  }
+
+  /** The price of its requests. */
+  public double dollars() {
+    return Prices.ofRequests(
+        get(Count.INPUT_READS) + get(Count.READS), get(Count.INPUT_LISTINGS) + get(Count.WRITES));
   }
 
   public Traffic plus(Traffic other) {

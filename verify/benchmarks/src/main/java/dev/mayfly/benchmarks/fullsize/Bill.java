@@ -4,7 +4,6 @@ import dev.mayfly.benchmarks.front.Traffic;
 import dev.mayfly.benchmarks.front.Traffic.Count;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Run;
-import dev.mayfly.scheduler.api.Prices;
 
 /** What a job used, by the platform's meter and the fronts' counters rather than its own word. */
 record Bill(Run run, Traffic traffic, int workers) {
@@ -52,9 +51,7 @@ record Bill(Run run, Traffic traffic, int workers) {
   }
 
   private double dollars() {
-    long reads = traffic.get(Count.INPUT_READS) + traffic.get(Count.READS);
-    long writes = traffic.get(Count.INPUT_LISTINGS) + traffic.get(Count.WRITES);
-    return run.computeDollars() + Prices.ofRequests(reads, writes);
+    return run.computeDollars() + traffic.dollars();
   }
 
   private double megabytesEach(Count count) {

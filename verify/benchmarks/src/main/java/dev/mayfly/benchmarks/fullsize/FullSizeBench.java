@@ -1,7 +1,8 @@
 package dev.mayfly.benchmarks.fullsize;
 
-import dev.mayfly.benchmarks.front.Front;
+import dev.mayfly.benchmarks.front.FrontedBed;
 import dev.mayfly.benchmarks.front.Fronts;
+import dev.mayfly.benchmarks.front.Throttle;
 import dev.mayfly.benchmarks.harness.Machine;
 import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.ProgressLines;
@@ -11,12 +12,9 @@ import dev.mayfly.benchmarks.harness.Testbed;
 import dev.mayfly.benchmarks.pool.ClickTable;
 import dev.mayfly.benchmarks.pool.Format;
 import dev.mayfly.cluster.ClusterSpec;
-import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.platform.admin.FaultReport;
 import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +23,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -77,23 +74,12 @@ public final class FullSizeBench implements Callable<Integer> {
     options.profileByDefault(ClusterSpec.AWS);
     Report report = options.newReport("full-size");
     Analyst.prepare();
-    CompletableFuture<Path> folder = new CompletableFuture<>();
-    try (Front front =
-            new Front(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                options.likeAws() ? new S3Limits(1) : null,
-                store.throttle(workers, !options.namesCluster()),
-                () -> List.of(LocalCluster.open(folder.join()).url("storage-1")));
-        Testbed bed =
-            Testbed.open(
-                options,
-                ClusterSpec.builder()
-                    .workers(workers)
-                    .lifetime(lifetime)
-                    .seed(options.seed())
-                    .storageFront(front.uri()),
-                folder::complete)) {
-      measure(bed, fronts.isEmpty() ? List.of(front.uri()) : fronts, report);
+    ClusterSpec.Builder spec =
+        ClusterSpec.builder().workers(workers).lifetime(lifetime).seed(options.seed());
+    Throttle throttle = store.throttle(workers, !options.namesCluster());
+    S3Limits limits = options.likeAws() ? new S3Limits(1) : null;
+    try (FrontedBed own = new FrontedBed(options, spec, limits, throttle)) {
+      measure(own.bed, fronts.isEmpty() ? List.of(own.front.uri()) : fronts, report);
     }
     report.print();
     return 0;

@@ -1,21 +1,19 @@
 package dev.mayfly.benchmarks.fullsize;
 
-import dev.mayfly.benchmarks.front.Front;
+import dev.mayfly.benchmarks.front.FrontedBed;
+import dev.mayfly.benchmarks.front.Throttle;
 import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Testbed;
 import dev.mayfly.benchmarks.pool.ClickFiles;
 import dev.mayfly.benchmarks.pool.Format;
 import dev.mayfly.cluster.ClusterSpec;
-import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.platform.admin.FaultReport;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,7 +24,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,20 +92,12 @@ public final class StragglerBench implements Callable<Integer> {
     options.requireTemporaryCluster();
     Report report = options.newReport("stragglers");
     Analyst.prepare();
-    CompletableFuture<Path> folder = new CompletableFuture<>();
-    try (Front front =
-            new Front(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                null,
-                () -> List.of(LocalCluster.open(folder.join()).url("storage-1")));
-        Testbed bed =
-            Testbed.open(
-                options,
-                ClusterSpec.builder()
-                    .workers(workers)
-                    .platformOption("workers", "" + (workers + Math.ceilDiv(workers, 10)))
-                    .storageFront(front.uri()),
-                folder::complete)) {
+    ClusterSpec.Builder spec =
+        ClusterSpec.builder()
+            .workers(workers)
+            .platformOption("workers", "" + (workers + Math.ceilDiv(workers, 10)));
+    try (FrontedBed fronted = new FrontedBed(options, spec, null, Throttle.NONE)) {
+      Testbed bed = fronted.bed;
       bed.platform()
           .changeProfile(
               Map.of(

@@ -3,6 +3,7 @@ package dev.mayfly.benchmarks.fullsize;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobStatus;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -61,6 +62,14 @@ record Timeline(JobStatus job, List<Attempt> attempts, int workers) {
         .boxed()
         .max(Comparator.comparingDouble(each -> lengths(each).stream().reduce(0.0, Double::sum)))
         .orElseThrow();
+  }
+
+  /** From a stage's first grant to its last attempt's end. */
+  Duration span(int stage) {
+    List<Attempt> ran = attempts.stream().filter(each -> each.stage() == stage).toList();
+    return Duration.ofMillis(
+        ran.stream().mapToLong(Attempt::endedAt).max().orElse(0)
+            - ran.stream().mapToLong(Attempt::startedAt).min().orElse(0));
   }
 
   /** The length of a stage's median attempt. */

@@ -1,0 +1,74 @@
+package dev.mayfly.benchmarks.front;
+
+import dev.mayfly.benchmarks.harness.Options;
+import dev.mayfly.benchmarks.harness.Testbed;
+import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.storage.server.faults.S3Limits;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster that reaches its store through a front in this process, and so has the pool's input.
+ */
+public final class FrontedBed implements AutoCloseable {
+  public final Front front;
+  public final Testbed bed;
+
+  private final CompletableFuture<Path> folder = new CompletableFuture<>();
+  private final Set<String> frozenStores = ConcurrentHashMap.newKeySet();
+
+  public FrontedBed(
+      Options options, ClusterSpec.Builder spec, @Nullable S3Limits limits, Throttle throttle)
+      throws IOException {
+    front =
+        new Front(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            limits,
+            throttle,
+            this::stores);
+    try {
+      bed = Testbed.open(options, spec.storageFront(front.uri()), folder::complete);
+    } catch (IOException | RuntimeException e) {
+      front.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Makes a store node fall silent. As a load balancer would, the front sends it no more clients.
+   */
+  public void freezeStore(String name) throws IOException {
+    bed.local().pause(name);
+    frozenStores.add(name);
+  }
+
+  private List<URI> stores() throws IOException {
+    LocalCluster cluster = LocalCluster.open(folder.join());
+    return IntStream.rangeClosed(
+            1, cluster.storageIsOneProcess() ? 1 : cluster.spec().storageNodes())
+        .mapToObj(number -> "storage-" + number)
+        .filter(name -> !frozenStores.contains(name))
+        .map(cluster::url)
+        .toList();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (front;
+        bed) {
+      for (String name : frozenStores) {
+        bed.local().kill(name);
+      }
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package dev.mayfly.benchmarks.night;
+
+import dev.mayfly.benchmarks.front.FrontedBed;
+import dev.mayfly.benchmarks.front.Fronts;
+import dev.mayfly.benchmarks.front.Throttle;
+import dev.mayfly.benchmarks.front.Traffic;
+import dev.mayfly.benchmarks.front.Traffic.Count;
+import dev.mayfly.benchmarks.harness.Machine;
+import dev.mayfly.benchmarks.harness.Options;
+import dev.mayfly.benchmarks.harness.Report;
+import dev.mayfly.benchmarks.harness.Sizes;
+import dev.mayfly.benchmarks.harness.Testbed;
+import dev.mayfly.benchmarks.night.SqlNight.Job;
+import dev.mayfly.benchmarks.night.SqlNight.Size;
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Parallel;
+import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.platform.admin.Meter;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.storage.server.faults.S3Limits;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** What a busy night costs in waiting, bytes and dollars, against the same jobs one at a time. */
+@Command(
+    name = "sql-night",
+    sortOptions = false,
+    description =
+        "400 queries on real bytes from 200 analysts, with a burst and the leader's death during"
+            + " the nightly job.")
+public final class SqlNightBench implements Callable<Integer> {
+  /** A small job is left out of the stricter goal if it came this near to the leader's death. */
+  private static final Duration NEAR_THE_CRASH = Duration.ofSeconds(5);
+
+  @Option(names = "--slots", description = "Default: one a core, and at most 32.")
+  private int slots = Machine.holds(32, 1, 2L << 30);
+
+  @Option(
+      names = "--analysts",
+      description = "There are twice as many jobs. Default: ${DEFAULT-VALUE}.")
+  private int analysts = 200;
+
+  @Option(
+      names = "--share",
+      paramLabel = "SIZE",
+      converter = Sizes.class,
+      description = "Of the nightly job, for each slot. All jobs scale with it. Default: 13.3GB.")
+  private long share = 13_333_000_000L;
+
+  @Option(names = "--faults", description = "Default: 5%%.")
+  private String faults = "5%";
+
+  @Option(names = "--no-crash", description = "Let the leader live.")
+  private boolean noCrash;
+
+  @Mixin private Options options;
+
+  private record Done(Job job, JobStatus status, double seconds) {
+    double endSeconds() {
+      return (double) job.at().toMillis() / 1000 + seconds;
+    }
+  }
+
+  /** The jobs in their order, and what they used by the fronts' and the platform's counts. */
+  private record Round(List<Done> jobs, Traffic traffic, double dollars) {
+    double bytesRead() {
+      return (double) (traffic.get(Count.INPUT_BYTES) + traffic.get(Count.BYTES_READ));
+    }
+
+    double p95(Predicate<Job> chosen) {
+      return Report.percentile(
+          jobs.stream().filter(each -> chosen.test(each.job())).map(Done::seconds).toList(), 0.95);
+    }
+  }
+
+  private interface Running {
+    List<Done> all() throws IOException, InterruptedException;
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    options.requireTemporaryCluster();
+    options.profileByDefault(ClusterSpec.AWS);
+    Report report = options.newReport("sql-night");
+    SqlNight plan = new SqlNight(options.seed(), analysts, slots, share * slots);
+    ClusterSpec.Builder spec = ClusterSpec.builder().workers(slots).seed(options.seed());
+    S3Limits limits = options.likeAws() ? new S3Limits(1) : null;
+    try (FrontedBed fronted = new FrontedBed(options, spec, limits, Throttle.NONE);
+        Analysts users = new Analysts(fronted.bed.local(), analysts)) {
+      Testbed bed = fronted.bed;
+      Report.progress("Running %d jobs one at a time", plan.jobs.size());
+      Round alone =
+          measure(fronted, plan, () -> Parallel.map(plan.jobs, 1, job -> run(users, job)));
+      String window = plan.burstAt.multipliedBy(4).toMillis() + "ms";
+      bed.platform().changeProfile(Map.of("faults", faults, "faultWindow", window));
+      bed.platform().dropWarm();
+      Report.progress("The night begins");
+      Round night = measure(fronted, plan, () -> together(plan, bed, users));
+      Report.progress("Checking every answer");
+      for (int i = 0; i < plan.jobs.size(); i++) {
+        Testbed.Check answer = plan.jobs.get(i).query().answer();
+        bed.check(alone.jobs().get(i).status().output(), answer);
+        bed.check(night.jobs().get(i).status().output(), answer);
+      }
+      addWaits(report, plan, alone, night);
+      addCosts(report, alone, night);
+      report.figure("faults fired", bed.platform().faults().byKind());
+    }
+    report.print();
+    return 0;
+  }
+
+  private static Round measure(FrontedBed fronted, SqlNight plan, Running running)
+      throws IOException, InterruptedException {
+    Fronts before = Fronts.ask(List.of(fronted.front.uri()), plan.jobs.getFirst().query().tables());
+    Meter idle = fronted.bed.awaitIdle();
+    List<Done> jobs = running.all();
+    double compute = fronted.bed.awaitIdle().dollars() - idle.dollars();
+    Traffic traffic = before.growth();
+    return new Round(jobs, traffic, compute + traffic.dollars());
+  }
+
+  private List<Done> together(SqlNight plan, Testbed bed, Analysts users)
+      throws IOException, InterruptedException {
+    long start = System.nanoTime();
+    FutureTask<Boolean> crash =
+        new FutureTask<>(
+            () -> {
+              String leader = bed.local().leader();
+              Thread.sleep(crashAt(plan).minusNanos(System.nanoTime() - start));
+              if (!noCrash) {
+                bed.local().kill(leader);
+                Report.progress("Killed the leader, %s", leader);
+              }
+              return true;
+            });
+    Thread.startVirtualThread(crash);
+    List<Done> jobs =
+        Parallel.map(
+            plan.jobs,
+            plan.jobs.size(),
+            job -> {
+              Thread.sleep(job.at().minusNanos(System.nanoTime() - start));
+              return run(users, job);
+            });
+    try {
+      crash.get();
+    } catch (ExecutionException e) {
+      throw Parallel.rethrown(e);
+    }
+    return jobs;
+  }
+
+  private static Duration crashAt(SqlNight plan) {
+    return plan.burstAt.plus(SqlNight.BURST.dividedBy(2));
+  }
+
+  private static Done run(Analysts users, Job job) throws IOException {
+    MayflyClient client = users.client(job.analyst());
+    long start = System.nanoTime();
+    JobStatus status = client.await(client.submit(job.query().submission()).id());
+    if (status.state() != JobState.SUCCEEDED) {
+      throw new IOException(
+          "job " + status.id() + " ended as " + status.state() + ": " + status.failure());
+    }
+    return new Done(job, status, (double) (System.nanoTime() - start) / 1e9);
+  }
+
+  private void addWaits(Report report, SqlNight plan, Round alone, Round night) {
+    Predicate<Job> small = job -> job.size() == Size.SMALL;
+    Predicate<Job> spared =
+        small.and(
+            job -> noCrash || job.at().minus(crashAt(plan)).abs().compareTo(NEAR_THE_CRASH) > 0);
+    if (!noCrash) {
+      report.atMost("small jobs' p95 over idle, s", 3, night.p95(small) - alone.p95(small));
+    }
+    report.atMost(
+        "small jobs' p95 over idle with a live leader, s",
+        1,
+        night.p95(spared) - alone.p95(spared));
+    Map<Job, Double> ideals = plan.idealEnds();
+    List<Done> burst = night.jobs().stream().filter(each -> each.job().inBurst()).toList();
+    double start = (double) plan.burstAt.toMillis() / 1000;
+    double took = burst.stream().mapToDouble(Done::endSeconds).max().orElse(0) - start;
+    double ideal =
+        burst.stream().mapToDouble(each -> ideals.getOrDefault(each.job(), 0.0)).max().orElse(0)
+            - start;
+    report.atMost("the burst against its ideal", 1.15, took / ideal);
+    report.figure("seconds of the burst", took);
+    report.figure("ideal seconds of the burst", ideal);
+    for (Size size : Size.values()) {
+      Predicate<Job> chosen = job -> job.size() == size;
+      report.figure(
+          size.name().toLowerCase(Locale.ROOT) + " jobs",
+          String.format(
+              Locale.ROOT,
+              "%d, p95 %.2f s, and %.2f s alone",
+              plan.jobs.stream().filter(chosen).count(),
+              night.p95(chosen),
+              alone.p95(chosen)));
+    }
+    report.figure("ideal seconds of the night", ideals.values().stream().reduce(0.0, Double::max));
+    report.figure(
+        "seconds to the last manifest",
+        night.jobs().stream().mapToDouble(Done::endSeconds).max().orElse(0));
+  }
+
+  private static void addCosts(Report report, Round alone, Round night) {
+    report.atMost("bytes read against alone", 1.05, night.bytesRead() / alone.bytesRead());
+    report.atMost("dollars against alone", 1.15, night.dollars() / alone.dollars());
+    report.figure("GB read", night.bytesRead() / 1e9);
+    report.figure("dollars", night.dollars());
+    report.figure("dollars alone", alone.dollars());
+    report.figure(
+        "yields", night.jobs().stream().mapToLong(each -> each.status().counts().yields()).sum());
+    report.figure("jobs with the right answer, alone and in the night", night.jobs().size());
+  }
+}
