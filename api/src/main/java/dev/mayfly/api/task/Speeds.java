@@ -25,6 +25,11 @@ public record Speeds(
   public static final Speeds CLOUD =
       new Speeds(78_125_000, Double.POSITIVE_INFINITY, 4400, 2800, Duration.ofMillis(30), 1);
 
+  /** Scans read evenly, so they need none of the fifth that the budget keeps for bursts. */
+  public double scanReadsPerSecond() {
+    return readsPerSecond * 5 / 4;
+  }
+
   /** What each of so many workers can move at once, by its link and its part of the store. */
   public double bytesPerSecondOfEach(int workers) {
     return Math.min(linkBytesPerSecond, storeBytesPerSecond * share / workers);

@@ -83,6 +83,11 @@ public interface ObjectStore {
     return 0;
   }
 
+  /** How many reads have been sent to any bucket, with those that were refused or sent again. */
+  default long sentReads() {
+    return 0;
+  }
+
   /** An object being written. It appears on {@link #commit}; closing it first discards it. */
   abstract class Upload extends OutputStream {
     /** The size of the parts in which a large object is sent. */

@@ -96,6 +96,15 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public long sentReads() {
+    long reads = requests().reads();
+    for (S3Store other : others.values()) {
+      reads += other.sentReads();
+    }
+    return reads;
+  }
+
+  @Override
   public long sentBytes() {
     return transport.sentBytes();
   }

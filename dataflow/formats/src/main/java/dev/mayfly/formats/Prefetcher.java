@@ -29,6 +29,12 @@ final class Prefetcher implements AutoCloseable {
   /** Each Parquet file that is ahead holds its footer, which can be large. */
   private static final int MOST_FOOTERS = 16;
 
+  /**
+   * Small files have small footers, and so many pass in a second that 16 would not cover a late
+   * one.
+   */
+  private static final int MOST_SMALL_FOOTERS = 64;
+
   private static final long FOOTERS_WITHIN_BYTES = 256 << 20;
 
   private final TableFormat format;
@@ -116,7 +122,7 @@ final class Prefetcher implements AutoCloseable {
   /** Queues further files if the window has room for them. */
   void lookAhead() {
     while (opened + ready.size() < ranges.size()
-        && footersHeld < MOST_FOOTERS
+        && footersHeld < mostFooters(opened + ready.size())
         && queue.wantsMore()) {
       prepare();
     }
@@ -148,7 +154,7 @@ final class Prefetcher implements AutoCloseable {
   /** A footer must have come before its file's columns can be asked for, so footers go first. */
   private void queueFooters(int first) {
     long before = 0;
-    for (int i = 0; i < MOST_FOOTERS && first + i < ranges.size(); i++) {
+    for (int i = 0; i < mostFooters(first) && first + i < ranges.size(); i++) {
       FileRange range = ranges.get(first + i);
       if (!isParquet(range) || (i > 1 && before > FOOTERS_WITHIN_BYTES)) {
         return;
@@ -160,6 +166,11 @@ final class Prefetcher implements AutoCloseable {
       }
       before += range.file().size();
     }
+  }
+
+  private int mostFooters(int index) {
+    long size = Math.max(1, ranges.get(index).file().size());
+    return Math.clamp(FOOTERS_WITHIN_BYTES / size, MOST_FOOTERS, MOST_SMALL_FOOTERS);
   }
 
   private boolean isParquet(FileRange range) {

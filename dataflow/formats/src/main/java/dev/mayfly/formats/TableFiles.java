@@ -2,6 +2,7 @@ package dev.mayfly.formats;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.TaskGraph.Task;
 import dev.mayfly.formats.TaskCutter.Cuts;
 import dev.mayfly.formats.file.FileKind;
@@ -87,6 +88,11 @@ public final class TableFiles {
   /** The same files, for this many workers at once, whose tasks share the store's request rate. */
   public TableFiles readBy(int workers) {
     return new TableFiles(files, options, Math.max(1, workers));
+  }
+
+  /** The most workers that it keeps busy within the store's request rate. */
+  public int widest(Speeds speeds) {
+    return ScanWidth.of(files, options, speeds);
   }
 
   /** The files that hold data, in order. */

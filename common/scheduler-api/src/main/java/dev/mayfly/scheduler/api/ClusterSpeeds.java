@@ -26,6 +26,11 @@ public record ClusterSpeeds(
     }
   }
 
+  /** Scans read evenly, so they need none of the fifth that the budget keeps for bursts. */
+  public int scanReadsPerSecond() {
+    return Math.toIntExact(Math.min(Integer.MAX_VALUE / 2, readsPerSecond * 5L / 4));
+  }
+
   public double linkBytesPerSecond() {
     return linkMbit * BYTES_PER_MBIT;
   }

@@ -33,6 +33,7 @@ final class ScriptedWorker {
   /** A successor would have to read again all that this attempt has read. */
   boolean rereads;
 
+  long storageReads;
   long position;
   long positionsPerBeat;
   long bytesPerBeat = 1;
@@ -114,6 +115,7 @@ final class ScriptedWorker {
           .setProgress(progress)
           .setStopMs(rereads ? 1000 * ++beats : 0)
           .setStarvedMs(starvedMs)
+          .setStorageReads(storageReads)
           .setAwaitsStorage(awaitsStorage);
     }
     send(FromWorker.newBuilder().setHeartbeat(heartbeat));

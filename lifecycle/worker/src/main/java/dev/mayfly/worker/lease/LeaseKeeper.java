@@ -62,6 +62,7 @@ public final class LeaseKeeper {
   private boolean askedToStayWarm;
   private boolean interrupted;
   private boolean retired;
+  private long storageReads;
   private boolean ended;
 
   /**
@@ -161,6 +162,11 @@ public final class LeaseKeeper {
     ifHeld(token, held -> held.replayTakes(time));
   }
 
+  /** Notes how many reads the process has sent to storage in all. */
+  public void sentReads(long count) {
+    storageReads = count;
+  }
+
   /** Notes the key for which storage is keeping the attempt waiting, or null for none. */
   public void stalledOn(long token, @Nullable String key) {
     ifHeld(token, held -> held.stalledOn(key));
@@ -239,7 +245,8 @@ public final class LeaseKeeper {
     link.tick(now);
     if (link.isHeartbeatDue(now)) {
       Heartbeat.Builder heartbeat = held == null ? Heartbeat.newBuilder() : held.describe(now);
-      link.heartbeat(heartbeat.setTimeLeftMs(timeLeft(now).toMillis()), now);
+      link.heartbeat(
+          heartbeat.setStorageReads(storageReads).setTimeLeftMs(timeLeft(now).toMillis()), now);
     }
   }
 

@@ -120,6 +120,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
         keeper.progressed(run.token(), attempt.phase(), attempt.position(), attempt.progress());
         keeper.replayTakes(run.token(), attempt.replay());
         keeper.stalledOn(run.token(), attempt.stalledKey());
+        keeper.sentReads(equipment.sandbox().store().sentReads());
       }
       news.accept(now());
       if (keeper.nextTick().compareTo(wakeAt) < 0) {

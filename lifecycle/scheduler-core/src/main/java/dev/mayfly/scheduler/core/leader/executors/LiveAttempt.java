@@ -22,6 +22,7 @@ public final class LiveAttempt {
   public final Lease lease;
   public final long startedAtMs;
   public final Headway headway;
+  public final RecentReads reads = new RecentReads();
 
   /** Whether the worker had most of its life before it. */
   public final boolean hadFreshWorker;
@@ -89,6 +90,7 @@ public final class LiveAttempt {
     writingSinceMs = writing ? Math.min(writingSinceMs, nowMs) : Long.MAX_VALUE;
     stopMs = Math.max(heartbeat.getStopMs(), nowMs - writingSinceMs);
     heardAtMs = nowMs;
+    reads.observe(heartbeat.getStorageReads(), nowMs);
     phase = heartbeat.getPhase();
     awaitsStorage = heartbeat.getAwaitsStorage();
     starvedMs = heartbeat.getStarvedMs();

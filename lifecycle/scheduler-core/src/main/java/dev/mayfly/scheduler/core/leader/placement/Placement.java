@@ -6,6 +6,7 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.JobQueue;
+import dev.mayfly.scheduler.core.leader.sharing.ReadBudget;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
@@ -29,6 +30,8 @@ public final class Placement {
 
   /** A worker waits this many idle timeouts for its job's next stage. */
   private static final int TIMEOUTS_BETWEEN_STAGES = 5;
+
+  public final ReadBudget reads;
 
   private final LeaderContext context;
   private final FairQueue queue;
@@ -57,6 +60,7 @@ public final class Placement {
     this.queue = queue;
     this.stages = stages;
     this.hosts = hosts;
+    reads = new ReadBudget(context);
   }
 
   public int idle() {
@@ -130,6 +134,7 @@ public final class Placement {
    * stays with its job up to the job's share, whoever is next, since moving its slot costs a start.
    */
   public void place() {
+    reads.unpark(this::workersOf).forEach(this::requeue);
     for (var own : idle.dedicated()) {
       JobQueue job = running(own.getKey());
       while (job != null && job.waiting() > 0 && job.held < job.share && canUse(own.getValue())) {
@@ -139,6 +144,15 @@ public final class Placement {
     while (queue.waiting() > 0 && canUse(idle.shared())) {
       launch(queue.next(), idle.shared());
     }
+  }
+
+  /** Those that hold one of the stage's tasks, or are about to. */
+  private int workersOf(Stage stage) {
+    return stage.leases().size()
+        + (int)
+            pending.stream()
+                .filter(task -> task.stage().equals(stage) && task.lease() == null)
+                .count();
   }
 
   private @Nullable JobQueue running(String id) {
@@ -170,6 +184,9 @@ public final class Placement {
     Task hinted = job.hintedTo(newest);
     JobQueue.Waiting next = queue.take(job, newest);
     Task task = next.task();
+    if (stages.placeable(task) && reads.park(task, this::workersOf)) {
+      return;
+    }
     if (!(stages.placeable(task) || toBackUp.remove(task.lease())) || !hold(task)) {
       return;
     }

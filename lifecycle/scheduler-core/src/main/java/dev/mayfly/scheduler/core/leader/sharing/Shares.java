@@ -86,7 +86,7 @@ public final class Shares {
    * Raises all claims to one level. What does not divide evenly stays with those who hold the most,
    * so that no slot moves between equals.
    */
-  private static int[] of(int slots, List<Claim> claims) {
+  static int[] of(int slots, List<Claim> claims) {
     int level = 0;
     for (int step = Integer.highestOneBit(slots); step > 0; step /= 2) {
       int higher = level + step;

@@ -79,7 +79,7 @@ public final class Stragglers {
     }
   }
 
-  private StageForecast forecast(Stage stage, int spare) {
+  private StageForecast forecast(Stage stage, int spareSlots) {
     List<LiveAttempt> running =
         stage.leases().stream()
             .map(lease -> executors.holder(lease).attempt())
@@ -87,6 +87,14 @@ public final class Stragglers {
             .filter(LiveAttempt::running)
             .toList();
     int unheld = stage.taskCount() - stage.finishedCount() - stage.leases().size();
+    for (int excess = placement.reads.review(stage, running); excess > 0; excess--) {
+      recalls.makeRoom(running.stream());
+    }
+    // Tasks that the request budget holds back are not in the queue, but they still need a slot.
+    int spare =
+        Math.min(
+            spareSlots - placement.reads.parked(stage),
+            placement.reads.width(stage) - stage.leases().size() - unheld);
     boolean lastWave = spare >= 0 || 2 * unheld <= stage.leases().size();
     List<Task> waiting =
         unheld > 0 && lastWave ? stage.tasks().stream().filter(Task::runnable).toList() : List.of();

@@ -1,0 +1,131 @@
+package dev.mayfly.scheduler.core.leader.sharing;
+
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.Task;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.ToIntFunction;
+
+/**
+ * Shares the store's request rate among the running scans, and holds each to as many workers as its
+ * share keeps busy. More would only wait, and be paid for. A scan's need is measured, since no plan
+ * knows how fast its files parse or how much of them it reads.
+ */
+public final class ReadBudget {
+  /** A width stands for this long, which lets workers warm up and their rates settle. */
+  private static final long PERIOD_MS = 4000;
+
+  /** A new scan's workers may read this many times faster once they are warm. */
+  private static final int WARMING = 4;
+
+  /** A width within this share of the best is left alone. */
+  private static final double TOLERANCE = 0.07;
+
+  /** Refused reads are sent again and overstate the need, so a scan narrows by steps. */
+  private static final double LEAST_KEPT = 0.5;
+
+  private static final class Scan {
+    final SequencedSet<Task> parked = new LinkedHashSet<>();
+    long decidedAtMs;
+    boolean settled;
+    double readsEach;
+    int width = Integer.MAX_VALUE;
+  }
+
+  private final LeaderContext context;
+  private final Map<Stage, Scan> scans = new LinkedHashMap<>();
+
+  public ReadBudget(LeaderContext context) {
+    this.context = context;
+  }
+
+  /** The most workers that are worth giving to a stage. */
+  public int width(Stage stage) {
+    Scan scan = scans.get(stage);
+    return scan == null ? Integer.MAX_VALUE : scan.width;
+  }
+
+  /** How many of a stage's tasks are kept from the queue. */
+  public int parked(Stage stage) {
+    Scan scan = scans.get(stage);
+    return scan == null ? 0 : scan.parked.size();
+  }
+
+  /** Hears of a running stage's attempts, and returns how many of them should give way. */
+  public int review(Stage stage, List<LiveAttempt> running) {
+    double seconds = running.stream().mapToDouble(each -> each.reads.seconds()).sum();
+    if (!stage.inputs().isEmpty() || seconds == 0) {
+      return 0;
+    }
+    Scan scan = scans.computeIfAbsent(stage, _ -> newScan());
+    scan.readsEach = running.stream().mapToDouble(each -> each.reads.count()).sum() / seconds;
+    int now = running.size();
+    if (context.since(scan.decidedAtMs) >= PERIOD_MS) {
+      double best = shareOf(stage) / scan.readsEach;
+      boolean near = Math.abs(best - now) <= Math.max(1, TOLERANCE * now);
+      scan.width =
+          near ? Math.max(now, (int) best) : (int) Math.max(Math.ceil(best), LEAST_KEPT * now);
+      scan.decidedAtMs = context.nowMs();
+      scan.settled = true;
+    } else if (!scan.settled) {
+      int unfinished = stage.taskCount() - stage.finishedCount();
+      scan.width = (int) Math.max(unfinished, budget() / scan.readsEach / WARMING);
+    }
+    long working = running.stream().filter(LiveAttempt::working).count();
+    return (int) Math.max(0, working - scan.width);
+  }
+
+  private Scan newScan() {
+    Scan scan = new Scan();
+    scan.decidedAtMs = context.nowMs();
+    return scan;
+  }
+
+  private int budget() {
+    return context.settings.speeds().scanReadsPerSecond();
+  }
+
+  /** What a scan could have if it asked for everything, and the others for what they can use. */
+  private int shareOf(Stage stage) {
+    List<Shares.Claim> claims = new ArrayList<>(List.of(new Shares.Claim(0, 0, budget())));
+    scans.forEach(
+        (other, scan) -> {
+          if (scan.settled && !other.equals(stage)) {
+            int workers = other.leases().size() + scan.parked.size();
+            claims.add(new Shares.Claim(0, 0, (int) (scan.readsEach * workers)));
+          }
+        });
+    return Math.max(1, Shares.of(budget(), claims)[0]);
+  }
+
+  /** Keeps a task from the queue if its scan has enough workers, and returns whether it did. */
+  public boolean park(Task task, ToIntFunction<Stage> workers) {
+    Scan scan = scans.get(task.stage());
+    if (scan == null || !scan.settled || workers.applyAsInt(task.stage()) < scan.width) {
+      return false;
+    }
+    scan.parked.add(task);
+    return true;
+  }
+
+  /** Gives back the parked tasks for which there is now room, and forgets the scans that ended. */
+  public List<Task> unpark(ToIntFunction<Stage> workers) {
+    scans.keySet().removeIf(stage -> stage.finished() || stage.job().state() != JobState.RUNNING);
+    List<Task> freed = new ArrayList<>();
+    scans.forEach(
+        (stage, scan) -> {
+          int room = scan.parked.isEmpty() ? 0 : scan.width - workers.applyAsInt(stage);
+          for (; room > 0 && !scan.parked.isEmpty(); room--) {
+            freed.add(scan.parked.removeFirst());
+          }
+        });
+    return freed;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.BO;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.TaskSpec;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.api.JobState;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scans whose every position is one read, on a store that serves 5,500 a second. */
+class ReadBudgetTest {
+  private static final int SLOTS = 100;
+  private static final int STORE_RATE = 5_500;
+
+  /** So that 20 workers use the whole rate. */
+  private static final int READS_EACH = 275;
+
+  private final Rig rig = new Rig(SLOTS);
+  private long workerSeconds;
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 20, 60, 500})
+  void aScanEndsUpAsWideAsTheRateAllowsHoweverItWasPlanned(int tasks) {
+    String job = rig.submit(ANA, scan(tasks, 200));
+    run(40);
+    assertThat(workersOf(job)).isBetween(18L, 22L);
+
+    assertThat(40 + runToEnd(job)).isLessThan(220);
+    assertThat(workerSeconds).isLessThan((long) (1.25 * 20 * 200));
+  }
+
+  @Test
+  void twoScansShareTheRateAndTheLastGetsItAll() {
+    String first = rig.submit(ANA, scan(20, 200));
+    run(10);
+    String second = rig.submit(BO, scan(20, 30));
+    run(30);
+    assertThat(List.of(workersOf(first), workersOf(second))).allMatch(n -> n >= 9 && n <= 12);
+
+    runToEnd(second);
+    run(15);
+    assertThat(workersOf(first)).isBetween(18L, 22L);
+    rig.failOver();
+    rig.workers.forEach(worker -> worker.dial(false));
+    runToEnd(first);
+  }
+
+  private static StageSpec.Builder scan(int tasks, int seconds) {
+    StageSpec.Builder stage = StageSpec.newBuilder().setName("scan").setMinSplit(100);
+    for (int i = 0; i < tasks; i++) {
+      stage.addTasks(TaskSpec.newBuilder().setEnd((long) seconds * STORE_RATE / tasks));
+    }
+    return stage;
+  }
+
+  private long workersOf(String job) {
+    return working().stream().filter(each -> each.grant.getLease().getJob().equals(job)).count();
+  }
+
+  private List<ScriptedWorker> working() {
+    return rig.workers.stream().filter(each -> each.working).toList();
+  }
+
+  private int runToEnd(String job) {
+    int seconds = 0;
+    for (; rig.status(job).state() != JobState.SUCCEEDED; seconds++) {
+      assertThat(seconds).as("seconds without an end").isLessThan(1000);
+      run(1);
+    }
+    return seconds;
+  }
+
+  /** Workers ask at their own speed, and the store serves what it can. */
+  private void run(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      rig.dial(rig.invocations.size(), 0);
+      List<ScriptedWorker> working = working();
+      workerSeconds += working.size();
+      for (ScriptedWorker worker : working) {
+        worker.storageReads += READS_EACH;
+        worker.positionsPerBeat = Math.min(READS_EACH, STORE_RATE / working.size());
+      }
+      rig.passSeconds(1);
+      for (ScriptedWorker worker : working()) {
+        boolean asked = worker.inbox.removeIf(ToWorker::hasYield);
+        if (worker.position == worker.grant.getEnd()) {
+          worker.finish();
+        } else if (asked) {
+          worker.commit(Commit.Kind.YIELDED, worker.position);
+        }
+      }
+      rig.workers.stream()
+          .filter(each -> each.connection != 0 && each.got(ToWorker.MessageCase.DISMISS))
+          .forEach(ScriptedWorker::die);
+    }
+  }
+}
