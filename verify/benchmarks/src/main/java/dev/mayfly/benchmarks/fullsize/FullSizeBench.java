@@ -77,8 +77,8 @@ public final class FullSizeBench implements Callable<Integer> {
     ClusterSpec.Builder spec =
         ClusterSpec.builder().workers(workers).lifetime(lifetime).seed(options.seed());
     Throttle throttle = store.throttle(workers, !options.namesCluster());
-    S3Limits limits = options.likeAws() ? new S3Limits(1) : null;
-    try (FrontedBed own = new FrontedBed(options, spec, limits, throttle)) {
+    S3Limits limits = options.likeAws() ? new S3Limits(store.readShare(workers)) : null;
+    try (FrontedBed own = new FrontedBed(options, store.tell(spec, workers), limits, throttle)) {
       measure(own.bed, fronts.isEmpty() ? List.of(own.front.uri()) : fronts, report);
     }
     report.print();
@@ -91,7 +91,7 @@ public final class FullSizeBench implements Callable<Integer> {
     Shape shape = workload.shape;
     ClickTable clicks = workload.clicks(slots);
     Format format = clicks.format();
-    Ideal ideal = Ideal.of(shape, clicks, slots);
+    Ideal ideal = Ideal.of(shape, clicks, slots, store.readShare(slots));
     Report.progress(
         "%s: %.1f GB in %,d %s files on %d workers; the ideal is %.1f s",
         shape, (double) clicks.bytes() / 1e9, clicks.files(), format, slots, ideal.seconds());

@@ -14,10 +14,10 @@ record Ideal(double seconds, double dollars) {
   private static final double WORKER_GB = Profile.AWS.memoryMb() / 1024.0;
 
   /** The time is never less than one read of each file at its prefix's rate. */
-  static Ideal of(Shape shape, ClickTable clicks, int workers) {
+  static Ideal of(Shape shape, ClickTable clicks, int workers, double readShare) {
     double work = workSeconds(shape, clicks, workers);
     return new Ideal(
-        Math.max(work / workers, (double) clicks.files() / S3Limits.READS_PER_SECOND),
+        Math.max(work / workers, (double) clicks.files() / (readShare * S3Limits.READS_PER_SECOND)),
         Prices.ofWorkers(work * WORKER_GB, 0) + Prices.ofRequests(clicks.files(), 0));
   }
 

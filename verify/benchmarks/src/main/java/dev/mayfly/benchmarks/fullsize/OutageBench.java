@@ -83,7 +83,7 @@ public final class OutageBench implements Callable<Integer> {
     Totals answer = new Totals(workload.shape, clicks);
     Outcome calm = run(clicks, answer, null, Duration.ZERO);
     int scan = calm.timeline().busiestStageAfter(-1);
-    report.figure("ideal seconds", Ideal.of(workload.shape, clicks, workers).seconds());
+    report.figure("ideal seconds", Ideal.of(workload.shape, clicks, workers, 1).seconds());
     add(report, "calm", calm);
     for (Outages.Moment moment : moments) {
       Outcome hit = run(clicks, answer, moment, calm.timeline().span(scan));

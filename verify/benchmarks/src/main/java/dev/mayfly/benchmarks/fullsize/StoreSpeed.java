@@ -2,6 +2,8 @@ package dev.mayfly.benchmarks.fullsize;
 
 import dev.mayfly.benchmarks.front.Throttle;
 import dev.mayfly.benchmarks.harness.Sizes;
+import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.scheduler.api.ClusterSpeeds;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -20,7 +22,29 @@ final class StoreSpeed {
   @Option(names = "--shared-rate", description = "Reads and writes share the store's one rate.")
   private boolean shared;
 
+  @Option(
+      names = "--as-fleet",
+      paramLabel = "WORKERS",
+      description =
+          "Give the workers only the share of S3's rate of reads that they would have among so"
+              + " many, and tell the schedulers.")
+  private int fleet;
+
+  /** The part of S3's rate of reads that these workers have. */
+  double readShare(int workers) {
+    return (double) workers / Math.max(workers, fleet);
+  }
+
+  /** Has the schedulers expect that part. */
+  ClusterSpec.Builder tell(ClusterSpec.Builder spec, int workers) {
+    double reads = readShare(workers) * ClusterSpeeds.DEFAULTS.readsPerSecond();
+    return spec.schedulerOption("store-reads", Long.toString(Math.max(1, Math.round(reads))));
+  }
+
   Throttle throttle(int workers, boolean ownCluster) {
+    if (fleet > 0 && !ownCluster) {
+      throw new IllegalArgumentException("--as-fleet can't go with --cluster");
+    }
     if (bytesPerSecond == null) {
       if (shared) {
         throw new IllegalArgumentException("--shared-rate needs --store-rate");
