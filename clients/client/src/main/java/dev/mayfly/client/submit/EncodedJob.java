@@ -69,6 +69,14 @@ final class EncodedJob {
     return HexFormat.of().formatHex(digest.digest());
   }
 
+  /** How many tasks wait for no other. */
+  int firstTasks() {
+    return graph.stages().stream()
+        .filter(stage -> stage.inputs().isEmpty())
+        .mapToInt(stage -> stage.tasks().size())
+        .sum();
+  }
+
   void upload(ObjectStore store, String job) throws IOException {
     parts.upload(store, job);
   }

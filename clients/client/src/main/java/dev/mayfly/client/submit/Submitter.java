@@ -121,7 +121,8 @@ public final class Submitter {
             tryId,
             submission.retry(),
             catalog.inputHash(),
-            false);
+            false,
+            encoded.firstTasks());
     try {
       JobStatus job = api.reserve(reservation);
       return job.state() == JobState.RESERVED ? start(job.id(), tryId, encoded, submission) : job;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     another {@code requestHash} or {@code inputHash}. It needs a {@code tryId}
  * @param inputHash identifies the files that the plan reads
  * @param remove asks for a job that starts at once, and removes {@code readVersion} of the output
+ * @param workers how many tasks can start at once. They are invoked while the client uploads
  */
 public record ReserveRequest(
     String key,
@@ -27,7 +28,33 @@ public record ReserveRequest(
     @Nullable String tryId,
     boolean retry,
     @Nullable String inputHash,
-    boolean remove) {
+    boolean remove,
+    int workers) {
+  /** For a client that does not say how many workers it needs. */
+  public ReserveRequest(
+      String key,
+      String requestHash,
+      long firstTriedAt,
+      String output,
+      boolean replace,
+      @Nullable Long readVersion,
+      @Nullable String tryId,
+      boolean retry,
+      @Nullable String inputHash,
+      boolean remove) {
+    this(
+        key,
+        requestHash,
+        firstTriedAt,
+        output,
+        replace,
+        readVersion,
+        tryId,
+        retry,
+        inputHash,
+        remove,
+        0);
+  }
 
   /** For a job whose key never starts another. */
   public ReserveRequest(

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.ReserveRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -69,6 +70,50 @@ class FleetTest {
     rig.passSeconds(30);
     assertThat(workers).allMatch(worker -> worker.got(ToWorker.MessageCase.DISMISS));
     assertThat(rig.invocations).isEmpty();
+  }
+
+  private Effect reserve(String key, int workers) {
+    return rig.reserve(
+        ANA,
+        new ReserveRequest(
+            key,
+            "hash",
+            rig.now.toEpochMilli(),
+            "out",
+            false,
+            null,
+            null,
+            false,
+            null,
+            false,
+            workers));
+  }
+
+  @Test
+  void invokesForAReservedJobWhileItsClientUploads() {
+    String job = Rig.idOf(reserve("key", 4));
+    assertThat(rig.invocations).hasSize(4);
+    List<ScriptedWorker> early = dial(2);
+
+    rig.plan(ANA, job, stage(4));
+    assertThat(early).allMatch(worker -> worker.working);
+    assertThat(rig.core.cluster().invoked()).isEqualTo(4);
+  }
+
+  @Test
+  void aReservationCostsOneShortWaveAtMostAndPaysForIt() {
+    String job = Rig.idOf(reserve("key", Integer.MAX_VALUE));
+    List<ScriptedWorker> idle = dial(10);
+    rig.passSeconds(2);
+    assertThat(idle).allMatch(worker -> worker.got(ToWorker.MessageCase.DISMISS));
+    idle.forEach(ScriptedWorker::die);
+    rig.passSeconds(1);
+
+    assertThat(Rig.idOf(reserve("key", 10))).isEqualTo(job);
+    assertThat(reserve("another, for the same path", 10)).isInstanceOf(Effect.Refuse.class);
+    rig.passSeconds(30);
+    assertThat(rig.core.cluster().invoked()).isEqualTo(10);
+    assertThat(rig.status(job).cost().gbSeconds()).isPositive();
   }
 
   @Test

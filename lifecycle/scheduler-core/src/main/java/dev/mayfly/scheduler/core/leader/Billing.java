@@ -91,6 +91,11 @@ final class Billing {
     }
   }
 
+  /** The next invocations are for a job that has yet to be submitted. */
+  void expect(Job reserved) {
+    latestJob = reserved.id();
+  }
+
   void invoked(long invocation) {
     byInvocation.put(invocation, new ArrayList<>(List.of(new Run(context.wallMs(), latestJob, 1))));
   }

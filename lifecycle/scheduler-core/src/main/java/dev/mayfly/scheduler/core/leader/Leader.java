@@ -68,7 +68,7 @@ public final class Leader {
     inquiries = new Inquiries(context, vouching, adoption);
     publisher = new Publisher(context, chores, recovery, vouching, adoption);
     janitor = new Janitor(context, chores, vouching);
-    requests = new Requests(context, vouching, this::report);
+    requests = new Requests(context, vouching, this::report, this::expect);
     vouching.start();
     for (Job job : state.activeJobs()) {
       if (job.state() != JobState.RESERVED) {
@@ -77,6 +77,11 @@ public final class Leader {
     }
     state.leases().forEach(attempts::granted);
     dispatch();
+  }
+
+  private void expect(Job reserved, int workers) {
+    billing.expect(reserved);
+    workforce.fleet.expect(workers - workforce.placement.idle());
   }
 
   private void emitted(Effect effect) {

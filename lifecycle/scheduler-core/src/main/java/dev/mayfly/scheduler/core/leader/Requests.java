@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 
 /** Turns clients' requests into records, and the log's verdicts on them into answers. */
 final class Requests {
@@ -37,10 +38,22 @@ final class Requests {
   private final Vouching vouching;
   private final Function<Job, JobStatus> report;
 
-  /** The driver's number for each record that a client waits on. */
-  private final Map<Long, Long> waiting = new HashMap<>();
+  private final ObjIntConsumer<Job> expect;
 
-  Requests(LeaderContext context, Vouching vouching, Function<Job, JobStatus> report) {
+  /** A client that waits on a record: the driver's number for it, and the workers it will need. */
+  private record Client(long request, int workers) {}
+
+  private final Map<Long, Client> waiting = new HashMap<>();
+
+  /**
+   * @param expect hears of a new reservation, and of how many workers its job will need
+   */
+  Requests(
+      LeaderContext context,
+      Vouching vouching,
+      Function<Job, JobStatus> report,
+      ObjIntConsumer<Job> expect) {
+    this.expect = expect;
     this.vouching = vouching;
     this.context = context;
     this.report = report;
@@ -70,7 +83,9 @@ final class Requests {
             .setMaxJobs(context.settings.maxJobs())
             .setMaxJobsPerAnalyst(context.settings.maxJobsPerAnalyst());
     Optional.ofNullable(body.readVersion()).ifPresent(reservation::setReadVersion);
-    propose(request.request(), LogRecord.newBuilder().setReserve(reservation));
+    propose(
+        new Client(request.request(), body.workers()),
+        LogRecord.newBuilder().setReserve(reservation));
   }
 
   void submit(Event.Submit request) {
@@ -115,13 +130,17 @@ final class Requests {
   }
 
   private void propose(long request, LogRecord.Builder record) {
+    propose(new Client(request, 0), record);
+  }
+
+  private void propose(Client client, LogRecord.Builder record) {
     String loss = vouching.loss();
     if (loss != null) {
-      context.emit(new Effect.Refuse(request, new Refusal(Refusal.Reason.STALE, loss)));
+      context.emit(new Effect.Refuse(client.request(), new Refusal(Refusal.Reason.STALE, loss)));
       return;
     }
     long number = context.uniqueNumber();
-    waiting.put(number, request);
+    waiting.put(number, client);
     context.propose(record.setRequest(number));
   }
 
@@ -130,10 +149,14 @@ final class Requests {
       // The answer does not wait for this marker, which shows later if the log loses the request.
       vouching.mark(() -> {});
     }
-    Long request = waiting.remove(record.getRequest());
-    if (request == null) {
+    Client client = waiting.remove(record.getRequest());
+    if (client == null) {
       return;
     }
+    if (client.workers() > 0 && verdict.outcome() == Outcome.DONE) {
+      expect.accept(Objects.requireNonNull(verdict.job()), client.workers());
+    }
+    long request = client.request();
     Refusal refusal = verdict.refusal();
     if (refusal != null) {
       context.count(Metric.REFUSED_REQUESTS, refusal.reason().name().toLowerCase(Locale.ROOT));

@@ -84,6 +84,7 @@ final class JobRoutes {
 
   private static ReserveRequest checked(ReserveRequest body) {
     Json.check(!Json.text(body.key(), "key", KEY_CHARACTERS).isEmpty(), "key is empty");
+    Json.check(body.workers() >= 0, "workers can't be negative");
     Json.check(body.firstTriedAt() > 0, "firstTriedAt must be a time in Unix milliseconds");
     Json.check(
         !body.retry() || (body.tryId() != null && !body.tryId().isEmpty()), "retry needs a tryId");
@@ -97,7 +98,8 @@ final class JobRoutes {
         body.tryId() == null ? null : Json.text(body.tryId(), "tryId", KEY_CHARACTERS),
         body.retry(),
         body.inputHash() == null ? null : Json.text(body.inputHash(), "inputHash", KEY_CHARACTERS),
-        body.remove());
+        body.remove(),
+        body.workers());
   }
 
   private static String outputPath(String output) {

@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -36,6 +37,7 @@ final class WarmUp {
                 Json.read(PLAN.getBytes(UTF_8), SubmitRequest.class), JobLimits.DEFAULTS)
             .toByteArray();
     Json.ok(Json.read(STATUS.getBytes(UTF_8), JobStatus.class));
+    Json.ok(Json.read("{\"functions\": [{}]}".getBytes(UTF_8), ClusterStatus.class));
     try {
       outputs.look(Layout.ROOT + "warm-up", "", false);
     } catch (IOException e) {

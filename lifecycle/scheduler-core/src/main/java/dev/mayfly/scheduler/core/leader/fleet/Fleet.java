@@ -53,6 +53,7 @@ public final class Fleet {
   private long slowDialMs;
 
   private long newestDialledSentAtMs = LeaderContext.NEVER;
+  private int expected;
   private long invoked;
   private long throttled;
   private long neverDialled;
@@ -86,13 +87,22 @@ public final class Fleet {
   }
 
   /**
+   * Has the next {@link #supply} invoke so many more, if there is room, for a job that is about to
+   * be submitted. Should it not come, they idle and are dismissed, and nothing replaces them.
+   */
+  public void expect(int workers) {
+    expected += Math.clamp(workers, 0, context.settings.slots());
+  }
+
+  /**
    * Invokes so that {@code wanted} more workers are on their way.
    *
    * @param alive the workers that hold a slot now
    */
   public void supply(int wanted, int alive) {
     int room = context.settings.slots() - alive - leaving.size();
-    int missing = Math.min(wanted, room) - starting.size();
+    int missing = Math.min(wanted + expected, room) - starting.size();
+    expected = 0;
     if (missing <= 0) {
       return;
     }
