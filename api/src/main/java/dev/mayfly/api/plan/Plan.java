@@ -7,11 +7,22 @@ import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** A relational plan. The planner turns it into stages, on the client and then on workers. */
 public sealed interface Plan extends Serializable {
   Schema schema();
+
+  /** The scan whose rows this is, if only filters and projections lie between. */
+  default Optional<Scan> streamedScan() {
+    return switch (this) {
+      case Scan scan -> Optional.of(scan);
+      case Filter filter -> filter.input().streamedScan();
+      case Project project -> project.input().streamedScan();
+      default -> Optional.empty();
+    };
+  }
 
   /**
    * Reads a table's files.
@@ -211,8 +222,8 @@ public sealed interface Plan extends Serializable {
 
   /**
    * Orders rows, skips {@code offset} and keeps {@code limit}. Ties are broken by the other
-   * columns, so the result is always the same. The order reaches the output if only projections,
-   * filters and maps follow.
+   * columns, or by {@linkplain #keepsTableOrder the order in the table}, so the result is always
+   * the same. The order reaches the output if only projections, filters and maps follow.
    */
   record Sort(Plan input, List<SortKey> keys, long offset, long limit) implements Plan {
     public static final long NO_LIMIT = Long.MAX_VALUE;
@@ -220,6 +231,18 @@ public sealed interface Plan extends Serializable {
     public Sort {
       keys = List.copyOf(keys);
       Checks.require(offset >= 0 && limit >= 0, "An offset or a limit cannot be negative");
+    }
+
+    /** The number of rows that it skips or keeps. */
+    public long end() {
+      return offset + Math.min(limit, NO_LIMIT - offset);
+    }
+
+    /**
+     * Whether the order is that of a table's files and their rows, so that reading can stop early.
+     */
+    public boolean keepsTableOrder() {
+      return keys.isEmpty() && input.streamedScan().isPresent();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package dev.mayfly.api.task;
 
+import java.io.Serializable;
+
 /**
  * A fact about a table that one task can see, but that only the whole job can judge. Inputs are
  * pinned, so a finding is true whichever attempt makes it, and one that is made twice counts once.
@@ -18,5 +20,5 @@ public sealed interface Finding {
   record ColumnAbsent(String table, String column, String message) implements Finding {}
 
   /** Some input has a column. */
-  record ColumnFound(String table, String column) implements Finding {}
+  record ColumnFound(String table, String column) implements Finding, Serializable {}
 }

@@ -28,12 +28,19 @@ import java.util.stream.Stream;
 
 /** Chooses operators for a plan, and cuts it into stages wherever rows must change tasks. */
 final class Compiler {
-  private final Function<Plan.Scan, Flow> scans;
+  private final Function<Plan.Scan, Scans.Reading> scans;
   private final Sizes sizes;
   private final Exchanges exchanges;
   private final Joins joins;
+  private final FirstRows firstRows;
 
-  Compiler(Function<Plan.Scan, Flow> scans, Sizes sizes, Exchanges exchanges, Joins joins) {
+  Compiler(
+      Function<Plan.Scan, Scans.Reading> scans,
+      Sizes sizes,
+      Exchanges exchanges,
+      Joins joins,
+      FirstRows firstRows) {
+    this.firstRows = firstRows;
     this.scans = scans;
     this.sizes = sizes;
     this.exchanges = exchanges;
@@ -47,7 +54,7 @@ final class Compiler {
   /** Compiles a plan whose consumer would be spared an exchange by these partitioning columns. */
   private Flow compile(Plan plan, List<Integer> preferred) {
     return switch (plan) {
-      case Plan.Scan scan -> scans.apply(scan);
+      case Plan.Scan scan -> scans.apply(scan).rest();
       case Plan.Values values -> values(values);
       case Plan.Filter filter -> {
         Evaluator.check(filter.condition());
@@ -70,7 +77,7 @@ final class Compiler {
       case Plan.Join join -> joins.compile(join, this::compile);
       case Plan.Aggregate aggregate -> aggregate(aggregate, preferred);
       case Plan.UnionAll union -> union(union);
-      case Plan.Sort sort -> sort(sort);
+      case Plan.Sort sort -> sort.keepsTableOrder() ? firstRows.compile(sort, scans) : sort(sort);
       case Plan.Fold fold -> fold(fold);
       case Plan.Window window -> window(window);
     };
@@ -127,7 +134,7 @@ final class Compiler {
   private Flow sort(Plan.Sort sort) {
     Flow flow = compile(sort.input());
     List<Type> types = flow.types();
-    long end = sort.offset() + Math.min(sort.limit(), Plan.Sort.NO_LIMIT - sort.offset());
+    long end = sort.end();
     if (flow.width() > 1) {
       if (end != Plan.Sort.NO_LIMIT) {
         flow.then(new Sort.Spec(types, sort.keys(), 0, end), types).named("first " + end);

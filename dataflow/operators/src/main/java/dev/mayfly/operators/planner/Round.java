@@ -70,8 +70,11 @@ final class Round implements PlanningTask {
     Levels levels = new Levels(loaded, sizes.slots(), taskMemory / OPERATOR_PARTS);
     Exchanges exchanges = new Exchanges(stages, sizes, job.costs(), levels, mayPause);
     Joins joins = new Joins(stages, exchanges, sizes, job.costs(), taskMemory);
+    FirstRows firstRows = new FirstRows(stages, exchanges, sizes, job.costs());
     try {
-      Flow flow = new Compiler(job.scans().inOrder(), sizes, exchanges, joins).compile(job.plan());
+      Flow flow =
+          new Compiler(job.scans().inOrder(), sizes, exchanges, joins, firstRows)
+              .compile(job.plan());
       stages.close(flow.named("write"), job.sink());
     } catch (Stages.Pause pause) {
       stages.handOver(unread -> new Round(job, history, unread));

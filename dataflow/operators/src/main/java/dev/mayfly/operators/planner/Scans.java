@@ -16,8 +16,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Pins a job's inputs on the client and divides them into tasks. It travels to later rounds of
@@ -31,6 +34,14 @@ final class Scans implements Serializable {
   /** More slots than this get their share by splits. */
   private static final int MOST_TASKS = 4096;
 
+  private static final int FAR_MORE = 4;
+
+  /**
+   * The most bytes of payloads that are worth carrying to a later round in the hope of saving a
+   * scan.
+   */
+  private static final long MOST_HELD_BACK = 32 << 20;
+
   /** One use of a table. */
   private static final class Use implements Serializable {
     private static final long serialVersionUID = 1;
@@ -41,6 +52,68 @@ final class Scans implements Serializable {
     Use(List<TaskGraph.Task> tasks) {
       width = tasks.size();
       unstarted = new ArrayList<>(tasks);
+    }
+
+    /** Takes about this weight from the first task, unless that would leave no task at all. */
+    Optional<TaskGraph.Task> takeFirst(long weight) {
+      TaskGraph.Task task = unstarted.getFirst();
+      double part = (double) weight / (double) Math.max(1, task.weight());
+      long length = Math.max(1, (long) (part * (double) (task.end() - task.start())));
+      if (length >= task.end() - task.start()) {
+        return unstarted.size() == 1 ? Optional.empty() : Optional.of(unstarted.removeFirst());
+      }
+      long cut = task.start() + length;
+      unstarted.set(
+          0,
+          new TaskGraph.Task(
+              cut, task.end(), task.weight() - weight, task.payload(), task.uncut()));
+      return Optional.of(new TaskGraph.Task(task.start(), cut, weight, task.payload()));
+    }
+  }
+
+  /** One use of a table, which one flow reads, or several that each go on where the last ended. */
+  final class Reading {
+    private final Plan.Scan scan;
+    private final TableFormat format;
+    private final Use use;
+
+    private Reading(Plan.Scan scan, TableFormat format, Use use) {
+      this.scan = scan;
+      this.format = format;
+      this.use = use;
+    }
+
+    /** Starts the last flow, which is usually the only one. */
+    Flow rest() {
+      return flow(use.width, () -> start(use));
+    }
+
+    /** Whether far more than this weight is left, and a later round could start that. */
+    boolean canHoldBack(long weight) {
+      return use.unstarted.stream().mapToLong(TaskGraph.Task::weight).sum() > FAR_MORE * weight
+          && use.unstarted.stream().mapToLong(task -> task.payload().length).sum()
+              <= MOST_HELD_BACK;
+    }
+
+    /** Starts a flow over the first of what is left. The scans must be pinned. */
+    Flow front(int tasks, long weightEach) {
+      return flow(
+          tasks,
+          () ->
+              Stream.generate(() -> use.takeFirst(weightEach))
+                  .limit(tasks)
+                  .flatMap(Optional::stream)
+                  .toList());
+    }
+
+    private Flow flow(int width, Supplier<List<TaskGraph.Task>> tasks) {
+      return new Flow(
+              new TableSource.Spec(format),
+              scan.schema().types(),
+              width,
+              tasks,
+              TableFiles.MIN_SPLIT)
+          .named("scan " + scan.location());
     }
   }
 
@@ -77,8 +150,8 @@ final class Scans implements Serializable {
                 / scan.table().size());
   }
 
-  /** Starts the flow of each scan that one round meets. */
-  Function<Plan.Scan, Flow> inOrder() {
+  /** Finds the use of each scan that one round meets. */
+  Function<Plan.Scan, Reading> inOrder() {
     AtomicInteger met = new AtomicInteger();
     return scan -> {
       if (!pinned) {
@@ -96,13 +169,7 @@ final class Scans implements Serializable {
               jsonPaths(scan),
               new BoundsFilter(scan.table(), scan.conditions()),
               lenient.othersOf(scan));
-      return new Flow(
-              new TableSource.Spec(format),
-              scan.schema().types(),
-              use.width,
-              () -> start(use),
-              TableFiles.MIN_SPLIT)
-          .named("scan " + scan.location());
+      return new Reading(scan, format, use);
     };
   }
 

@@ -46,9 +46,12 @@ final class Orderings {
             : new Ordered(unordered(input), keys, Relations.columns(input));
     Map<Integer, SortKey> total = new LinkedHashMap<>();
     ordered.keys().forEach(key -> total.putIfAbsent(key.column(), key));
-    // A query may run in several places that read different columns. All must pick the same rows.
-    Exprs.columns(ordered.outputs()).stream()
-        .forEach(column -> total.putIfAbsent(column, new SortKey(column, false, false)));
+    // A query may run in several places that read different columns. All must pick the same rows,
+    // which are a table's first ones or else the least.
+    if (!total.isEmpty() || ordered.rows().streamedScan().isEmpty()) {
+      Exprs.columns(ordered.outputs()).stream()
+          .forEach(column -> total.putIfAbsent(column, new SortKey(column, false, false)));
+    }
     return Relations.project(
         new Plan.Sort(
             ordered.rows(),
