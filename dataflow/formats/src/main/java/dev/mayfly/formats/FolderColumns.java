@@ -13,6 +13,7 @@ import dev.mayfly.formats.value.BadValueException;
 import dev.mayfly.formats.value.ValueParser;
 import java.io.IOException;
 import java.net.URLDecoder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -38,14 +39,30 @@ public final class FolderColumns {
   /** Of two folders for one column, the inner one counts. */
   public static FolderColumns of(InputFile file, TableFormat format) {
     FolderColumns folders = new FolderColumns(file, format);
-    for (String name : file.folder().split("/", -1)) {
-      int sign = name.indexOf('=');
-      int column = sign > 0 ? format.declared().find(unescape(name.substring(0, sign))) : -1;
+    for (Map.Entry<String, String> pair : pairs(file.folder())) {
+      int column = format.declared().find(pair.getKey());
       if (column >= 0) {
-        folders.texts.put(column, unescape(name.substring(sign + 1)));
+        folders.texts.put(column, pair.getValue());
       }
     }
     return folders;
+  }
+
+  /** The keys and values of the folders in a path, outermost first. */
+  public static List<Map.Entry<String, String>> pairs(String path) {
+    List<Map.Entry<String, String>> pairs = new ArrayList<>();
+    for (String name : path.split("/", -1)) {
+      int sign = name.indexOf('=');
+      if (sign > 0) {
+        pairs.add(Map.entry(unescape(name.substring(0, sign)), unescape(name.substring(sign + 1))));
+      }
+    }
+    return pairs;
+  }
+
+  /** Whether a folder's value is null, unless its column is text. */
+  public static boolean isBlank(String text) {
+    return text.isEmpty() || text.equals(HIVE_NULL) || text.equals(DUCKDB_NULL);
   }
 
   /** Hive and Spark write {@code %3A} for a colon, but leave a plus sign as it is. */
@@ -91,7 +108,7 @@ public final class FolderColumns {
           "the folder %s: NULL is how older versions of DuckDB write a null, but may be text. Set the table option null_text = 'NULL' to read it as null, or null_text = '' to read it as text."
               .formatted(file.folder()));
     }
-    return text.equals(HIVE_NULL) || text.equals(nullText) || (text.equals(DUCKDB_NULL) && !isText);
+    return text.equals(nullText) || (isText ? text.equals(HIVE_NULL) : isBlank(text));
   }
 
   /** What is left for the file itself to give. */

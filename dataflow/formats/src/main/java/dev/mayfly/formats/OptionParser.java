@@ -2,6 +2,7 @@ package dev.mayfly.formats;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog.HiddenFiles;
+import dev.mayfly.formats.TableOptions.MissingColumns;
 import dev.mayfly.formats.TableOptions.Treatment;
 import dev.mayfly.formats.file.FileKind.Compression;
 import dev.mayfly.formats.file.FileKind.Syntax;
@@ -61,7 +62,7 @@ final class OptionParser {
             character("thousands_separator", null),
             differs("excess_digits", "error", "round"),
             differs("infinite_times", "error", "clamp"),
-            differs("missing_columns", "error", "null"),
+            choice("missing_columns", MissingColumns.values()).orElse(MissingColumns.ERROR),
             differs("blank_lines", "auto", "skip"),
             choice("empty_rows", Treatment.values()).orElse(Treatment.AUTO),
             choice("repeated_headers", Treatment.values()).orElse(Treatment.AUTO),

@@ -40,7 +40,7 @@ public record TableOptions(
     @Nullable Character thousandsSeparator,
     boolean roundExcessDigits,
     boolean clampInfiniteTimes,
-    boolean missingColumnsAreNull,
+    MissingColumns missingColumns,
     boolean skipBlankLines,
     Treatment emptyRows,
     Treatment repeatedHeaders,
@@ -55,10 +55,23 @@ public record TableOptions(
     DATA
   }
 
+  /** Which declared columns a file may lack. */
+  public enum MissingColumns {
+    ERROR,
+    /** Those that the job does not use. */
+    UNUSED,
+    /** Any, which then reads as null. */
+    NULL
+  }
+
   /** The most bytes in one line or record of a text file. */
   public static final int MAX_RECORD_SIZE = 16 << 20;
 
   public static final TableOptions DEFAULT = parse(Map.of());
+
+  public boolean missingColumnsAreNull() {
+    return missingColumns == MissingColumns.NULL;
+  }
 
   /**
    * Reads options as a user wrote them. Names are case-insensitive.

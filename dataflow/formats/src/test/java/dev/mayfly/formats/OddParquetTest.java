@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.data.Row;
+import dev.mayfly.formats.parquet.StoredColumns;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -135,6 +136,33 @@ class OddParquetTest {
                 .rows())
         .hasSize(3000)
         .containsOnly(Row.of((Object) null));
+  }
+
+  @Test
+  void everyStoredTypeHasAColumnThatReadsIt() throws Exception {
+    String query =
+        "SELECT true AS a, 1::TINYINT AS b, -1::BIGINT AS c, 4000000000::UINTEGER AS d,"
+            + " 18446744073709551615::UBIGINT AS e, 1.5::DECIMAL(30,4) AS f, 1.5::FLOAT AS g, DATE"
+            + " '2027-01-04' AS h, TIMESTAMP_MS '2027-01-04' AS i, uuid() AS j, [1] AS k,"
+            + " 1::VARIANT AS l";
+    String columns =
+        "a BOOLEAN, b INTEGER, c BIGINT, d BIGINT, e DECIMAL(20,0), f DECIMAL(30,4), g DOUBLE, h"
+            + " DATE, i TIMESTAMP, j VARCHAR, k VARCHAR, l VARCHAR";
+    MemoryTable table = table(columns, query, "");
+    assertThat(StoredColumns.of(table.files().files().getFirst(), table))
+        .map(column -> column.name() + " " + column.type())
+        .containsExactly(columns.split(", ", -1));
+    assertThat(table.rows()).hasSize(1);
+  }
+
+  @Test
+  void aFileMayLackTheUnusedColumnsIfTheTableSaysSo() throws Exception {
+    String columns = "id INTEGER, added VARCHAR";
+    MemoryTable lenient = table(columns, "SELECT 1 AS id", "", "missing_columns", "unused");
+    assertThatThrownBy(lenient::rows).hasMessageContaining("has no column added");
+    assertThat(lenient.needing(0).rows()).containsExactly(Row.of(1));
+    assertThatThrownBy(table(columns, "SELECT 1 AS id", "").needing(0)::rows)
+        .hasMessageContaining("has no column added");
   }
 
   @Test

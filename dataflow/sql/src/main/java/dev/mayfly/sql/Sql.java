@@ -3,9 +3,9 @@ package dev.mayfly.sql;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.sql.calcite.Analyzer;
 import dev.mayfly.sql.calcite.Refusals;
-import dev.mayfly.sql.script.PublishedColumns;
 import dev.mayfly.sql.script.Script;
 import dev.mayfly.sql.script.SqlException;
+import dev.mayfly.sql.script.StatedColumns;
 import dev.mayfly.sql.translate.Translator;
 import java.io.IOException;
 import java.util.Map;
@@ -22,9 +22,9 @@ public final class Sql {
    * @param parameters the values of {@code $name} and {@code :name}
    * @throws SqlException if it is wrong or unsupported
    */
-  public static Plan compile(
-      String text, Map<String, String> parameters, PublishedColumns published) throws IOException {
-    Script script = Script.read(text, parameters, published);
+  public static Plan compile(String text, Map<String, String> parameters, StatedColumns stated)
+      throws IOException {
+    Script script = Script.read(text, parameters, stated);
     try {
       return Refusals.locating(
           SqlParserPos.ZERO, "", () -> Translator.translate(Analyzer.analyze(script)));
@@ -39,6 +39,6 @@ public final class Sql {
 
   /** Compiles a file whose tables all list their columns. */
   public static Plan compile(String text) throws IOException {
-    return compile(text, Map.of(), _ -> Optional.empty());
+    return compile(text, Map.of(), (_, _) -> Optional.empty());
   }
 }

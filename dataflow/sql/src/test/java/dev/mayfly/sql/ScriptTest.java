@@ -54,7 +54,7 @@ final class ScriptTest {
         Sql.compile(
             "CREATE EXTERNAL TABLE r LOCATION 'report'; SELECT * FROM r",
             Map.of(),
-            location -> Optional.of(published).filter(_ -> location.equals("report")));
+            (location, _) -> Optional.of(published).filter(_ -> location.equals("report")));
     assertThat(plan.schema()).isEqualTo(published);
   }
 
@@ -76,7 +76,7 @@ final class ScriptTest {
             WHERE day = :DAY ORDER BY n LIMIT $rows
             """,
             Map.of("day", "2027-01-04", "rate", "1.5", "text", hostile, "rows", "1"),
-            _ -> Optional.empty());
+            (_, _) -> Optional.empty());
     JobTester tester =
         new JobTester()
             .put("logs/2027-01-04/a.csv", "day,n\n2027-01-04,2\n2027-01-04,4\n2027-01-03,1\n")
@@ -93,7 +93,7 @@ final class ScriptTest {
                   Sql.compile(
                       "CREATE EXTERNAL TABLE t (n INT) LOCATION 'logs/' || $day; SELECT 1",
                       Map.of("day", day),
-                      _ -> Optional.empty()))
+                      (_, _) -> Optional.empty()))
           .hasMessageContaining("A parameter in a location cannot");
     }
   }

@@ -1,7 +1,6 @@
 package dev.mayfly.cli.jobs;
 
 import dev.mayfly.api.data.Schema;
-import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
@@ -9,9 +8,8 @@ import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.cli.jobs.PrintedResult.Style;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.files.TableColumns;
 import dev.mayfly.client.submit.Submission;
-import dev.mayfly.manifest.Manifest;
-import dev.mayfly.manifest.Manifests;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.sql.Sql;
@@ -135,7 +133,7 @@ public final class SqlCommand extends SubmittingCommand {
     for (Compiled query = first; ; query = compile(request)) {
       TaskGraph graph = Planner.plan(query.job(), catalog);
       Schema assumed = query.columnsByPath().get(path);
-      if (assumed == null || publishedColumns(path).equals(Optional.of(assumed))) {
+      if (assumed == null || columnsAt(path, Map.of()).equals(Optional.of(assumed))) {
         return graph;
       }
     }
@@ -148,9 +146,9 @@ public final class SqlCommand extends SubmittingCommand {
           Sql.compile(
               request.text().sql(),
               parameters,
-              location -> {
+              (location, options) -> {
                 String path = location.replaceAll("^/+|/+$", "");
-                Optional<Schema> columns = publishedColumns(path);
+                Optional<Schema> columns = columnsAt(location, options);
                 columns.ifPresent(schema -> assumed.put(path, schema));
                 return columns;
               });
@@ -161,19 +159,10 @@ public final class SqlCommand extends SubmittingCommand {
     }
   }
 
-  private Optional<Schema> publishedColumns(String path) throws IOException {
+  private Optional<Schema> columnsAt(String location, Map<String, String> options)
+      throws IOException {
     try (MayflyClient client = connect()) {
-      return client
-          .reading(() -> new Manifests(client.store()).newest(path))
-          .map(Manifest::columns)
-          .filter(columns -> !columns.isEmpty())
-          .map(
-              columns ->
-                  new Schema(
-                      columns.stream()
-                          .map(
-                              column -> new Schema.Column(column.name(), Type.parse(column.type())))
-                          .toList()));
+      return client.reading(() -> TableColumns.at(client.store(), location, options));
     }
   }
 }

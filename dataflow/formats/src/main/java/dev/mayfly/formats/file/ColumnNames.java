@@ -3,9 +3,10 @@ package dev.mayfly.formats.file;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.TableFormat;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Matches a table's columns to the names in a file, whatever their order and letter case. */
 public final class ColumnNames {
@@ -29,15 +30,17 @@ public final class ColumnNames {
       Function<String, BadInputException> error) {
     Schema declared = format.declared();
     int[] found = new int[declared.size()];
-    List<String> missing = new ArrayList<>();
+
     for (int column = 0; column < found.length; column++) {
       found[column] = find(names, declared.name(column).strip(), error);
-      if (found[column] == MISSING) {
-        missing.add(declared.name(column));
-      }
     }
-    boolean none = missing.size() == found.length;
-    if (!missing.isEmpty() && (none || !format.options().missingColumnsAreNull())) {
+    boolean none = Arrays.stream(found).allMatch(index -> index == MISSING);
+    List<String> missing =
+        (none ? IntStream.range(0, found.length) : required(format))
+            .filter(column -> found[column] == MISSING)
+            .mapToObj(declared::name)
+            .toList();
+    if (!missing.isEmpty()) {
       throw error.apply(
           "has no column %s among %s.%s%s"
               .formatted(
@@ -49,6 +52,14 @@ public final class ColumnNames {
                       : " To read it as null, set the table option missing_columns = 'null'."));
     }
     return found;
+  }
+
+  private static IntStream required(TableFormat format) {
+    return switch (format.options().missingColumns()) {
+      case ERROR -> IntStream.range(0, format.declared().size());
+      case UNUSED -> Arrays.stream(format.needed());
+      case NULL -> IntStream.empty();
+    };
   }
 
   private static int find(

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntFunction;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.FieldRepetitionType;
@@ -94,9 +95,10 @@ record Footer(
     }
   }
 
-  static Footer read(InputFile file, Chunks chunks) throws IOException {
+  /** Reads it through a function that returns at least so many of the file's last bytes. */
+  static Footer read(InputFile file, IntFunction<byte[]> lastBytes) throws IOException {
     long size = file.size();
-    byte[] tail = chunks.tail(TRAILER);
+    byte[] tail = lastBytes.apply(TRAILER);
     if (tail.length < TRAILER || !new String(tail, tail.length - 4, 4, US_ASCII).equals(MAGIC)) {
       throw new BadInputException(
           file.key()
@@ -106,7 +108,7 @@ record Footer(
     if (length < 0 || length > Math.min(LARGEST, size - TRAILER)) {
       throw new IOException("a footer of " + length + " bytes is over 64 MiB or the file's size");
     }
-    tail = chunks.tail(length + TRAILER);
+    tail = lastBytes.apply(length + TRAILER);
     FileMetaData metadata =
         Util.readFileMetaData(
             new ByteArrayInputStream(tail, tail.length - TRAILER - length, length));

@@ -119,7 +119,7 @@ public final class ParquetReader implements RowReader {
   }
 
   private void plan() throws IOException {
-    Footer footer = Footer.read(range.file(), chunks);
+    Footer footer = Footer.read(range.file(), chunks::tail);
     List<String> names = footer.fields().stream().map(field -> field.element().getName()).toList();
     int[] fields = ColumnNames.match(names, format, "", this::error);
     int[] found = Arrays.stream(format.needed()).map(column -> fields[column]).toArray();

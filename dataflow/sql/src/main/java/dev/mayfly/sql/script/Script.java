@@ -25,7 +25,7 @@ public record Script(Map<String, Plan.Scan> tables, QueryText query) {
   private static final Set<String> TEXT_TYPES = Set.of("VARCHAR", "CHAR", "CHARACTER");
 
   /** Reads {@code CREATE EXTERNAL TABLE} statements, and then one query. */
-  public static Script read(String file, Map<String, String> parameters, PublishedColumns published)
+  public static Script read(String file, Map<String, String> parameters, StatedColumns stated)
       throws IOException {
     String text = file.replaceFirst("^\uFEFF", "").replace("\r\n", "\n").replace('\r', '\n');
     Tokens tokens = new Tokens(text, parameters);
@@ -43,7 +43,7 @@ public record Script(Map<String, Plan.Scan> tables, QueryText query) {
       tokens.expect("TABLE");
       int offset = tokens.peek().offset();
       String name = tokens.name("the table's name");
-      if (tables.put(name, table(tokens, published)) != null) {
+      if (tables.put(name, table(tokens, stated)) != null) {
         throw tokens.error(offset, "The table " + name + " is declared twice");
       }
       if (!tokens.atEnd()) {
@@ -73,13 +73,17 @@ public record Script(Map<String, Plan.Scan> tables, QueryText query) {
     return query;
   }
 
-  private static Plan.Scan table(Tokens tokens, PublishedColumns published) throws IOException {
+  private static Plan.Scan table(Tokens tokens, StatedColumns stated) throws IOException {
     Optional<Schema> declared = tokens.skip("(") ? Optional.of(columns(tokens)) : Optional.empty();
     tokens.expect("LOCATION");
     int offset = tokens.peek().offset();
     String location = location(tokens);
-    Map<String, String> options = tokens.skip("OPTIONS") ? options(tokens) : Map.of();
-    Optional<Schema> schema = declared.isPresent() ? declared : published.at(location);
+    Map<String, String> options = tokens.skip("OPTIONS") ? options(tokens) : new HashMap<>();
+    if (declared.isEmpty()) {
+      // A column that only newer files have must not fail the queries that never name it.
+      options.putIfAbsent("missing_columns", "unused");
+    }
+    Optional<Schema> schema = declared.isPresent() ? declared : stated.at(location, options);
     return new Plan.Scan(
         location,
         schema.orElseThrow(
@@ -88,8 +92,8 @@ public record Script(Map<String, Plan.Scan> tables, QueryText query) {
                     offset,
                     "'"
                         + location
-                        + "' is not a published output with known columns, so list the table's"
-                        + " columns")),
+                        + "' has neither Parquet files nor outputs with known columns, so list the"
+                        + " table's columns")),
         options);
   }
 

@@ -1,0 +1,183 @@
+package dev.mayfly.client.files;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.client.Parallel;
+import dev.mayfly.formats.FolderColumns;
+import dev.mayfly.formats.TableFiles;
+import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.file.FileKind;
+import dev.mayfly.formats.parquet.StoredColumns;
+import dev.mayfly.formats.parquet.StoredColumns.Column;
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.storage.BucketKey;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the columns of a table that lists none: those of its outputs' manifests and of its Parquet
+ * files' footers, and then its {@code key=value} folders. A file that was not looked at is still
+ * checked against them when it is read.
+ */
+public final class TableColumns {
+  /** Files are in the order of their keys, so these include the oldest and the newest. */
+  private static final int MOST_FOOTERS = 16;
+
+  /** The columns that one manifest or footer gives. */
+  private record Source(String name, List<Column> columns) {}
+
+  private record Known(Column column, String source) {}
+
+  private final Map<String, Known> byName = new LinkedHashMap<>();
+
+  private TableColumns() {}
+
+  /** Returns nothing if a file at the location does not state its columns' types. */
+  public static Optional<Schema> at(ObjectStore store, String location, Map<String, String> given)
+      throws IOException {
+    TableOptions options = TableOptions.parse(given);
+    StoreCatalog catalog = new StoreCatalog(store, 1);
+    List<InputFile> files =
+        TableFiles.of(catalog.resolve(location, options.hiddenFiles()), options).files();
+    List<InputFile> plain = files.stream().filter(file -> !file.isPublished()).toList();
+    if (plain.stream()
+        .anyMatch(file -> FileKind.of(file.key(), options).syntax() != FileKind.Syntax.PARQUET)) {
+      return Optional.empty();
+    }
+    List<Source> sources =
+        new ArrayList<>(
+            Parallel.map(
+                sample(plain),
+                Parallel.TRANSFERS,
+                file -> new Source(file.key(), StoredColumns.of(file, catalog::read))));
+    List<String> folders =
+        new ArrayList<>(plain.stream().map(InputFile::folder).distinct().toList());
+    for (Manifest manifest : manifests(store, location, files)) {
+      sources.add(source(manifest));
+      folders.add(manifest.path());
+    }
+    if (sources.isEmpty() || sources.stream().anyMatch(source -> source.columns().isEmpty())) {
+      return Optional.empty();
+    }
+    TableColumns table = new TableColumns();
+    sources.forEach(table::add);
+    table.addFolders(location, folders);
+    return Optional.of(
+        new Schema(
+            table.byName.values().stream()
+                .map(known -> new Schema.Column(known.column().name(), known.column().type()))
+                .toList()));
+  }
+
+  private static List<InputFile> sample(List<InputFile> files) {
+    return files.size() <= MOST_FOOTERS
+        ? files
+        : IntStream.range(0, MOST_FOOTERS)
+            .mapToObj(index -> files.get((int) ((files.size() - 1L) * index / (MOST_FOOTERS - 1))))
+            .toList();
+  }
+
+  /** An output with no rows may have no files, and a location may name an older version. */
+  private static List<Manifest> manifests(ObjectStore store, String location, List<InputFile> files)
+      throws IOException {
+    List<String> places =
+        files.isEmpty() || ManifestKey.parse(location).isPresent()
+            ? List.of(location)
+            : files.stream()
+                .filter(InputFile::isPublished)
+                .map(InputFile::folder)
+                .distinct()
+                .toList();
+    return Parallel.map(places, Parallel.TRANSFERS, place -> select(store, place)).stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private static List<Manifest> select(ObjectStore store, String place) throws IOException {
+    BucketKey url = BucketKey.parse(place);
+    return url == null
+        ? Downloads.select(store, place)
+        : Downloads.select(store.bucket(url.bucket()), url.key());
+  }
+
+  private static Source source(Manifest manifest) {
+    return new Source(
+        "'" + manifest.path() + "'",
+        manifest.columns().stream()
+            .map(column -> new Column(column.name(), Type.parse(column.type()), true))
+            .toList());
+  }
+
+  private void add(Source source) {
+    if (!byName.isEmpty()
+        && source.columns().stream().noneMatch(column -> byName.containsKey(key(column.name())))) {
+      throw new BadInputException(
+          "%s has no column in common with %s; leave one out with a glob in the location"
+              .formatted(source.name(), byName.values().iterator().next().source()));
+    }
+    for (Column column : source.columns()) {
+      byName.merge(key(column.name()), new Known(column, source.name()), TableColumns::widen);
+    }
+  }
+
+  private static Known widen(Known first, Known second) {
+    Column one = first.column();
+    Column other = second.column();
+    if (!one.hasValues() || !other.hasValues()) {
+      return other.hasValues() ? second : first;
+    }
+    try {
+      return new Known(
+          new Column(one.name(), Exprs.commonType(one.type(), other.type()), true), first.source());
+    } catch (IllegalArgumentException e) {
+      throw new BadInputException(
+          "the column %s is %s in %s, but %s in %s; list the table's columns, or leave one out with a glob in the location"
+              .formatted(one.name(), one.type(), first.source(), other.type(), second.source()),
+          e);
+    }
+  }
+
+  /** A folder that the location spells out is the same for every row, and gives no column. */
+  private void addFolders(String location, List<String> folders) {
+    List<Map.Entry<String, String>> spelled = FolderColumns.pairs(location);
+    Map<String, List<String>> values = new LinkedHashMap<>();
+    folders.stream()
+        .flatMap(folder -> FolderColumns.pairs(folder).stream())
+        .filter(pair -> !spelled.contains(pair))
+        .forEach(
+            pair ->
+                values.computeIfAbsent(pair.getKey(), _ -> new ArrayList<>()).add(pair.getValue()));
+    values.forEach(
+        (name, texts) ->
+            byName.putIfAbsent(
+                key(name), new Known(new Column(name, typeOf(texts), true), "a folder")));
+  }
+
+  /** A number with a zero in front stays text, since it may be a code such as 01234. */
+  private static Type typeOf(List<String> texts) {
+    List<String> values =
+        texts.stream().filter(text -> !FolderColumns.isBlank(text)).distinct().toList();
+    if (!values.isEmpty() && values.stream().allMatch(text -> text.matches("0|-?[1-9]\\d{0,17}"))) {
+      return Type.BIGINT;
+    }
+    return !values.isEmpty()
+            && values.stream().allMatch(text -> text.matches("\\d{4}-\\d\\d-\\d\\d"))
+        ? Type.DATE
+        : Type.VARCHAR;
+  }
+
+  private static String key(String name) {
+    return name.toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,105 @@
+package dev.mayfly.client.files;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.formats.BatchWriter;
+import dev.mayfly.formats.OutputFormat;
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.manifest.Manifests;
+import dev.mayfly.storage.MemoryStore;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class TableColumnsTest {
+  private final MemoryStore store = new MemoryStore();
+
+  private void parquet(String key, String columns, Object... values) throws IOException {
+    Schema schema = Schema.parse(columns);
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    BatchWriter writer = OutputFormat.PARQUET.open(schema, bytes);
+    Batch batch = new Batch(schema.types());
+    batch.append(Row.of(values));
+    writer.write(batch);
+    writer.finish();
+    store.put(key, bytes.toByteArray());
+  }
+
+  private Manifest publish(String path, int version, String columns, int files) throws IOException {
+    String job = "j" + store.list("").size();
+    String key = "_mayfly/jobs/" + job + "/1-w/0.csv";
+    store.put(key, new byte[1]);
+    Manifest manifest =
+        new Manifest(
+            1,
+            path,
+            version,
+            job,
+            "ana",
+            0,
+            "csv",
+            Schema.parse(columns).columns().stream()
+                .map(each -> new Manifest.Column(each.name(), each.type().toString()))
+                .toList(),
+            List.of(new Manifest.DataFile(key, 1, 0, 0)).subList(0, files));
+    new Manifests(store).write(manifest);
+    return manifest;
+  }
+
+  private void assertColumns(String location, String expected) throws IOException {
+    assertThat(TableColumns.at(store, location, Map.of())).contains(Schema.parse(expected));
+  }
+
+  @Test
+  void theFootersAreUnitedAndTheFoldersFollow() throws IOException {
+    parquet("t/day=2027-01-04/hr=09/n=1/a.parquet", "id INTEGER, coupon DOUBLE", 1, null);
+    parquet(
+        "t/day=2027-01-05/hr=10/n=/a.parquet",
+        "ID BIGINT, coupon VARCHAR, paid BOOLEAN",
+        2L,
+        "x",
+        true);
+    assertColumns("t", "id BIGINT, coupon VARCHAR, paid BOOLEAN, day DATE, hr VARCHAR, n BIGINT");
+    assertColumns("t/day=2027-01-04/hr=*/n=1/*", "id INTEGER, coupon DOUBLE, hr VARCHAR");
+  }
+
+  @Test
+  void theLastOfManyFilesIsAlwaysLookedAt() throws IOException {
+    for (int file = 0; file < 40; file++) {
+      parquet("t/%02d.parquet".formatted(file), "id INTEGER", file);
+    }
+    parquet("t/40.parquet", "id INTEGER, added VARCHAR", 40, "x");
+    assertColumns("t", "id INTEGER, added VARCHAR");
+  }
+
+  @Test
+  void filesThatAreNotOneTableAreRefusedByName() throws IOException {
+    parquet("t/a.parquet", "id INTEGER", 1);
+    parquet("t/b.parquet", "id VARCHAR", "x");
+    assertThatThrownBy(() -> assertColumns("t", "id INTEGER"))
+        .hasMessageContainingAll("INTEGER in t/a.parquet", "VARCHAR in t/b.parquet");
+    parquet("t/b.parquet", "other INTEGER", 1);
+    assertThatThrownBy(() -> assertColumns("t", "id INTEGER"))
+        .hasMessageContaining("no column in common");
+    store.put("t/c.csv", new byte[1]);
+    assertThat(TableColumns.at(store, "t", Map.of())).isEmpty();
+  }
+
+  @Test
+  void outputsHaveTheirManifestsColumns() throws IOException {
+    Manifest old = publish("bill/day=1", 1, "old DATE", 1);
+    publish("bill/day=1", 2, "cents INTEGER", 1);
+    publish("bill/day=2", 1, "cents DECIMAL(9,2), plan VARCHAR", 1);
+    publish("none", 1, "n INTEGER", 0);
+    assertColumns("bill", "cents DECIMAL(12,2), plan VARCHAR, day BIGINT");
+    assertColumns("bill/day=1", "cents INTEGER");
+    assertColumns(old.key().toString(), "old DATE");
+    assertColumns("none", "n INTEGER");
+  }
+}
