@@ -166,7 +166,8 @@ public final class MayflyClient implements AutoCloseable {
    * all.
    */
   public List<Path> download(String output, Path folder) throws IOException {
-    return Downloads.download(store, reading(() -> Downloads.select(store, output)), folder);
+    return Downloads.download(
+        store, output, reading(() -> Downloads.select(store, output)), folder);
   }
 
   /**

@@ -46,7 +46,7 @@ public final class GetCommand extends ReadingCommand {
     try (MayflyClient client = connect()) {
       List<Manifest> manifests = read(client, () -> Downloads.select(client.store(), output));
       List<Path> files =
-          OrderlyExit.around(() -> Downloads.download(client.store(), manifests, local));
+          OrderlyExit.around(() -> Downloads.download(client.store(), output, manifests, local));
       Manifest only = manifests.size() == 1 ? manifests.getFirst() : null;
       Result result =
           new Result(

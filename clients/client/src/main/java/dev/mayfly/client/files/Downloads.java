@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
@@ -58,16 +60,21 @@ public final class Downloads {
   /** Returns the files, named {@code part-00000.EXT} and up in the order of the output. */
   public static List<Path> download(ObjectStore store, Manifest manifest, Path folder)
       throws IOException {
-    return download(store, List.of(manifest), folder);
+    return download(store, manifest.path(), List.of(manifest), folder);
   }
 
-  /** The files of several outputs are numbered through, and named after their output as well. */
-  public static List<Path> download(ObjectStore store, List<Manifest> manifests, Path folder)
+  /**
+   * Downloads what was selected at a location. The files of several outputs are numbered through,
+   * and named after their output as well. They keep the {@code key=value} folders below the
+   * location, from which other tools take columns.
+   */
+  public static List<Path> download(
+      ObjectStore store, String location, List<Manifest> manifests, Path folder)
       throws IOException {
     List<Manifest.DataFile> files =
         manifests.stream().flatMap(each -> each.files().stream()).toList();
     List<Integer> indexes = IntStream.range(0, files.size()).boxed().toList();
-    List<String> names = localNames(manifests, files.size());
+    List<String> names = localNames(OutputPaths.normalise(location), manifests, files.size());
     try (Staging staging = new Staging(folder)) {
       if (Files.exists(folder)) {
         requireNoEarlierResult(folder);
@@ -90,17 +97,34 @@ public final class Downloads {
                 .formatted(folder, PART));
       }
     }
+    try (DirectoryStream<Path> partitions = Files.newDirectoryStream(folder, "?*=*")) {
+      for (Path inner : partitions) {
+        if (Files.isDirectory(inner)) {
+          requireNoEarlierResult(inner);
+        }
+      }
+    }
   }
 
-  private static List<String> localNames(List<Manifest> manifests, int count) {
+  /** The {@code key=value} folders of a path that lie below a location, each with its slash. */
+  private static String partition(String location, String path) {
+    String below = path.startsWith(location + "/") ? path.substring(location.length()) : "";
+    return Stream.of(below.split("/", -1))
+        .filter(name -> name.indexOf('=') > 0)
+        .map(name -> name + "/")
+        .collect(Collectors.joining());
+  }
+
+  private static List<String> localNames(String location, List<Manifest> manifests, int count) {
     String pattern = "%s%0" + Math.max(5, Integer.toString(count - 1).length()) + "d%s%s";
     List<String> names = new ArrayList<>();
     for (Manifest manifest : manifests) {
-      String label = manifests.size() == 1 ? "" : "-" + manifest.path().replaceAll("[^\\w=-]", "_");
+      String label = manifests.size() == 1 ? "" : "-" + manifest.path().replaceAll("[^\\w-]", "_");
+      String start = partition(location, manifest.path()) + PART;
       for (Manifest.DataFile file : manifest.files()) {
         String name = file.key().substring(file.key().lastIndexOf('/') + 1);
         String extension = name.contains(".") ? name.substring(name.indexOf('.')) : "";
-        names.add(String.format(Locale.ROOT, pattern, PART, names.size(), label, extension));
+        names.add(String.format(Locale.ROOT, pattern, start, names.size(), label, extension));
       }
     }
     return names;

@@ -52,8 +52,15 @@ final class Staging implements Closeable {
     }
   }
 
-  Path resolve(String name) {
-    return files.resolve(name);
+  /** Where to write a file, whose name may have folders. */
+  Path resolve(String name) throws IOException {
+    return place(files, name);
+  }
+
+  private static Path place(Path folder, String name) throws IOException {
+    Path file = folder.resolve(name);
+    Files.createDirectories(file.getParent());
+    return file;
   }
 
   /** Makes the files appear. An interrupt does not stop it. */
@@ -64,7 +71,7 @@ final class Staging implements Closeable {
     }
     Files.write(delivering, names);
     for (String name : names) {
-      Files.move(files.resolve(name), target.resolve(name));
+      Files.move(files.resolve(name), place(target, name));
     }
     Files.delete(delivering);
   }
@@ -80,20 +87,21 @@ final class Staging implements Closeable {
 
   private void clear() throws IOException {
     if (Files.exists(delivering)) {
+      Path home = target.toAbsolutePath().normalize();
       for (String name : Files.readAllLines(delivering)) {
-        if (!Files.exists(files.resolve(name))) {
-          Files.deleteIfExists(target.resolve(Path.of(name).getFileName()));
+        Path delivered = home.resolve(name).normalize();
+        if (!Files.exists(files.resolve(name)) && delivered.startsWith(home)) {
+          Files.deleteIfExists(delivered);
         }
       }
       Files.delete(delivering);
     }
     if (Files.exists(files)) {
-      try (Stream<Path> left = Files.list(files)) {
-        for (Path file : left.toList()) {
+      try (Stream<Path> left = Files.walk(files)) {
+        for (Path file : left.toList().reversed()) {
           Files.delete(file);
         }
       }
-      Files.delete(files);
     }
   }
 }

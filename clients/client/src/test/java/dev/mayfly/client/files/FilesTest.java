@@ -254,6 +254,24 @@ class FilesTest {
     assertThatThrownBy(() -> Uploads.put(store, file, "s3://other/x")).hasMessageContaining("URL");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFolderOfOutputsKeepsTheKeysAndValuesBelowIt(boolean exists) throws IOException {
+    publishAt("env=x/bill/day=1/eu/hr=09", 1, "a");
+    publishAt("env=x/bill/day=2", 2, "b");
+    Path target = exists ? scratch : scratch.resolve("new");
+    List<Manifest> outputs = Downloads.select(store, "env=x/bill/");
+    assertThat(Downloads.download(store, "env=x/bill/", outputs, target))
+        .allMatch(Files::isRegularFile)
+        .map(file -> target.relativize(file).toString())
+        .containsExactly(
+            "day=1/hr=09/part-00000-env_x_bill_day_1_eu_hr_09.csv.gz",
+            "day=2/part-00001-env_x_bill_day_2.csv.gz");
+    assertThat(target.toFile().list()).containsExactlyInAnyOrder("day=1", "day=2");
+    assertThatThrownBy(() -> Downloads.download(store, outputs.getFirst(), target))
+        .hasMessageContaining("already holds part-*");
+  }
+
   @Test
   void aKilledDownloadIsTakenBackByTheNext() throws IOException {
     Path staging = Files.createDirectories(scratch.resolve(".mayfly-get/files"));
