@@ -249,6 +249,11 @@ public final class Scan implements Closeable {
         : reader.place(row);
   }
 
+  /** The key of the file that the last batch came from, or null. */
+  public @Nullable String file() {
+    return reader == null ? null : files.get(index).key();
+  }
+
   @Override
   public void close() throws IOException {
     readers.close();

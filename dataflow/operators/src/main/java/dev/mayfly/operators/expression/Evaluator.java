@@ -38,7 +38,7 @@ public interface Evaluator {
 
   /** Throws what {@link #of} would, so that a job fails before it is submitted. */
   static void check(Expr expr) {
-    Objects.requireNonNull(of(expr));
+    Objects.requireNonNull(new Attempts(() -> null).compile(expr));
   }
 
   /**

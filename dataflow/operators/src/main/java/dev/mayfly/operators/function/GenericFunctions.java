@@ -2,6 +2,7 @@ package dev.mayfly.operators.function;
 
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.expression.Casts;
 import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.expression.Numbers;
@@ -28,6 +29,7 @@ public final class GenericFunctions {
       case "greatest" -> extreme(1);
       case "least" -> extreme(-1);
       case "concat_ws" -> TextFunctions::joinTexts;
+      case Attempts.RESULT -> Attempts::takeResults;
       case "high bits" -> GenericFunctions::highBits;
       case "only value" -> GenericFunctions::onlyValue;
       case "interpolate" -> ScalarFunction.strict(GenericFunctions::interpolate);

@@ -182,8 +182,15 @@ final class HashJoin implements Operator {
     return describe(output, row);
   }
 
-  private static String describe(Batch joined, int row) {
-    return "the joined row " + joined.row(Schema.of(), row);
+  @Override
+  public @Nullable String file() {
+    return right.isFirstChunk() ? input.file() : null;
+  }
+
+  private String describe(Batch joined, int row) {
+    return "the joined row "
+        + joined.row(Schema.of(), row)
+        + (file() == null ? "" : " of " + file());
   }
 
   @Override

@@ -28,6 +28,11 @@ public interface Operator extends Closeable {
   /** Says where a row of the last batch came from, for an error message. */
   String place(int row);
 
+  /** The file that the last batch's rows came from, or null. Unlike a place, it reads nothing. */
+  default @Nullable String file() {
+    return null;
+  }
+
   /** Roughly how many different groups its rows are of, or zero if it does not know. */
   default long expectedGroups() {
     return 0;

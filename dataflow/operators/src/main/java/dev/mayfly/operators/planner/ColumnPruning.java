@@ -8,15 +8,32 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.SortKey;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Drops the columns that nothing reads, down to the scans. Users' functions read all of theirs. */
 final class ColumnPruning {
+  /** The input's columns that any use needs of a step that is the same in every use. */
+  private final Map<Plan, BitSet> neededByAll = new HashMap<>();
+
+  private boolean neededMore;
+
   private ColumnPruning() {}
 
   static Plan apply(Plan plan) {
+    ColumnPruning pruning = new ColumnPruning();
+    Plan result;
+    do {
+      pruning.neededMore = false;
+      result = pruning.whole(plan);
+    } while (pruning.neededMore);
+    return result;
+  }
+
+  private Plan whole(Plan plan) {
     return prune(plan, range(plan.schema().size()));
   }
 
@@ -25,7 +42,7 @@ final class ColumnPruning {
   }
 
   /** Returns a plan that yields exactly the wanted columns, which are in ascending order. */
-  private static Plan prune(Plan plan, List<Integer> wanted) {
+  private Plan prune(Plan plan, List<Integer> wanted) {
     return switch (plan) {
       case Plan.Scan scan -> scan.withColumns(pick(scan.columns(), wanted));
       case Plan.Filter filter -> {
@@ -45,25 +62,43 @@ final class ColumnPruning {
       case Plan.Aggregate aggregate -> pruneAggregate(aggregate, wanted);
       case Plan.Join join -> pruneJoin(join, wanted);
       case Plan.Sort sort -> pruneSort(sort, wanted);
-      case Plan.Values _, Plan.FlatMap _, Plan.Fold _, Plan.Window _ ->
-          Plans.select(Plans.mapInputs(plan, ColumnPruning::apply), wanted);
+      case Plan.Window window -> pruneWindow(window, wanted);
+      case Plan.Values _, Plan.FlatMap _, Plan.Fold _ ->
+          Plans.select(Plans.mapInputs(plan, this::whole), wanted);
     };
   }
 
-  private static Plan pruneSort(Plan.Sort sort, List<Integer> wanted) {
+  private Plan pruneWindow(Plan.Window window, List<Integer> wanted) {
+    int width = window.input().schema().size();
+    BitSet needed = WindowColumns.readBy(window);
+    wanted.stream().filter(column -> column < width).forEach(needed::set);
+    List<Integer> kept = inEveryUse(window, needed);
+    List<Integer> calls = IntStream.range(width, window.schema().size()).boxed().toList();
+    return narrow(
+        WindowColumns.over(prune(window.input(), kept), window, kept::indexOf),
+        Plans.concat(kept, calls),
+        wanted);
+  }
+
+  private List<Integer> inEveryUse(Plan plan, BitSet needed) {
+    BitSet all = neededByAll.computeIfAbsent(plan, _ -> needed);
+    int before = all.cardinality();
+    all.or(needed);
+    neededMore |= all.cardinality() > before;
+    return all.stream().boxed().toList();
+  }
+
+  private Plan pruneSort(Plan.Sort sort, List<Integer> wanted) {
     Schema schema = sort.schema();
     List<Integer> kept =
         needed(
             wanted, sort.keys().stream().map(key -> Exprs.column(schema, key.column())).toList());
-    List<SortKey> keys =
-        sort.keys().stream()
-            .map(key -> new SortKey(kept.indexOf(key.column()), key.descending(), key.nullsFirst()))
-            .toList();
+    List<SortKey> keys = Plans.renumber(sort.keys(), kept::indexOf);
     return narrow(
         new Plan.Sort(prune(sort.input(), kept), keys, sort.offset(), sort.limit()), kept, wanted);
   }
 
-  private static Plan pruneAggregate(Plan.Aggregate aggregate, List<Integer> wanted) {
+  private Plan pruneAggregate(Plan.Aggregate aggregate, List<Integer> wanted) {
     int keyCount = aggregate.keys().size();
     List<Integer> outputs =
         Stream.concat(range(keyCount).stream(), wanted.stream()).distinct().toList();
@@ -86,7 +121,7 @@ final class ColumnPruning {
     return narrow(pruned, outputs, wanted);
   }
 
-  private static Plan pruneJoin(Plan.Join join, List<Integer> wanted) {
+  private Plan pruneJoin(Plan.Join join, List<Integer> wanted) {
     int width = join.left().schema().size();
     List<Expr> read = new ArrayList<>(List.of(join.condition()));
     for (Plan.JoinKey key : join.keys()) {

@@ -1,5 +1,7 @@
 package dev.mayfly.operators.planner;
 
+import static dev.mayfly.operators.planner.Plans.concat;
+
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
@@ -14,7 +16,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Makes casts and comparisons treat what {@code json_extract} gives as a value, and not as its
@@ -224,9 +225,5 @@ final class JsonTyping {
       case WindowCall.Aggregate aggregate -> of(aggregate.aggregation(), columns);
       default -> Json.NONE;
     };
-  }
-
-  private static List<Json> concat(List<Json> first, List<Json> second) {
-    return Stream.concat(first.stream(), second.stream()).toList();
   }
 }

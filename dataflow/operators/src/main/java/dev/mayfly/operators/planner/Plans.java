@@ -5,11 +5,14 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.SortKey;
 import dev.mayfly.operators.expression.Functions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Small tools for rewriting plans and expressions. */
 public final class Plans {
@@ -41,10 +44,42 @@ public final class Plans {
     };
   }
 
+  /** The direct inputs. */
+  public static List<Plan> inputs(Plan plan) {
+    List<Plan> inputs = new ArrayList<>();
+    var _ =
+        mapInputs(
+            plan,
+            input -> {
+              inputs.add(input);
+              return input;
+            });
+    return inputs;
+  }
+
+  /**
+   * Whether a step must have the same columns wherever the plan repeats it. A window breaks ties by
+   * its columns, and every use of a WITH query must pick the same rows.
+   */
+  static boolean isSameInEveryUse(Plan plan) {
+    return plan instanceof Plan.Window;
+  }
+
+  static <T> List<T> concat(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+
   /** Renumbers an expression's columns. */
   public static Expr renumber(Expr expr, IntUnaryOperator change) {
     return Exprs.mapColumns(
         expr, column -> new Expr.Column(change.applyAsInt(column.index()), column.type()));
+  }
+
+  static List<SortKey> renumber(List<SortKey> keys, IntUnaryOperator change) {
+    return keys.stream()
+        .map(
+            key -> new SortKey(change.applyAsInt(key.column()), key.descending(), key.nullsFirst()))
+        .toList();
   }
 
   /** Replaces each column with the expression that computes it. */

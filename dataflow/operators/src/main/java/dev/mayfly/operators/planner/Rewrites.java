@@ -13,6 +13,7 @@ final class Rewrites {
   Plan apply(Plan written) {
     Plan plan = FolderFilters.apply(FilterPushdown.apply(JsonTyping.apply(written)));
     plan = ColumnPruning.apply(new JoinOrder(sizes).apply(plan));
-    return JsonPaths.apply(ColumnPruning.apply(new JoinRewrites(sizes).apply(plan)));
+    plan = ColumnPruning.apply(new JoinRewrites(sizes).apply(plan));
+    return JsonPaths.apply(ColumnPruning.apply(EarlyExtraction.apply(plan, sizes)));
   }
 }

@@ -74,4 +74,9 @@ public final class Filter implements Operator {
   public String place(int row) {
     return input.place(kept.rows()[row]);
   }
+
+  @Override
+  public @Nullable String file() {
+    return input.file();
+  }
 }

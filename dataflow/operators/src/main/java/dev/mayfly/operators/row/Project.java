@@ -3,6 +3,7 @@ package dev.mayfly.operators.row;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
@@ -24,12 +25,14 @@ public final class Project implements Operator {
   private final Operator input;
   private final List<Evaluator> evaluators = new ArrayList<>();
   private final IntFunction<String> place;
+  private final Attempts attempts;
 
   private Project(Operator input, List<Expr> exprs) {
     this.input = input;
     this.place = input::place;
+    this.attempts = new Attempts(input::file);
     for (Expr expr : exprs) {
-      evaluators.add(Evaluator.of(expr));
+      evaluators.add(attempts.compile(expr));
     }
   }
 
@@ -39,6 +42,7 @@ public final class Project implements Operator {
     if (batch == null || batch.size() == 0) {
       return batch;
     }
+    attempts.run(batch);
     Vector[] columns = new Vector[evaluators.size()];
     for (int column = 0; column < columns.length; column++) {
       columns[column] = evaluators.get(column).evaluate(batch, place);
@@ -49,5 +53,10 @@ public final class Project implements Operator {
   @Override
   public String place(int row) {
     return input.place(row);
+  }
+
+  @Override
+  public @Nullable String file() {
+    return input.file();
   }
 }

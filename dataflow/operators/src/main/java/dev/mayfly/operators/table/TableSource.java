@@ -64,6 +64,11 @@ public final class TableSource implements Source {
   }
 
   @Override
+  public @Nullable String file() {
+    return scan.file();
+  }
+
+  @Override
   public void save(StateWriter out) throws IOException {
     scan.save(out);
   }

@@ -88,9 +88,18 @@ public final class Windows {
   }
 
   /**
-   * Computes the columns. A null sorts after the value that it replaces, and the columns are masked
-   * in the order in which they break ties, so a row that keeps its value stays the first.
+   * A layout's ties, and then its masked columns before this one. A row that kept its value so
+   * stays ahead of those that lost it, whatever other columns each window has.
    */
+  private List<SortKey> ties(Layout layout, int before) {
+    return Relations.concat(
+        layout.ties(),
+        firstOnly.headMap(before).keySet().stream()
+            .filter(column -> layout.equals(firstOnly.get(column)))
+            .map(column -> new SortKey(column, false, false))
+            .toList());
+  }
+
   private Plan withColumns(Plan input) {
     List<Expr> values = new ArrayList<>(columns);
     firstOnly
@@ -109,7 +118,9 @@ public final class Windows {
       List<Integer> keys = Relations.concat(layout.keys(), List.of(each.getKey()));
       plan =
           Relations.project(
-              new Plan.Window(plan, keys, layout.order(), layout.ties(), List.of(earlier)), row);
+              new Plan.Window(
+                  plan, keys, layout.order(), ties(layout, each.getKey()), List.of(earlier)),
+              row);
     }
     return plan;
   }
@@ -151,7 +162,8 @@ public final class Windows {
           here.add(call);
         }
       }
-      plan = new Plan.Window(plan, layout.keys(), layout.order(), layout.ties(), here);
+      plan =
+          new Plan.Window(plan, layout.keys(), layout.order(), ties(layout, columns.size()), here);
     }
     return Relations.project(plan, moved.stream().map(each -> replace(each, results)).toList());
   }

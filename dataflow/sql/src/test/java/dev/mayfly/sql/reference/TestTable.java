@@ -21,7 +21,7 @@ public record TestTable(String name, String columns, String csv) {
   }
 
   /** One line of CSV. */
-  static String line(Stream<?> values) {
+  public static String line(Stream<?> values) {
     return values
         .map(
             value ->
