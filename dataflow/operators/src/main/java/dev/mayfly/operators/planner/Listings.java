@@ -3,6 +3,7 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.Speeds;
 import dev.mayfly.formats.TableOptions;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -29,6 +30,10 @@ final class Listings implements AutoCloseable {
 
   Listings(Catalog catalog) {
     this.catalog = catalog;
+  }
+
+  Speeds speeds() {
+    return catalog.speeds();
   }
 
   /** Starts on every table. A failure is reported when its files are asked for. */

@@ -207,7 +207,12 @@ final class Scans implements Serializable {
     return bytesPerTask > 0
         ? files.tasks(bytesPerTask)
         : files.evenTasks(
-            Math.clamp(files.weight() / LEAST_TASK_BYTES, 1, Math.min(slots, MOST_TASKS)));
+            Math.clamp(files.weight() / LEAST_TASK_BYTES, 1, Math.min(width(files), MOST_TASKS)));
+  }
+
+  /** Workers beyond these would only wait for the store's request rate. */
+  private int width(TableFiles files) {
+    return Math.clamp(files.widest(listings.speeds()), 1, slots);
   }
 
   private TableFiles files(Plan.Scan scan) {

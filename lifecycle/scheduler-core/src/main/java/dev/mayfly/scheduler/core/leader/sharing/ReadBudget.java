@@ -69,9 +69,8 @@ public final class ReadBudget {
     int now = running.size();
     if (context.since(scan.decidedAtMs) >= PERIOD_MS) {
       double best = shareOf(stage) / scan.readsEach;
-      boolean near = Math.abs(best - now) <= Math.max(1, TOLERANCE * now);
-      scan.width =
-          near ? Math.max(now, (int) best) : (int) Math.max(Math.ceil(best), LEAST_KEPT * now);
+      boolean near = Math.abs(best - now) <= TOLERANCE * now;
+      scan.width = near ? now : (int) Math.ceil(Math.max(best, LEAST_KEPT * now));
       scan.decidedAtMs = context.nowMs();
       scan.settled = true;
     } else if (!scan.settled) {
