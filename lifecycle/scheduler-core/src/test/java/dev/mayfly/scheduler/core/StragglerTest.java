@@ -245,15 +245,18 @@ class StragglerTest {
   }
 
   @Test
-  void aSilentWorkerWithLittleToLoseDoesNotHoldASlotForItsWholeLease() {
+  void aSilentWorkerLeavesItsSlotToItsBackup() {
     String job = rig.submit(ANA, stage(30));
     List<ScriptedWorker> workers = rig.dial(10, 1);
     rig.passSeconds(4);
     workers.getFirst().silent = true;
     rig.passSeconds(2);
     assertThat(rig.endings(job).getFirst()).isEqualTo("null");
-    rig.passSeconds(2);
-    assertThat(rig.endings(job).getFirst()).isEqualTo("EXPIRED");
+    assertThat(rig.invocations).hasSize(1);
+    assertThat(rig.dial(1, 1).getFirst().grant.getBackup()).isTrue();
+    rig.passSeconds(6);
+    assertThat(rig.endings(job).getFirst()).isEqualTo("OVERTAKEN");
+    assertThat(rig.invocations).isEmpty();
   }
 
   @Test

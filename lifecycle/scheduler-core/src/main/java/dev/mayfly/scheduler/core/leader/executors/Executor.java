@@ -16,6 +16,9 @@ public interface Executor {
   /** The job whose task it runs or is about to run. */
   @Nullable Job worksFor();
 
+  /** Whether it is so silent that its slot has gone to a backup. */
+  boolean lapsed();
+
   /** Whether it could take a task now. */
   boolean available();
 

@@ -53,6 +53,7 @@ public final class ExecutorProxy implements Executor {
   private State state = State.SERVING;
   private long connection;
   private long heardAtMs;
+  private boolean lapsed;
   private long disconnectedAtMs = LeaderContext.NEVER;
   private long retiresAtMs;
   private long lifeMs;
@@ -131,7 +132,18 @@ public final class ExecutorProxy implements Executor {
     return disconnectedAtMs;
   }
 
+  @Override
+  public boolean lapsed() {
+    return lapsed && attempt != null;
+  }
+
+  /** Until it is heard again, it counts against neither its job nor the slots. */
+  public void lapse() {
+    lapsed = true;
+  }
+
   public void heard() {
+    lapsed = false;
     heardAtMs = context.nowMs();
   }
 

@@ -37,6 +37,7 @@ public final class LiveAttempt {
   private long starvedMs;
   private long starvedAtProgressMs;
   private long writingSinceMs = Long.MAX_VALUE;
+  private long worstWriteMs;
   private long stopMs;
   private long heardAtMs;
   private long savedAtMs;
@@ -88,7 +89,8 @@ public final class LiveAttempt {
   public void observe(Heartbeat heartbeat, long nowMs, Headway.Pace usual, boolean heldUp) {
     boolean writing = heldUp || heartbeat.getPhase() == Heartbeat.Phase.SAVING;
     writingSinceMs = writing ? Math.min(writingSinceMs, nowMs) : Long.MAX_VALUE;
-    stopMs = Math.max(heartbeat.getStopMs(), nowMs - writingSinceMs);
+    worstWriteMs = Math.max(worstWriteMs, nowMs - writingSinceMs);
+    stopMs = Math.max(heartbeat.getStopMs(), worstWriteMs);
     heardAtMs = nowMs;
     reads.observe(heartbeat.getStorageReads(), nowMs);
     phase = heartbeat.getPhase();

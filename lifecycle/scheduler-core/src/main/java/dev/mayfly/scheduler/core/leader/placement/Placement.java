@@ -46,6 +46,8 @@ public final class Placement {
    */
   private final Set<Executor> parked = new LinkedHashSet<>();
 
+  private final Set<Executor> lapsed = new HashSet<>();
+
   /** By host, those that have a task. */
   private final Map<String, Set<Executor>> busy = new HashMap<>();
 
@@ -68,12 +70,17 @@ public final class Placement {
   }
 
   public int parked() {
-    return parked.size();
+    return parked.size() + lapsed.size();
   }
 
   /** Brings the executor's place here, and its job's share, in line with what it is doing. */
   public void update(Executor executor) {
-    queue.charge(executor, executor.worksFor());
+    queue.charge(executor, executor.lapsed() ? null : executor.worksFor());
+    if (executor.lapsed()) {
+      lapsed.add(executor);
+    } else {
+      lapsed.remove(executor);
+    }
     if (executor.worksFor() != null) {
       busy.computeIfAbsent(executor.host(), _ -> new HashSet<>()).add(executor);
     } else {

@@ -160,7 +160,10 @@ public final class Stragglers {
       Remedy remedy = urgent ? policy.choose(estimate) : Remedy.WAIT;
       if (apply(remedy, attempt, silent)) {
         bets.place(lease, doubtMs);
-        if (remedy == Remedy.BACK_UP && estimate.crowded()) {
+        if (remedy == Remedy.BACK_UP && silent && executors.holder(lease).invocation() != 0) {
+          executors.holder(lease).lapse();
+          placement.update(executors.holder(lease));
+        } else if (remedy == Remedy.BACK_UP && estimate.crowded()) {
           recalls.makeRoom(forecast.running().stream().filter(this::runsWell));
         }
       }
@@ -196,7 +199,8 @@ public final class Stragglers {
     // Once it has read its input, its peers are about to free their slots.
     boolean crowded =
         forecast.spare() <= 0
-            && (forecast.lastWave() || silenceMs(attempt) > 0)
+            && forecast.lastWave()
+            && silenceMs(attempt) <= 0
             && forecast.running().size() > 1
             && task.backup() == null
             && attempt.headway.position() < task.end();
