@@ -51,6 +51,7 @@ public final class Uplink {
     tls = Tls.fromEnvironment(settings.environment());
     hello = new ToPlatform.Hello(settings.name(), UUID.randomUUID().toString(), settings.slots());
     agent = new HostAgent(loop, settings);
+    Thread.startVirtualThread(() -> WarmUp.run(loop));
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.mayfly.http.SigV4Verifier;
 import dev.mayfly.platform.admin.PlatformClient;
 import dev.mayfly.platform.dispatch.Dispatcher;
 import dev.mayfly.platform.link.Payloads;
+import dev.mayfly.platform.link.Rehearsal;
 import dev.mayfly.platform.link.SelectorLoop;
 import dev.mayfly.platform.profile.Profile;
 import java.io.IOException;
@@ -46,6 +47,7 @@ public final class PlatformServer implements AutoCloseable {
               .withTls(tls)
               .withThreads(4)
               .withMaxBodyBytes(Payloads.MAX_BYTES);
+      Thread.startVirtualThread(Rehearsal::run);
       return new PlatformServer(loop, HttpServer.start(options, routes));
     } catch (IOException | RuntimeException e) {
       loop.close();
