@@ -45,6 +45,27 @@ and a `put`. The cost does not depend on the number of tasks.
 The first search for a job's own manifest could answer late, after the same leader had sealed the
 job and written the manifest, and then logged success with no marker. Two of 3,000 seeds found it.
 
+## Work between two markers
+
+A job finished, unwatched, on an old copy of the store's disk. Its check and its manifest went to the copy, and the
+marker after them found the loss. When the right disk came back only that marker was repeated, so the job succeeded
+with no result. A marker vouched for the disk, and not for the work before it.
+
+| Option | |
+|---|---|
+| Do the work between a marker's write and its listing | All jobs share one marker at a time, so a long check would hold up every other job |
+| A marker of its own before the manifest too | A third marker for each job, which shows nothing that the check's does not |
+| **A new marker, the check, a listing, the seal, the manifest, a marker; all void if any listing since the start was in doubt** | Chosen. After a doubt or a failover the step is done again behind a new marker |
+
+The marker before the check must be new. A copy that was made after the submit has every older marker, so it would pass
+for the disk. The marker after the manifest stays, to show a later return to a copy from between the two.
+
+No marker can show a disk that was there for the manifest's write alone, so the manifest is also asked for by name after
+the last marker. Without the first marker 20 of 219 seeds fail, and without the repeat of the manifest 21 of 687.
+
+A job pays two more log records, a write, two listings and a `HEAD`. With the look at its folder, `bench small` gave medians of
+136 and 194 ms against 107 and 87 ms for 0.2.0, on a machine so busy that only the direction is sure.
+
 ## A task that misses its input
 
 A task often meets an old bucket before the leader does. It found its input gone, and bad input ends

@@ -101,7 +101,7 @@ public final class OutputSites {
   }
 
   private Optional<String> tableAt(String path) throws IOException {
-    Contents contents = contents(path + "/");
+    Contents contents = contents(path + "/", shelf.keys(path + "/"));
     return contents
         .file()
         .map(file -> "files, such as " + file)

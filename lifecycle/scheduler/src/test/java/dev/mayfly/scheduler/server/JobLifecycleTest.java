@@ -91,6 +91,13 @@ class JobLifecycleTest {
                 assertThat(line.get("segments").get(0).asString()).isEqualTo(segment.getKey());
               });
       assertThat(api.metric("mayfly_commits_total{kind=\"finished\"}")).isEqualTo(1);
+      Rig.eventually(
+          "the analyst's cost is the job's",
+          () -> {
+            double dollars = api.awaitEnd(job).cost().dollars();
+            return dollars > 0
+                && api.metric("mayfly_cost_dollars_total{analyst=\"ana\"}") >= dollars * 0.999;
+          });
       assertThat(api.metric("mayfly_log_append_seconds_count")).isPositive();
 
       Refusal taken = api.refused("POST", "/v1/jobs", ApiClient.reservation("out/daily", false));

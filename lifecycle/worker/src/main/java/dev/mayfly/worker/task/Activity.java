@@ -21,6 +21,7 @@ final class Activity {
   private final AtomicLong progress = new AtomicLong();
   private final AtomicLong steps = new AtomicLong();
   private final AtomicLong reads = new AtomicLong();
+  private final AtomicLong inputBytes = new AtomicLong();
   private final AtomicLong writes = new AtomicLong();
   private final Map<Thread, Wait> awaited = new ConcurrentHashMap<>();
   private final StorageDelay delay;
@@ -87,6 +88,10 @@ final class Activity {
     delay.moved(bytes);
   }
 
+  void receivedInput(long bytes) {
+    inputBytes.addAndGet(bytes);
+  }
+
   void read() {
     delay.requested();
     reads.incrementAndGet();
@@ -119,6 +124,7 @@ final class Activity {
     return Usage.newBuilder()
         .setSteps(steps.getAndSet(0))
         .setStorageReads(reads.getAndSet(0))
+        .setInputBytes(inputBytes.getAndSet(0))
         .setStorageWrites(writes.getAndSet(0))
         .build();
   }

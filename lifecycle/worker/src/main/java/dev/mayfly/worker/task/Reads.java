@@ -187,6 +187,9 @@ final class Reads {
       int count = remaining == 0 ? 0 : fill(buffer, offset, (int) Math.min(length, remaining));
       check.update(buffer, offset, count);
       activity.received(count);
+      if (range.etag() != null) {
+        activity.receivedInput(count);
+      }
       remaining -= count;
       if (remaining == 0) {
         close();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.Recorder;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.files.Uploads;
 import dev.mayfly.storage.ObjectInfo;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -41,7 +42,7 @@ final class Uploader {
       for (String name : put.keySet()) {
         Files.writeString(folder.resolve(name), text);
       }
-      client.put(folder, prefix);
+      client.writing(() -> Uploads.put(client.store(), folder, prefix, Uploads.Others.DELETE));
     } finally {
       for (String name : put.keySet()) {
         Files.deleteIfExists(folder.resolve(name));
