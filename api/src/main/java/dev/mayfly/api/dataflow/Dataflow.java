@@ -142,7 +142,10 @@ public final class Dataflow {
     return first(Plan.Sort.NO_LIMIT, order);
   }
 
-  /** Keeps the first rows of an ordering, in order. */
+  /**
+   * Keeps the first rows of an ordering, in order. With no ordering, a table that has only been
+   * filtered and projected by terms gives the first rows of its files, and is read no further.
+   */
   public Dataflow first(long count, Order... order) {
     return of(new Plan.Sort(plan, Order.bind(List.of(order), schema()), 0, count));
   }

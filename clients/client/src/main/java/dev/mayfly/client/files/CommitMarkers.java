@@ -5,12 +5,14 @@ import dev.mayfly.client.Parallel;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -42,23 +44,25 @@ final class CommitMarkers {
   static List<ObjectInfo> committed(
       ObjectStore store, String spelled, List<ObjectInfo> listed, List<ObjectInfo> files)
       throws IOException {
-    Set<String> folders =
-        files.stream().map(file -> folder(file.key())).collect(Collectors.toSet());
-    Set<String> keys =
-        listed.stream().map(ObjectInfo::key).collect(Collectors.toCollection(HashSet::new));
+    List<ObjectInfo> beside = List.of();
     // A glob such as t/part-* is listed without the markers beside its files.
     if (!spelled.equals(folder(spelled))
         && files.stream().anyMatch(file -> file.key().contains("tid-"))) {
-      store.list(folder(spelled) + "_").forEach(object -> keys.add(object.key()));
+      beside = store.list(folder(spelled) + "_");
     }
     List<String> markers =
-        keys.stream()
+        Stream.concat(listed.stream(), beside.stream())
+            .map(ObjectInfo::key)
             .filter(key -> key.contains("_started_") || key.contains("_committed_"))
-            .filter(key -> MARKER.matcher(key).matches() && folders.contains(folder(key)))
-            .toList();
+            .filter(key -> MARKER.matcher(key).matches())
+            .distinct()
+            .collect(Collectors.toCollection(ArrayList::new));
     if (markers.isEmpty()) {
       return files;
     }
+    Set<String> folders =
+        files.stream().map(file -> folder(file.key())).collect(Collectors.toSet());
+    markers.removeIf(key -> !folders.contains(folder(key)));
     CommitMarkers known = new CommitMarkers();
     markers.forEach(key -> known.writes.add(folder(key) + key.substring(key.lastIndexOf('_') + 1)));
     List<String> commits =
