@@ -16,6 +16,7 @@ import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -220,6 +221,24 @@ class OddParquetTest {
                             LocalDate.parse((oldDates ? meant : stored).get(i)),
                             LocalDate.parse((oldTimes ? meant : stored).get(i))
                                 .atTime(0, 0, 0, 1000)))
+                .toList());
+  }
+
+  @Test
+  void datesAndTimestampsOfTheOldCalendarReadAsEachOther() throws Exception {
+    String query =
+        "SELECT d, make_timestamptz(epoch_us(d)) AS t FROM (VALUES (DATE '1500-03-11'), (DATE"
+            + " '1950-01-01')) r(d)";
+    assertThat(
+            table(
+                    "d TIMESTAMP, t DATE",
+                    query,
+                    ", KV_METADATA {'org.apache.spark.version': '2.4.8'}")
+                .rows())
+        .isEqualTo(
+            Stream.of("1500-03-01", "1950-01-01")
+                .map(LocalDate::parse)
+                .map(day -> Row.of(day.atStartOfDay(), day))
                 .toList());
   }
 

@@ -31,6 +31,8 @@ final class Conversion {
   /** Timestamps within this need no check for infinity, and differences between them fit a long. */
   private static final long FAR_FROM_INFINITY = Long.MAX_VALUE / 2;
 
+  private static final long CALENDARS_AGREE_MICROS = OldCalendar.AGREES_FROM * Times.MICROS_PER_DAY;
+
   private final Column column;
   private final @Nullable String mismatch;
   private final @Nullable OldCalendar oldCalendar;
@@ -71,11 +73,10 @@ final class Conversion {
           case TIMESTAMP -> kind == Kind.TIMESTAMP && stored.scale() == 6 ? FAR_FROM_INFINITY : -1;
           default -> -1;
         };
-    if (oldCalendar == null) {
+    if (oldCalendar == null || largestUnchanged < 0) {
       this.leastUnchanged = stored.meaning() == Meaning.UNSIGNED ? 0 : -largestUnchanged;
     } else {
-      this.leastUnchanged =
-          OldCalendar.AGREES_FROM * (stored.meaning() == Meaning.DATE ? 1 : Times.MICROS_PER_DAY);
+      this.leastUnchanged = kind == Kind.DATE ? OldCalendar.AGREES_FROM : CALENDARS_AGREE_MICROS;
     }
   }
 
@@ -142,7 +143,7 @@ final class Conversion {
   }
 
   private int fromMillis(long[] values, int count) {
-    long least = (oldCalendar == null ? Long.MIN_VALUE : leastUnchanged) / 1000;
+    long least = (oldCalendar == null ? Long.MIN_VALUE : CALENDARS_AGREE_MICROS) / 1000;
     for (int index = 0; index < count; index++) {
       if (values[index] > Long.MAX_VALUE / 1000 || values[index] < least) {
         return index;
@@ -174,7 +175,7 @@ final class Conversion {
       out.resize(count);
       done = FixedValues.times(bytes, from, round, out.longs(), count);
       for (int index = 0; oldCalendar != null && index < done; index++) {
-        done = out.longs()[index] < leastUnchanged ? index : done;
+        done = out.longs()[index] < CALENDARS_AGREE_MICROS ? index : done;
       }
       out.resize(done);
     }
