@@ -59,3 +59,29 @@ a warm process. Invoking it beyond `--slots` would not help where the platform's
 number. Leaving every dedicated process warm would put thousands in the way of the next job. So the
 leader asks for it only at a hand-off with no slot free, when the next invocation follows at once.
 The process names its job when it dials, and exits if it is dismissed.
+
+## A new JVM in the old sandbox
+
+The exit was chosen on a platform whose cold start was free. With cold starts of 1 to 8 s, a burst of small
+Java jobs spent most of its slots' time starting, since every slot that moved between jobs paid for one.
+
+| Option | |
+|---|---|
+| Invoke ahead of demand, and keep fresh workers idle | In a burst every slot is taken, so a spare only moves the wait to another job. Not built |
+| A parent or a shell loop that starts each JVM | The platform's signals and caps reach only its own child, and a parent JVM doubles the memory |
+| **`execve` of the worker's own command line** | Chosen. Threads, memory and native libraries end as at an exit, and descriptors are marked to close |
+
+It is done only for as many workers as tasks wait. Otherwise a job of 3,000 workers would end in 3,000 billed
+starts. The setting that kills a worker with its host belongs to the first thread, and `execve` from another
+thread loses it, so it is set again.
+
+`bench night --slots 60 --minutes 2 --crash-at 18s --seed 1`, with its cold start changed to `1s-8s`. One run
+each on a shared machine. The second also asked retiring workers to restart, which was not kept.
+
+| | Exit | `execve` |
+|---|---|---|
+| Small jobs, median and p95, s | 3.0, 8.2 | 2.2, 4.0 |
+| Their p95 in the burst, with the leader's death, s | 8.7 | 6.7 |
+| Slots busy while work waits | 79% | 92% |
+| Seconds to the last manifest | 170 | 154 |
+| Billed seconds | 8,456 | 7,495 |

@@ -93,7 +93,8 @@ public record Installation(Path home) {
     List<String> command = new ArrayList<>(jvm);
     AotCache.ensure(jvm, jar, "cache", "--train")
         .ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
-    command.addAll(List.of("-Djava.io.tmpdir={tmp}", "-jar", jar.toString()));
+    command.addAll(
+        List.of("-Djava.io.tmpdir={tmp}", "-Dmayfly.ownTmpdir=true", "-jar", jar.toString()));
     return command;
   }
 

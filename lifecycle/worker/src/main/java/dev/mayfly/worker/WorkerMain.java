@@ -1,8 +1,10 @@
 package dev.mayfly.worker;
 
 import dev.mayfly.worker.lambda.Exit;
+import dev.mayfly.worker.lambda.Restart;
 import dev.mayfly.worker.lambda.RuntimeLoop;
 import dev.mayfly.worker.lambda.Scratch;
+import dev.mayfly.worker.session.InvocationEnd.Sequel;
 import dev.mayfly.worker.session.Worker;
 import dev.mayfly.worker.training.Training;
 import java.io.IOException;
@@ -40,8 +42,8 @@ public final class WorkerMain {
     }
   }
 
-  private static void serve(Map<String, String> environment)
-      throws IOException, InterruptedException {
+  private static void serve(Map<String, String> environment) throws Throwable {
+    Restart restart = new Restart();
     RuntimeLoop runtime = new RuntimeLoop(environment.getOrDefault(RUNTIME_API, ""));
     Worker worker;
     try {
@@ -51,6 +53,12 @@ public final class WorkerMain {
       runtime.reportInitError(String.valueOf(e.getMessage()));
       throw e;
     }
-    while (runtime.serveNext(worker)) {}
+    Sequel sequel;
+    do {
+      sequel = runtime.serveNext(worker);
+    } while (sequel == Sequel.STAYS);
+    if (sequel == Sequel.RESTARTS) {
+      restart.attempt();
+    }
   }
 }

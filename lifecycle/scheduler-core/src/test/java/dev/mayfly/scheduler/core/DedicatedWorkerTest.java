@@ -58,6 +58,25 @@ class DedicatedWorkerTest {
     assertThat(worker.got(DISMISS)).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "1", "3"})
+  void asManyKeepTheirSandboxesAsTasksWaitForThem(int waiting) {
+    submitWithJar(ANA, 4);
+    List<ScriptedWorker> workers = dial(4);
+    workers.subList(0, 3).forEach(ScriptedWorker::finish);
+    if (waiting > 0) {
+      rig.submit(BO, stage(waiting));
+    }
+    dial(waiting);
+    workers.getLast().finish();
+
+    assertThat(workers).allMatch(worker -> worker.got(DISMISS));
+    assertThat(workers)
+        .filteredOn(
+            worker -> worker.inbox.stream().anyMatch(each -> each.getDismiss().getRestart()))
+        .hasSize(waiting);
+  }
+
   @Test
   void aHeadStartStartsNoMoreOfThemThanItCouldKeep() {
     rig.submit(ANA, stage(100));

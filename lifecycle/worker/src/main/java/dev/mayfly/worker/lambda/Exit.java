@@ -21,7 +21,7 @@ public final class Exit {
   }
 
   /** The JDK finds descendants by reading about every process, which is dear on a full host. */
-  private static boolean mayHaveChildren() {
+  static boolean mayHaveChildren() {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
         if (Files.readAllBytes(thread.resolve("children")).length > 0) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.amazonaws.services.lambda.runtime.Context;
 import com.amazonaws.services.lambda.runtime.RequestStreamHandler;
+import dev.mayfly.worker.session.InvocationEnd.Sequel;
 import dev.mayfly.worker.session.Worker;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,7 +34,7 @@ public final class Handler implements RequestStreamHandler {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("the invocation was interrupted");
     }
-    if (!reply.reusable()) {
+    if (reply.sequel() != Sequel.STAYS) {
       // A sandbox is frozen once it has replied, so this is the only moment to leave.
       context.getLogger().log(reply.toJson() + "\n");
       Exit.now(0);

@@ -3,6 +3,7 @@ package dev.mayfly.worker.lambda;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.worker.lease.Action.Reason;
 import dev.mayfly.worker.session.InvocationEnd;
+import dev.mayfly.worker.session.InvocationEnd.Sequel;
 import dev.mayfly.worker.session.Worker;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -14,9 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param errorType set if the invocation failed
  * @param text the error's message, or else the JSON result
- * @param reusable whether the process may take another invocation
  */
-record InvocationReply(@Nullable String errorType, String text, boolean reusable) {
+record InvocationReply(@Nullable String errorType, String text, Sequel sequel) {
   /** Serves one invocation. */
   static InvocationReply to(String payload, Duration lifetime, Worker worker)
       throws InterruptedException {
@@ -24,12 +24,12 @@ record InvocationReply(@Nullable String errorType, String text, boolean reusable
     try {
       invocation = Invocation.parse(payload);
     } catch (IllegalArgumentException e) {
-      return new InvocationReply("Mayfly.BadPayload", String.valueOf(e.getMessage()), true);
+      return new InvocationReply("Mayfly.BadPayload", String.valueOf(e.getMessage()), Sequel.STAYS);
     }
     InvocationEnd outcome = worker.serve(invocation, lifetime);
     if (outcome.isError()) {
       String type = outcome.reason() == Reason.REFUSED ? "Mayfly.Refused" : "Mayfly.Unreachable";
-      return new InvocationReply(type, outcome.detail(), outcome.reusable());
+      return new InvocationReply(type, outcome.detail(), outcome.sequel());
     }
     String result =
         "{\"worker\":"
@@ -41,7 +41,7 @@ record InvocationReply(@Nullable String errorType, String text, boolean reusable
             + ",\"tasks\":"
             + outcome.tasks()
             + "}";
-    return new InvocationReply(null, result, outcome.reusable());
+    return new InvocationReply(null, result, outcome.sequel());
   }
 
   String toJson() {

@@ -2,6 +2,7 @@ package dev.mayfly.worker.lambda;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.worker.session.InvocationEnd.Sequel;
 import dev.mayfly.worker.session.Worker;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,8 +26,8 @@ public final class RuntimeLoop {
     base = "http://" + address + "/2018-06-01/runtime/";
   }
 
-  /** Waits for an invocation and serves it. Returns whether the process may take another. */
-  public boolean serveNext(Worker worker) throws IOException, InterruptedException {
+  /** Waits for an invocation and serves it. Returns what is to become of this JVM. */
+  public Sequel serveNext(Worker worker) throws IOException, InterruptedException {
     // No read timeout: an idle sandbox waits here for as long as the platform keeps it.
     HttpURLConnection next = open("invocation/next");
     String payload;
@@ -42,12 +43,12 @@ public final class RuntimeLoop {
         InvocationReply.to(
             payload, Duration.ofMillis(deadline - System.currentTimeMillis()), worker);
     post("invocation/" + id + (reply.errorType() == null ? "/response" : "/error"), reply);
-    return reply.reusable();
+    return reply.sequel();
   }
 
   /** Tells the platform why this process cannot take any invocation. */
   public void reportInitError(String message) throws IOException {
-    post("init/error", new InvocationReply("Mayfly.BadSettings", message, false));
+    post("init/error", new InvocationReply("Mayfly.BadSettings", message, Sequel.EXITS));
   }
 
   private void post(String path, InvocationReply reply) throws IOException {

@@ -11,12 +11,25 @@ public final class Scratch {
   /** Only a folder of this name is known to be the worker's alone. */
   private static final String OWN_NAME = "mayfly-scratch";
 
+  /** A launcher sets this to say so of a folder with another name. */
+  private static final String OWN_PROPERTY = "mayfly.ownTmpdir";
+
   private Scratch() {}
+
+  private static Path folder() {
+    return Path.of(System.getProperty("java.io.tmpdir"));
+  }
+
+  static boolean isOwn() {
+    return folder().endsWith(OWN_NAME) || Boolean.getBoolean(OWN_PROPERTY);
+  }
 
   /** Leaves {@code java.io.tmpdir} empty, if it is the worker's own. */
   public static void clear() throws IOException {
-    Path folder = Path.of(System.getProperty("java.io.tmpdir"));
-    if (!folder.endsWith(OWN_NAME)) {
+    Path folder = folder();
+    // A cold start finds it empty, and need not load what a walk takes.
+    String[] names = folder.toFile().list();
+    if (!isOwn() || (names != null && names.length == 0)) {
       return;
     }
     Files.createDirectories(folder);

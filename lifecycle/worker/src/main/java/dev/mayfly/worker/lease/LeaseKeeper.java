@@ -60,6 +60,7 @@ public final class LeaseKeeper {
   private String dedicatedTo = "";
 
   private boolean askedToStayWarm;
+  private boolean askedToRestart;
   private boolean interrupted;
   private boolean retired;
   private long storageReads;
@@ -120,10 +121,12 @@ public final class LeaseKeeper {
         }
       }
       case REDIRECT -> link.redirected(connection, message.getRedirect().getLeader(), now);
-      case DISMISS ->
-          end(
-              message.getDismiss().getRefused() ? Reason.REFUSED : Reason.DISMISSED,
-              message.getDismiss().getReason());
+      case DISMISS -> {
+        askedToRestart = message.getDismiss().getRestart();
+        end(
+            message.getDismiss().getRefused() ? Reason.REFUSED : Reason.DISMISSED,
+            message.getDismiss().getReason());
+      }
       case GRANT -> granted(message.getGrant(), now);
       case COMMITTED -> {
         askedToStayWarm |= message.getCommitted().getStayWarm();
@@ -274,6 +277,11 @@ public final class LeaseKeeper {
   /** Whether a job's own code keeps the process from taking another invocation. */
   public boolean isSpent() {
     return isDedicated() && (interrupted || !askedToStayWarm);
+  }
+
+  /** Whether the leader wants the sandbox for another job at once. */
+  public boolean isAskedToRestart() {
+    return askedToRestart;
   }
 
   private boolean isDedicated() {

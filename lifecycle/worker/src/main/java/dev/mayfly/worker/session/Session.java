@@ -13,6 +13,7 @@ import dev.mayfly.worker.runner.AttemptListener;
 import dev.mayfly.worker.runner.AttemptRunner;
 import dev.mayfly.worker.runner.Console;
 import dev.mayfly.worker.runner.TaskThread;
+import dev.mayfly.worker.session.InvocationEnd.Sequel;
 import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Failures;
 import dev.mayfly.worker.task.HeapReserve;
@@ -84,7 +85,9 @@ final class Session implements ControlConnection.Listener, AttemptListener {
             && equipment
                 .taskThread()
                 .awaitIdle(spare.compareTo(STOP_LIMIT) < 0 ? spare : STOP_LIMIT);
-    return new InvocationEnd(workerId, ending.reason(), ending.detail(), tasks, reusable);
+    Sequel end = keeper.isAskedToRestart() ? Sequel.RESTARTS : Sequel.EXITS;
+    return new InvocationEnd(
+        workerId, ending.reason(), ending.detail(), tasks, reusable ? Sequel.STAYS : end);
   }
 
   private synchronized Action.End keepTime() throws InterruptedException {

@@ -18,6 +18,7 @@ import dev.mayfly.system.jobs.UntidyTask;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -37,10 +38,10 @@ class IsolationTest {
         assertThat(run(cluster, Submission.of("count", TestJar.path(), builtIn, output)))
             .containsExactly("n", "2");
       }
-      List<String> first = run(cluster, untidy("c"));
+      List<String> first = run(cluster, untidy("c", true));
       assertThat(cluster.platform().meter().coldStarts()).isOne();
 
-      List<String> second = run(cluster, untidy("d"));
+      List<String> second = run(cluster, untidy("d", true));
 
       assertThat(second.getFirst()).isEqualTo(first.getFirst()).startsWith("runs=0");
       for (String pid : List.of(first.get(1), first.get(2), second.get(1), second.get(2))) {
@@ -49,8 +50,44 @@ class IsolationTest {
     }
   }
 
-  private static Submission untidy(String output) throws IOException {
-    return Counting.oneStage(new UntidyTask(), List.of(new TaskGraph.Task(0, 1)), output);
+  @Test
+  void aSandboxThatAnotherJobWaitsForStartsAFreshJvmUnlessAChildWouldSurvive() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.workers(1))) {
+      cluster.nodes().stop("host-1");
+      List<Submission> jobs =
+          List.of(untidy("a", false), untidy("b", true), untidy("c", false), untidy("d", false));
+      List<String> ids = new ArrayList<>();
+      for (Submission job : jobs) {
+        ids.add(cluster.submit(job).id());
+      }
+      Counting last = Counting.of(folder, 1).holdingFrom(0);
+      cluster.submit(last);
+      cluster.nodes().start("host-1");
+      last.awaitHeld(1);
+      List<List<String>> found = new ArrayList<>();
+      for (int job = 0; job < jobs.size(); job++) {
+        cluster.client().await(ids.get(job));
+        found.add(cluster.lines(jobs.get(job).output()));
+      }
+
+      assertThat(found).extracting(List::getFirst).containsOnly(found.getFirst().getFirst());
+      String before = found.getFirst().get(1);
+      String after = Long.toString(last.pid(0));
+      assertThat(found)
+          .extracting(lines -> lines.get(1))
+          .containsExactly(before, before, after, after);
+      assertThat(after).isNotEqualTo(before);
+      Eventually.until("the child ends", () -> !isRunning(found.get(1).get(2)));
+
+      cluster.signalWorker(last.pid(0), "STOP");
+      cluster.nodes().kill("host-1");
+      Eventually.until("a restarted worker dies with its host", () -> !isRunning(after));
+    }
+  }
+
+  private static Submission untidy(String output, boolean startsChild) throws IOException {
+    return Counting.oneStage(
+        new UntidyTask(startsChild), List.of(new TaskGraph.Task(0, 1)), output);
   }
 
   private static List<String> run(TestCluster cluster, Submission job) throws IOException {

@@ -31,6 +31,9 @@ public interface Executor {
    */
   void launch(Task task);
 
+  /** Says that a task waits for its sandbox, which should outlast its {@link #drain}. */
+  void keepSandbox();
+
   /** Lets an executor with no task go. */
   void drain(String reason);
 }

@@ -79,6 +79,8 @@ public final class ExecutorProxy implements Executor {
   /** The last lease that the worker gave up itself. Heartbeats for it may still be on their way. */
   private long releasedToken;
 
+  private boolean keepsSandbox;
+
   ExecutorProxy(LeaderContext context, String id, String host, int memoryMb) {
     this.context = context;
     this.id = id;
@@ -377,9 +379,16 @@ public final class ExecutorProxy implements Executor {
   }
 
   @Override
+  public void keepSandbox() {
+    keepsSandbox = true;
+  }
+
+  @Override
   public void drain(String reason) {
     enter(State.GONE);
-    send(ToWorker.newBuilder().setDismiss(Dismiss.newBuilder().setReason(reason)));
+    send(
+        ToWorker.newBuilder()
+            .setDismiss(Dismiss.newBuilder().setReason(reason).setRestart(keepsSandbox)));
   }
 
   public void tellLeaseLost(long token, String reason) {

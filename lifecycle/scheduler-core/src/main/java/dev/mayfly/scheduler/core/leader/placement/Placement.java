@@ -234,6 +234,8 @@ public final class Placement {
           .filter(executor -> !executor.engaged())
           .forEach(found::add);
     }
+    // If all started a new JVM, a large job would end in a storm of starts for nobody.
+    found.stream().limit(queue.waiting()).forEach(Executor::keepSandbox);
     return found;
   }
 

@@ -1,0 +1,81 @@
+package dev.mayfly.worker.lambda;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Replaces this JVM with a new one by execve(2). That ends every thread and frees all memory, as an
+ * exit does, but the platform keeps the sandbox and so spares the next invocation a cold start.
+ */
+public final class Restart {
+  private static final int PR_SET_PDEATHSIG = 1;
+  private static final int SIGKILL = 9;
+  private static final int F_SETFD = 2;
+  private static final int FD_CLOEXEC = 1;
+  private static final int STANDARD_STREAMS = 3;
+
+  // Read before any job's code can change them.
+  private final String folder = System.getProperty("user.dir");
+  private final boolean ownsScratch = Scratch.isOwn();
+
+  /**
+   * Returns only if something of this JVM would outlive it: files, a child, or a working folder
+   * that native code has changed.
+   */
+  public void attempt() throws Throwable {
+    if (!ownsScratch
+        || Exit.mayHaveChildren()
+        || !Files.isSameFile(Path.of(folder), Path.of("/proc/self/cwd"))) {
+      return;
+    }
+    // Linking is the dear part, so all three calls share one shape.
+    MethodHandle call =
+        Linker.nativeLinker()
+            .downcallHandle(FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+    MemorySegment fcntl = function("fcntl");
+    long program =
+        Arena.global().allocateFrom(Path.of("/proc/self/exe").toRealPath().toString()).address();
+    long arguments = strings("/proc/self/cmdline");
+    long environment = strings("/proc/self/environ");
+    try (DirectoryStream<Path> open = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path entry : open) {
+        long descriptor = Long.parseLong(String.valueOf(entry.getFileName()));
+        if (descriptor >= STANDARD_STREAMS) {
+          int _ = (int) call.invokeExact(fcntl, descriptor, (long) F_SETFD, (long) FD_CLOEXEC);
+        }
+      }
+    }
+    // A host has the worker die with it, but only the first thread has that setting.
+    int _ = (int) call.invokeExact(function("prctl"), (long) PR_SET_PDEATHSIG, (long) SIGKILL, 0L);
+    int _ = (int) call.invokeExact(function("execve"), program, arguments, environment);
+  }
+
+  private static MemorySegment function(String name) {
+    return Linker.nativeLinker().defaultLookup().findOrThrow(name);
+  }
+
+  /** The address of a C array of a file's strings, which each end in a zero. */
+  private static long strings(String file) throws IOException {
+    byte[] bytes = Files.readAllBytes(Path.of(file));
+    long text = Arena.global().allocateFrom(JAVA_BYTE, bytes).address();
+    long[] starts = new long[bytes.length + 1];
+    int count = 0;
+    for (int at = 0; at < bytes.length; at++) {
+      if (at == 0 || bytes[at - 1] == 0) {
+        starts[count++] = text + at;
+      }
+    }
+    return Arena.global().allocateFrom(JAVA_LONG, starts).address();
+  }
+}
