@@ -99,6 +99,19 @@ class StragglerTest {
   }
 
   @Test
+  void nothingIsCutWhileTheFleetStarts() {
+    Rig large = new Rig(100);
+    String job = large.submit(ANA, stage(100).setMinSplit(1));
+    for (int second = 0; second < 10; second++) {
+      List<ScriptedWorker> cold = large.dial(10, 0);
+      large.passSeconds(1);
+      cold.forEach(worker -> worker.positionsPerBeat = 1 + worker.token() % 2);
+    }
+    assertThat(large.workers).noneMatch(worker -> worker.got(ToWorker.MessageCase.YIELD));
+    assertThat(large.status(job).counts().splits()).isZero();
+  }
+
+  @Test
   void crawlingWorkerLosesItsTask() {
     rig.submit(ANA, stage(30));
     ScriptedWorker slow = rig.dial(10, 10).getFirst();

@@ -59,7 +59,11 @@ final class Splitter {
     double even = stage.evenSeconds();
     double[] left = stage.running().stream().mapToDouble(stage::secondsLeft).toArray();
     int vacant = stage.slots() - left.length;
-    long soonFree = vacant + Arrays.stream(left).filter(seconds -> seconds <= shortest).count();
+    // While tasks wait beside vacant slots, workers are still starting, and speeds say little.
+    boolean starting = vacant > 1 && !stage.waiting().isEmpty() && of.finishedCount() == 0;
+    long soonFree =
+        (starting ? 0 : vacant)
+            + Arrays.stream(left).filter(seconds -> seconds <= shortest).count();
     // While other jobs queue, the slots that come free are theirs.
     boolean keepsSlots = stage.spare() + stage.waiting().size() >= -left.length / 2;
     if (of.spec().getMinSplit() == 0
