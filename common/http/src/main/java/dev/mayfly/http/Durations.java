@@ -42,6 +42,9 @@ public final class Durations {
     if (millis % 1_000 != 0) {
       return millis + "ms";
     }
+    if (millis % 3_600_000 == 0 && millis > 0) {
+      return millis / 3_600_000 + "h";
+    }
     return millis % 60_000 == 0 && millis > 0 ? millis / 60_000 + "m" : millis / 1_000 + "s";
   }
 }

@@ -26,7 +26,7 @@ public final class RemoveCommand extends ReportingCommand {
       description = "Remove every output at or under PATH. Input files stay.")
   private boolean recursive;
 
-  /** The output paths that now hold nothing, and the manifests that were deleted. */
+  /** The output paths that were removed, and the manifests that were deleted. */
   record Result(List<String> removed, List<String> manifests) {}
 
   /** An output that may not be removed fails the command, but does not stop the others. */
@@ -36,15 +36,20 @@ public final class RemoveCommand extends ReportingCommand {
       List<String> paths = paths(client, OutputPaths.normalise(output));
       List<String> removed = new ArrayList<>();
       List<Manifest> deleted = new ArrayList<>();
+      boolean refused = false;
       for (String path : paths) {
         try {
-          deleted.addAll(client.remove(path));
-          removed.add(path);
+          List<Manifest> versions = client.remove(path);
+          deleted.addAll(versions);
+          if (!versions.isEmpty()) {
+            removed.add(path);
+          }
         } catch (RefusedException e) {
           if (paths.size() == 1 || e.refusal().reason() == Refusal.Reason.STALE) {
             throw e;
           }
           terminal().note("mayfly: " + e.getMessage());
+          refused = true;
         }
       }
       String line =
@@ -58,7 +63,7 @@ public final class RemoveCommand extends ReportingCommand {
       report(
           new Result(removed, deleted.stream().map(old -> old.key().toString()).toList()),
           List.of(line));
-      return removed.size() == paths.size();
+      return !refused;
     }
   }
 

@@ -167,6 +167,7 @@ class OutputPathsTest {
           .assertFailedWith("nothing is published");
 
       Command.run(cluster.folder(), "rm", "-r", "bill").assertSucceeded();
+      assertThat(Command.run(ana, "rm", "-r", "bill").assertSucceeded()).contains("0 outputs");
       assertThat(cluster.keys("bill/")).hasSize(2).allMatch(key -> key.contains("-removed-"));
       assertThat(Command.run(bo, "sql", query, "--output", "bill/day=1").assertSucceeded())
           .contains("manifest-0000000004");

@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.server.chores;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.proto.BadFile;
+import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
@@ -10,11 +11,14 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.S3Store;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -88,8 +92,8 @@ public final class ChoreRunner implements AutoCloseable {
 
   private Event.ChoreResult run(Effect.StorageWork work) throws IOException {
     switch (work) {
-      case Effect.CheckOutput(var path, var analyst, var removes, var files) -> {
-        return new Event.Checked(outputCheck.lost(files), outputs.look(path, analyst, removes));
+      case Effect.CheckOutput check -> {
+        return check(check);
       }
       case Effect.FindManifest(var path, var job) -> {
         return outputs.publishedBy(job, path);
@@ -109,6 +113,21 @@ public final class ChoreRunner implements AutoCloseable {
       case Effect.AbortUploads(var prefix) -> store.abortUploads(prefix);
     }
     return new Event.Done();
+  }
+
+  /** The files and the path take several requests each, and a finished job waits for both. */
+  private Event.Checked check(Effect.CheckOutput check) throws IOException {
+    FutureTask<PublishedVersion> look =
+        new FutureTask<>(() -> outputs.look(check.path(), check.analyst(), check.removes()));
+    Thread.startVirtualThread(look);
+    try {
+      return new Event.Checked(outputCheck.lost(check.files()), look.get());
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("the scheduler is stopping");
+    }
   }
 
   /** A store that is healing can leave an object out of a listing, so a miss is asked by name. */
