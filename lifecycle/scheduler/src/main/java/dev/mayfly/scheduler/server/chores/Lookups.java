@@ -1,9 +1,14 @@
 package dev.mayfly.scheduler.server.chores;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Gatherers;
 
 /** Asks storage about many things at once. */
@@ -25,6 +30,24 @@ final class Lookups {
           .toList();
     } catch (UncheckedIOException e) {
       throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /** Asks on another thread. */
+  static <R> Future<R> start(Callable<R> question) {
+    FutureTask<R> answer = new FutureTask<>(question);
+    Thread.startVirtualThread(answer);
+    return answer;
+  }
+
+  static <R> R await(Future<R> answer) throws IOException {
+    try {
+      return answer.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while asking storage");
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
     }
   }
 

@@ -33,17 +33,17 @@ public final class StoredOutputs {
 
   private final ObjectStore store;
   private final Manifests manifests;
-  private final OutputSites sites;
+  private final Set<String> sharedFolders;
 
   public StoredOutputs(ObjectStore store, Set<String> sharedFolders) {
     this.store = store;
     manifests = new Manifests(store);
-    sites = new OutputSites(new StoreShelf(), sharedFolders);
+    this.sharedFolders = Set.copyOf(sharedFolders);
   }
 
   /** Returns the newest version at a path. */
   public PublishedVersion newest(String path) throws IOException {
-    return sites.newest(path);
+    return new OutputSites(new StoreShelf(), sharedFolders).newest(path);
   }
 
   /** As {@link OutputSites#look}, and finds an obstacle in a path that this store can't hold. */
@@ -57,8 +57,8 @@ public final class StoredOutputs {
           .build();
     }
     for (int look = 1; ; look++) {
-      try {
-        return sites.look(path, analyst, removes);
+      try (EagerShelf shelf = new EagerShelf(new StoreShelf(), path)) {
+        return new OutputSites(shelf, sharedFolders).look(path, analyst, removes);
       } catch (NoSuchObjectException prunedSinceTheListing) {
         if (look == LOOKS) {
           throw prunedSinceTheListing;
