@@ -76,12 +76,13 @@ starts. The setting that kills a worker with its host belongs to the first threa
 thread loses it, so it is set again.
 
 `bench night --slots 60 --minutes 2 --crash-at 18s --seed 1`, with its cold start changed to `1s-8s`. One run
-each on a shared machine. The second also asked retiring workers to restart, which was not kept.
+each on a shared machine, and other changes lie between the two. Asking retiring workers to restart as well
+gave much the same: 2.2 and 4.0 s, 92% and 154 s.
 
 | | Exit | `execve` |
 |---|---|---|
-| Small jobs, median and p95, s | 3.0, 8.2 | 2.2, 4.0 |
-| Their p95 in the burst, with the leader's death, s | 8.7 | 6.7 |
-| Slots busy while work waits | 79% | 92% |
-| Seconds to the last manifest | 170 | 154 |
-| Billed seconds | 8,456 | 7,495 |
+| Small jobs, median and p95, s | 3.0, 8.2 | 2.4, 4.9 |
+| Their p95 in the burst, with the leader's death, s | 8.7 | 5.4 |
+| Slots busy while work waits | 79% | 91% |
+| Seconds to the last manifest | 170 | 148 |
+| Billed seconds | 8,456 | 7,638 |

@@ -36,6 +36,16 @@ One `sql` command, on a busy machine, reached these points in milliseconds: `mai
 | The reservation arrives | 0.2 | A refused or repeated submit would start a fleet, and no job would pay |
 | **The reservation is accepted** | 0.1, and the upload | Chosen. The number is exact, and the job pays |
 
+## The scan's first second, and publishing
+
+With a core to spare, a new worker fills its link 0.3 s after its grant. With eight workers on six cores, each
+lost a further 0.1 to 0.6 s in its first 40 MB, since a stream leads its reader by only 2 MB at first. Letting it lead
+by half a second of its reading gave 6.7 and 6.4 s a slot, against 6.5 and 7.5. That is within the noise, and was not kept.
+
+Publishing was about 16 requests in turn, or 0.7 s at S3's latency. Seven were the look at the output path, which a
+reservation takes too. Most of those now go out together, and beside the check of the files. The two markers, their
+listings and the manifest must stay in order.
+
 ## One broken function
 
 All functions shared one throttle, so a third of its probes were refused and it never opened. Retrying a refused
