@@ -46,6 +46,21 @@ Publishing was about 16 requests in turn, or 0.7 s at S3's latency. Seven were t
 reservation takes too. Most of those now go out together, and beside the check of the files. The two markers, their
 listings and the manifest must stay in order.
 
+## What it came to on one machine
+
+`bench full-size --size 10GB --seed 1`, with 32 workers and 5% faults, one run each on a shared machine. Each cell has
+0.2.0 first. The later build also has new checks of puts and of output paths, which add requests.
+
+| Seconds | Over the ideal | To the submit | Then to the median first task | Publishing |
+|---|---|---|---|---|
+| `nightly` | 6.5, 6.9 | 1.1, 1.2 | 0.8, 0.6 | 0.6, 0.6 |
+| `tiny` | 4.5, 4.5 | 1.1, 1.1 | 0.9, 0.6 | 0.4, 0.6 |
+| `filtered` | 5.4, 5.3 | 1.0, 1.2 | 0.6, 0.6 | 0.6, 0.5 |
+| `distinct` | 6.4, 6.3 | 1.0, 1.2 | 1.9, 1.6 | 0.3, 0.4 |
+
+So a small fleet gained nothing in all, and the aim of 3.5 s is missed. The command, the start and publishing still take
+about 2.3 s, and no part of that is large.
+
 ## One broken function
 
 All functions shared one throttle, so a third of its probes were refused and it never opened. Retrying a refused

@@ -11,14 +11,12 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.S3Store;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -117,17 +115,9 @@ public final class ChoreRunner implements AutoCloseable {
 
   /** The files and the path take several requests each, and a finished job waits for both. */
   private Event.Checked check(Effect.CheckOutput check) throws IOException {
-    FutureTask<PublishedVersion> look =
-        new FutureTask<>(() -> outputs.look(check.path(), check.analyst(), check.removes()));
-    Thread.startVirtualThread(look);
-    try {
-      return new Event.Checked(outputCheck.lost(check.files()), look.get());
-    } catch (ExecutionException e) {
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("the scheduler is stopping");
-    }
+    Future<PublishedVersion> look =
+        Lookups.start(() -> outputs.look(check.path(), check.analyst(), check.removes()));
+    return new Event.Checked(outputCheck.lost(check.files()), Lookups.await(look));
   }
 
   /** A store that is healing can leave an object out of a listing, so a miss is asked by name. */
