@@ -35,7 +35,15 @@ final class Modules {
               "manifest",
               "storage",
               "http"),
-          module("client", "api", "operators", "protocol", "scheduler-api", "manifest", "storage"),
+          module(
+              "client",
+              "api",
+              "formats",
+              "operators",
+              "protocol",
+              "scheduler-api",
+              "manifest",
+              "storage"),
           module("cluster", "client", "protocol", "scheduler-api", "storage", "http"),
           module(
               "cli",
