@@ -2,6 +2,7 @@ package dev.mayfly.api.task;
 
 import java.io.Serializable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A planned job. Each stage reads only earlier ones, and the last stage's segments are the output.
@@ -21,13 +22,48 @@ public record TaskGraph(List<Stage> stages, String format, List<OutputColumn> co
    * @param inputs the indexes of the stages whose segments it reads, as {@link TaskContext#input}
    * @param minSplit the narrowest range that a split may leave, or zero to forbid splits. A split
    *     cuts a task's unread range at any position and gives the rest to a task with no state.
+   * @param merges present if the stage only merges the segments of the one before it
    */
   public record Stage(
-      String name, ResumableTask code, List<Integer> inputs, List<Task> tasks, long minSplit) {
+      String name,
+      ResumableTask code,
+      List<Integer> inputs,
+      List<Task> tasks,
+      long minSplit,
+      @Nullable Merging merges) {
     public Stage {
       inputs = List.copyOf(inputs);
       tasks = List.copyOf(tasks);
     }
+
+    /** A stage that does not merge. */
+    public Stage(
+        String name, ResumableTask code, List<Integer> inputs, List<Task> tasks, long minSplit) {
+      this(name, code, inputs, tasks, minSplit, null);
+    }
+
+    /**
+     * Lets the scheduler merge the segments of the stage before this one, while that stage runs.
+     * Later stages name that stage as their input, and get some of its rows through merges and the
+     * others as they were written, in any order.
+     *
+     * <p>A merge's tasks all have the same segments as input 0. Their ranges share out {@code [0,
+     * Merging.POSITIONS)}, and each must write exactly the rows whose keys fall to its range.
+     */
+    public static Stage merging(String name, ResumableTask code, Merging merges) {
+      return new Stage(name, code, List.of(), List.of(), 0, merges);
+    }
+  }
+
+  /**
+   * What the scheduler needs to know of a merging stage's code.
+   *
+   * @param mostParts the most tasks among which it can share out the keys
+   * @param shrinks whether it may write fewer bytes than it reads, and not only fewer segments
+   */
+  public record Merging(int mostParts, boolean shrinks) {
+    /** The positions that a merge's tasks share out. */
+    public static final long POSITIONS = 1L << 40;
   }
 
   /**

@@ -16,14 +16,17 @@ import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.Limits;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.worker.lease.Saved.Sequel;
 import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Sandbox;
+import dev.mayfly.worker.task.StageSpecs;
 import dev.mayfly.worker.task.WriteTurns;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class GraphRun {
   private static final String WORKER = "test";
   private static final int MOST_SPLITS = 4;
+  private static final int MOST_PARTS = 3;
 
   private enum Fault {
     CHECKPOINT,
@@ -84,7 +88,13 @@ final class GraphRun {
       }
       // A planning task adds to the stages.
       while (outputs.size() < stages.size()) {
-        runStage(stages.get(outputs.size()), outputs);
+        StageSpec stage = stages.get(outputs.size());
+        if (stage.hasMerges()) {
+          merge(stage, outputs.size());
+          outputs.set(outputs.size() - 1, inline(segments.build().toByteArray()));
+        } else {
+          runStage(stage, outputs);
+        }
         outputs.add(inline(segments.build().toByteArray()));
       }
       findings.missingColumn().ifPresent(GraphRun::refuse);
@@ -97,7 +107,10 @@ final class GraphRun {
       return new JobOutput(
           files,
           new JobOutput.Faults(checkpoints, kills, resumes, splits),
-          stages.stream().map(stage -> stage.getTasksCount() + " " + stage.getName()).toList());
+          stages.stream()
+              .filter(stage -> !stage.hasMerges())
+              .map(stage -> stage.getTasksCount() + " " + stage.getName())
+              .toList());
     } finally {
       sandbox.store().delete(keysUnder(folder));
     }
@@ -105,11 +118,7 @@ final class GraphRun {
 
   private static StageSpec encode(TaskGraph.Stage stage) throws IOException {
     StageSpec.Builder spec =
-        StageSpec.newBuilder()
-            .setName(stage.name())
-            .setCode(inline(StageCode.serialize(stage, _ -> {})))
-            .addAllInputs(stage.inputs())
-            .setMinSplit(stage.minSplit());
+        StageSpecs.withoutTasks(stage, inline(StageCode.serialize(stage, _ -> {})));
     for (TaskGraph.Task task : stage.tasks()) {
       spec.addTasks(
           TaskSpec.newBuilder()
@@ -131,6 +140,30 @@ final class GraphRun {
       grant.setStart(task.getStart()).setEnd(task.getEnd()).setPayload(task.getPayload());
       next = origin + 1 < stage.getTasksCount() ? hint(stage, origin + 1) : null;
       runWithSplits(grant.build(), stage.getMinSplit());
+    }
+  }
+
+  /** With faults, merges some of the last stage's segments, and then perhaps that merge's too. */
+  private void merge(StageSpec stage, int index) throws IOException {
+    next = null;
+    while (random.isPresent() && segments.getSegmentsCount() > 0 && random.get().nextInt(3) > 0) {
+      List<ListedSegment> current = new ArrayList<>(segments.getSegmentsList());
+      Collections.shuffle(current, random.get());
+      int taken = 1 + random.get().nextInt(current.size());
+      segments.clear().addAllSegments(current.subList(taken, current.size()));
+      Grant.Builder grant = Grant.newBuilder().setCode(stage.getCode());
+      grant.setLease(LeaseRef.newBuilder().setJob(job).setStage(index));
+      grant.addInputs(
+          inline(
+              SegmentList.newBuilder()
+                  .addAllSegments(current.subList(0, taken))
+                  .build()
+                  .toByteArray()));
+      int parts = 1 + random.get().nextInt(Math.min(MOST_PARTS, stage.getMerges().getMostParts()));
+      for (int part = 0; part < parts; part++) {
+        grant.setStart(Limits.MERGE_POSITIONS * part / parts);
+        runWithSplits(grant.setEnd(Limits.MERGE_POSITIONS * (part + 1) / parts).build(), 0);
+      }
     }
   }
 

@@ -38,5 +38,14 @@ public final class Limits {
   /** The most stages in one job, and the most inputs of one stage. */
   public static final int JOB_STAGES = 256;
 
+  /** The most tasks in one merge. */
+  public static final int MERGE_PARTS = 16;
+
+  /** The positions that a merge's tasks share out, which stand for all keys. */
+  public static final long MERGE_POSITIONS = 1L << 40;
+
+  /** The most bytes of notes that the segments of one job may have in the log. */
+  public static final long JOB_NOTE_BYTES = 256 << 20;
+
   private Limits() {}
 }

@@ -95,7 +95,7 @@ class FailoverTest {
 
     String submit(int tasks) {
       var holding = world.pick(List.of(StageCode.Holding.values()));
-      var code = new StageCode(holding, tasks * POSITIONS_PER_TASK, STEP_MS, false, -1);
+      var code = new StageCode(holding, tasks * POSITIONS_PER_TASK, STEP_MS, false, -1, false);
       StageSpec.Builder stage = StageSpec.newBuilder().setName("only").setCode(code.encode());
       for (long start = 0; start < code.positions(); start += POSITIONS_PER_TASK) {
         stage.addTasks(TaskSpec.newBuilder().setStart(start).setEnd(start + POSITIONS_PER_TASK));

@@ -96,9 +96,17 @@ final class EncodedJob {
                           part(t.payload()),
                           t.uncut().isEmpty() ? null : t.uncut()))
               .toList();
+      TaskGraph.Merging merges = stage.merges();
       stages.add(
           new SubmitRequest.Stage(
-              stage.name(), parts.partFor(code.get(i)), stage.inputs(), tasks, stage.minSplit()));
+              stage.name(),
+              parts.partFor(code.get(i)),
+              stage.inputs(),
+              tasks,
+              stage.minSplit(),
+              merges == null
+                  ? null
+                  : new SubmitRequest.Merging(merges.mostParts(), merges.shrinks())));
     }
     List<SubmitRequest.Column> columns =
         graph.columns().stream().map(c -> new SubmitRequest.Column(c.name(), c.type())).toList();

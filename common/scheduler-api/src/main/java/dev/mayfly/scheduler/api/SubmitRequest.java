@@ -23,7 +23,20 @@ public record SubmitRequest(
 
   /** Tasks that run the same code. */
   public record Stage(
-      String name, Part code, List<Integer> inputs, List<Task> tasks, long minSplit) {}
+      String name,
+      Part code,
+      List<Integer> inputs,
+      List<Task> tasks,
+      long minSplit,
+      @Nullable Merging merges) {
+    /** A stage that does not merge. */
+    public Stage(String name, Part code, List<Integer> inputs, List<Task> tasks, long minSplit) {
+      this(name, code, inputs, tasks, minSplit, null);
+    }
+  }
+
+  /** Says that a stage merges the segments of the one before it. */
+  public record Merging(int mostParts, boolean shrinks) {}
 
   /** One task, which covers positions {@code [start, end)}. */
   public record Task(

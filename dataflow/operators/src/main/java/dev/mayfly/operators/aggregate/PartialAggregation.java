@@ -9,9 +9,8 @@ import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 
 /**
- * Aggregates before an exchange. It keeps its groups across checkpoints, so what it passes on grows
- * with the number of tasks, not with their input. It passes them on when it is full, at the end,
- * and when the attempt stops, which spares the next attempt a reload.
+ * Aggregates before an exchange. It passes its groups on when it is full, at the end, and at each
+ * checkpoint, so it has no large state and no attempt restores a table.
  */
 public final class PartialAggregation implements Sink {
   /** The table's real size may be this many times a part's share, which allows for growth again. */
@@ -31,6 +30,9 @@ public final class PartialAggregation implements Sink {
 
   private static final int BATCHES_PER_REHEARSAL = 4;
 
+  /** A table this small is saved instead, or its few groups would be sent on again and again. */
+  private static final long MOST_SAVED_BYTES = 1 << 20;
+
   /** Sends partial states to {@code next}. */
   public record Spec(Grouping grouping, Sink.Spec next) implements Sink.Spec {
     @Override
@@ -39,7 +41,7 @@ public final class PartialAggregation implements Sink {
     }
   }
 
-  private final SavedTable table;
+  private final Grouping grouping;
   private final Sink next;
   private final long memory;
 
@@ -50,6 +52,7 @@ public final class PartialAggregation implements Sink {
 
   private final Bypass bypass;
 
+  private GroupTable table;
   private long rows;
   private int batches;
   private int mostGroups = Integer.MAX_VALUE;
@@ -60,7 +63,13 @@ public final class PartialAggregation implements Sink {
   private int passed;
 
   private PartialAggregation(Spec spec, Setup setup) throws IOException {
-    this.table = new SavedTable(spec.grouping(), setup);
+    this.grouping = spec.grouping();
+    this.table = new GroupTable(grouping);
+    Batch saved = setup.rows(grouping.stateTypes());
+    while (saved.size() > 0) {
+      table.overwrite(saved);
+      saved = setup.rows(grouping.stateTypes());
+    }
     this.next = spec.next().open(setup);
     this.bypass = new Bypass(spec.grouping(), next);
     this.merges = spec.grouping().fromStates();
@@ -69,7 +78,7 @@ public final class PartialAggregation implements Sink {
 
   @Override
   public boolean prepare() throws IOException {
-    return next.prepare() && table.reload() && (!draining || drain());
+    return next.prepare() && (!draining || drain());
   }
 
   @Override
@@ -78,14 +87,14 @@ public final class PartialAggregation implements Sink {
     if (batch.size() == 0) {
       return;
     }
-    int before = table.groups().size();
+    int before = table.size();
     table.add(batch);
     rows += batch.size();
-    int groups = table.groups().size();
+    int groups = table.size();
     bypass.added(batch.size(), groups - before);
     rehearse();
-    draining = groups > mostGroups || table.groups().peakBytes() > memory;
-    // A table that was reloaded has groups from rows that were not counted.
+    draining = groups > mostGroups || table.peakBytes() > memory;
+    // A table that was restored has groups from rows that were not counted.
     if (draining && rows >= groups && (double) rows < WORTHWHILE_ROWS * groups) {
       mostGroups = CACHED_GROUPS;
     }
@@ -93,29 +102,27 @@ public final class PartialAggregation implements Sink {
 
   /** Now and then shows the next sink some groups, once there are enough to keep it busy. */
   private void rehearse() throws IOException {
-    GroupTable groups = table.groups();
     if (!merges
-        && groups.size() > REHEARSED_GROUPS
+        && table.size() > REHEARSED_GROUPS
         && batches < REHEARSALS * BATCHES_PER_REHEARSAL
         && batches++ % BATCHES_PER_REHEARSAL == 0) {
-      chosen.selectRange(0, groups.groupsPerBatch());
-      next.rehearse(groups.states(chosen));
+      chosen.selectRange(0, table.groupsPerBatch());
+      next.rehearse(table.states(chosen));
     }
   }
 
   /** Passes groups on for a slice of time, and returns whether they are all gone. */
   private boolean drain() throws IOException {
-    GroupTable groups = table.groups();
-    int step = groups.groupsPerBatch();
-    for (long end = Operator.sliceEnd(); passed < groups.size(); passed += chosen.size()) {
+    int step = table.groupsPerBatch();
+    for (long end = Operator.sliceEnd(); passed < table.size(); passed += chosen.size()) {
       if (System.nanoTime() - end > 0) {
         draining = true;
         return false;
       }
-      chosen.selectRange(passed, Math.min(groups.size(), passed + step));
-      next.add(groups.states(chosen));
+      chosen.selectRange(passed, Math.min(table.size(), passed + step));
+      next.add(table.states(chosen));
     }
-    table.clear();
+    table = new GroupTable(grouping);
     draining = false;
     passed = 0;
     rows = 0;
@@ -129,18 +136,22 @@ public final class PartialAggregation implements Sink {
 
   @Override
   public void save(StateWriter out) throws IOException {
-    // An attempt that has not finished its reload has nothing new, and its state stays as it was.
-    boolean emptying = draining || (out.isLast() && table.groups().size() > 0 && table.isLoaded());
+    boolean emptying = draining || table.usedBytes() > Math.min(MOST_SAVED_BYTES, memory / 16);
     while (emptying) {
       emptying = !drain();
     }
-    table.save(out);
+    // An empty batch ends the groups.
+    int from = 0;
+    do {
+      chosen.selectRange(from, Math.min(table.size(), from + table.groupsPerBatch()));
+      out.writeRows(table.states(chosen), 0);
+      from += chosen.size();
+    } while (chosen.size() > 0);
     next.save(out);
   }
 
   @Override
   public void close() throws IOException {
-    table.close();
     next.close();
   }
 }

@@ -3,6 +3,7 @@ package dev.mayfly.operators.exchange;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.pipeline.Source;
 import dev.mayfly.operators.state.Blocks;
@@ -33,7 +34,35 @@ public final class ExchangeSource implements Source {
   public record Spec(List<Type> types, int inputs, boolean gathers) implements Source.Spec {
     @Override
     public Source open(Setup setup) throws IOException {
-      return new ExchangeSource(this, setup);
+      Share share = Share.decode(setup.context().payload());
+      List<Read> reads = new ArrayList<>(share.reads());
+      List<Contents> listed = new ArrayList<>();
+      for (int input = 0; input < inputs; input++) {
+        List<Contents> segments = Contents.of(setup.context(), input);
+        listed.addAll(segments);
+        if (!gathers || segments.stream().mapToLong(Contents::heapBytes).sum() > GATHERED_BYTES) {
+          reads.addAll(Read.of(segments, share.buckets()));
+        } else if (share.buckets().from() == 0) {
+          reads.addAll(Read.of(segments, Buckets.ALL));
+        }
+      }
+      return new ExchangeSource(types, setup, reads, listed, 0, SPAN);
+    }
+  }
+
+  /** Reads the buckets that the range of a merge's task stands for, from every input segment. */
+  public record PartSpec(List<Type> types, int buckets) implements Source.Spec {
+    @Override
+    public Source open(Setup setup) throws IOException {
+      TaskContext context = setup.context();
+      Buckets own = new Buckets(bucketAt(context.start()), bucketAt(context.end()), buckets);
+      List<Contents> segments = Contents.of(context, 0);
+      return new ExchangeSource(
+          types, setup, Read.of(segments, own), segments, context.start(), context.end());
+    }
+
+    private int bucketAt(long position) {
+      return (int) (position * buckets / TaskGraph.Merging.POSITIONS);
     }
   }
 
@@ -48,35 +77,29 @@ public final class ExchangeSource implements Source {
   private final long expectedGroups;
   private long position;
 
-  private ExchangeSource(Spec spec, Setup setup) throws IOException {
+  /**
+   * Lays reads over {@code [from, to)}. Those segments that are known tell how many groups come.
+   */
+  private ExchangeSource(
+      List<Type> types, Setup setup, List<Read> all, List<Contents> known, long from, long to)
+      throws IOException {
     TaskContext context = setup.context();
-    Share share = Share.decode(context.payload());
-    List<Read> all = new ArrayList<>(share.reads());
     GroupSketch groups = new GroupSketch();
     long allBytes = 0;
-    for (int input = 0; input < spec.inputs(); input++) {
-      List<Contents> segments = Contents.of(context, input);
-      for (Contents segment : segments) {
-        segment.addGroupsTo(groups);
-        allBytes += segment.object().size();
-      }
-      if (!spec.gathers()
-          || segments.stream().mapToLong(Contents::heapBytes).sum() > GATHERED_BYTES) {
-        all.addAll(Read.of(segments, share.buckets()));
-      } else if (share.buckets().from() == 0) {
-        all.addAll(Read.of(segments, Buckets.ALL));
-      }
+    for (Contents segment : known) {
+      segment.addGroupsTo(groups);
+      allBytes += segment.object().size();
     }
     long total = 0;
     for (Read read : all) {
       total += read.length();
     }
     expectedGroups = (long) (groups.estimate() * (double) total / (double) Math.max(1, allBytes));
-    positionsPerByte = (double) (SPAN - all.size()) / (double) Math.max(1, total);
+    positionsPerByte = (double) (to - from - all.size()) / (double) Math.max(1, total);
     List<Read> own = new ArrayList<>();
     long before = 0;
     for (int index = 0; index < all.size(); index++) {
-      long start = index + positions(before);
+      long start = from + index + positions(before);
       if (start >= context.start() && start < context.end()) {
         own.add(all.get(index));
         starts.add(start);
@@ -86,7 +109,7 @@ public final class ExchangeSource implements Source {
     StateReader saved = setup.saved();
     fetcher =
         new Fetcher(setup, own, saved == null ? Fetcher.Cursor.START : Fetcher.Cursor.read(saved));
-    batch = new Batch(spec.types());
+    batch = new Batch(types);
     position = context.position();
     end = context.end();
   }

@@ -5,18 +5,15 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.operators.hash.Hasher;
 import dev.mayfly.operators.hash.Partitioner;
-import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.state.Blocks;
-import dev.mayfly.operators.state.Spool;
 import dev.mayfly.operators.state.StateReader;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,18 +24,8 @@ public final class ExchangeWriter implements Sink {
   /** A segment ends once it has this many bytes, or fewer if memory is short. */
   public static final long SEGMENT_BYTES = 128 << 20;
 
-  /**
-   * From here, a checkpoint writes the rows once as a segment, not once as state and again later.
-   */
-  private static final long CHECKPOINT_SEGMENT_BYTES = 32 << 20;
-
-  /** The same when the attempt stops, so that the state would have to be read back too. */
-  private static final long LAST_SEGMENT_BYTES = 1 << 20;
-
-  /** A segment of this size ends once it is so many times all that is likely to follow it. */
-  private static final long EARLY_SEGMENT_BYTES = 32 << 20;
-
-  private static final int EARLY_SEGMENT_RATIO = 8;
+  /** From here, a checkpoint ends the segment. Fewer rows are not worth their readers' requests. */
+  private static final long CHECKPOINT_SEGMENT_BYTES = 1 << 20;
 
   /** Rows that pack into almost nothing must not outgrow the counts in a note. */
   private static final long MOST_HEAP_BYTES = 4L << 30;
@@ -74,38 +61,21 @@ public final class ExchangeWriter implements Sink {
   private long heapBytes;
   private long bytes;
 
-  /** With those of this attempt's earlier segments. */
-  private long allBytes;
-
   private @Nullable Rehearsal rehearsal;
-
-  /** The first {@link #journaled} of the blocks, as the last checkpoint has them. */
-  private final Spool journal;
-
-  private final Spool reloading;
-  private int journaled;
 
   private ExchangeWriter(Spec spec, Setup setup) throws IOException {
     this.spec = spec;
     this.setup = setup;
     this.partitioner = new Partitioner(spec.types(), spec.keys(), spec.buckets());
     this.staged = new Batch(spec.types());
-    this.journal = setup.spool(setup.memory());
-    this.reloading = journal.copy();
     StateReader saved = setup.saved();
     if (saved != null) {
+      for (int count = saved.readInt(); count > 0; count--) {
+        hold(saved.readArray());
+      }
       heapBytes = saved.readLong();
       saved.readFully(groups.registers());
     }
-  }
-
-  @Override
-  public boolean prepare() throws IOException {
-    for (long end = Operator.sliceEnd(); !reloading.isEmpty() && System.nanoTime() - end < 0; ) {
-      hold(Objects.requireNonNull(reloading.poll()));
-      journaled++;
-    }
-    return reloading.isEmpty();
   }
 
   @Override
@@ -128,16 +98,6 @@ public final class ExchangeWriter implements Sink {
     }
   }
 
-  /** Nothing overlaps the last segment's upload, so a large one is sent off a little earlier. */
-  @Override
-  public void advanced(double part) throws IOException {
-    if (bytes > EARLY_SEGMENT_BYTES
-        && (double) bytes * part > EARLY_SEGMENT_RATIO * (double) allBytes * (1 - part)) {
-      encodeStaged();
-      writeSegment();
-    }
-  }
-
   private void encodeStaged() throws IOException {
     heapBytes += staged.usedBytes();
     long[] hashes = partitioner.hash(staged);
@@ -152,7 +112,6 @@ public final class ExchangeWriter implements Sink {
   private void hold(byte[] block) {
     blocks.add(block);
     bytes += block.length;
-    allBytes += block.length;
   }
 
   @Override
@@ -197,27 +156,19 @@ public final class ExchangeWriter implements Sink {
     groups = new GroupSketch();
     heapBytes = 0;
     bytes = 0;
-    journal.clear();
-    journaled = 0;
   }
 
   @Override
   public void save(StateWriter out) throws IOException {
     encodeStaged();
-    if (reloading.isEmpty()
-        && bytes >= (out.isLast() ? LAST_SEGMENT_BYTES : CHECKPOINT_SEGMENT_BYTES)) {
+    if (bytes >= Math.min(CHECKPOINT_SEGMENT_BYTES, setup.memory() / 8)) {
       writeSegment();
     }
-    for (; journaled < blocks.size(); journaled++) {
-      journal.add(blocks.get(journaled));
+    out.writeInt(blocks.size());
+    for (byte[] block : blocks) {
+      out.writeArray(block);
     }
-    journal.save(out);
     out.writeLong(heapBytes);
     out.write(groups.registers());
-  }
-
-  @Override
-  public void close() throws IOException {
-    reloading.close();
   }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a source, operators and a sink as a resumable task. */
 public final class PipelineTask implements ResumableTask {
   /** Rises with the format of plans, so that a plan from another version's client is refused. */
-  private static final long serialVersionUID = 2;
+  private static final long serialVersionUID = 3;
 
   /** A growing array briefly takes two and a half times its contents. */
   private static final int GROWTH_ALLOWANCE = 3;
@@ -34,7 +34,7 @@ public final class PipelineTask implements ResumableTask {
   /** Null once the worker has been told that it may open the next task's source. */
   private transient @Nullable Setup toOpenAhead;
 
-  private record Running(Source source, List<Operator> chain, Sink sink, long start, long end) {}
+  private record Running(Source source, List<Operator> chain, Sink sink) {}
 
   public PipelineTask(Source.Spec source, List<Operator.Spec> operators, Sink.Spec sink) {
     this.sourceSpec = source;
@@ -67,7 +67,7 @@ public final class PipelineTask implements ResumableTask {
       for (Operator.Spec spec : operatorSpecs) {
         chain.add(spec.open(chain.getLast(), setup));
       }
-      running = new Running(source, chain, sinkSpec.open(setup), context.position(), context.end());
+      running = new Running(source, chain, sinkSpec.open(setup));
     } finally {
       if (running == null) {
         source.close();
@@ -106,12 +106,6 @@ public final class PipelineTask implements ResumableTask {
     }
     if (batch.size() > 0) {
       parts.sink().add(batch);
-      long position = parts.source().position();
-      if (position < parts.end()) {
-        parts
-            .sink()
-            .advanced((double) (position - parts.start()) / (double) (parts.end() - parts.start()));
-      }
     }
     return true;
   }

@@ -19,9 +19,6 @@ public interface Sink extends Closeable {
   /** Sees rows like those that it will get much later, and keeps nothing of them. */
   default void rehearse(Batch sample) throws IOException {}
 
-  /** Hears what part of this attempt's input has been read, while some is still to come. */
-  default void advanced(double part) throws IOException {}
-
   /** Writes out what it holds. It is called again until it returns true. */
   boolean finish() throws IOException;
 

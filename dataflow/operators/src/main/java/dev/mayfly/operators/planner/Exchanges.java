@@ -9,6 +9,7 @@ import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.exchange.ExchangeWriter;
 import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.exchange.Share;
+import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.pipeline.Source;
 import java.io.Serializable;
@@ -33,6 +34,9 @@ final class Exchanges {
 
   /** Up to this many reads are quicker than the round of planning that could save some. */
   private static final long CHEAP_READS = 1024;
+
+  /** A task with more to send than this should not leave it all for its end. */
+  private static final long BYTES_WORTH_A_FLUSH = 32 << 20;
 
   private static final int MOST_LEVELS = 4;
 
@@ -190,13 +194,35 @@ final class Exchanges {
             buckets,
             groupKeys,
             sortKeys);
-    int stage =
-        stages.close(
-            flow, grouping == null ? writer : new PartialAggregation.Spec(grouping, writer));
     Shuffle again =
         new Shuffle(
             shuffle.keys(), shuffle.estimate(), grouping == null ? null : grouping.ofStates());
+    boolean large =
+        shuffle.estimate() > Math.min(costs.guessedBytes(), BYTES_WORTH_A_FLUSH * flow.width());
+    int stage =
+        stages.close(
+            flow,
+            sink(shuffle, writer),
+            large && flow.canBeSplit() ? merging(types, buckets, again, writer) : null);
     return new Sent(stage, flow.width(), types, buckets, again);
+  }
+
+  private static Sink.Spec sink(Shuffle shuffle, Sink.Spec writer) {
+    Grouping grouping = shuffle.grouping();
+    return grouping == null ? writer : new PartialAggregation.Spec(grouping, writer);
+  }
+
+  /**
+   * The stage that rewrites some of an exchange's segments as the same exchange would have them.
+   */
+  private static TaskGraph.Stage merging(
+      List<Type> types, int buckets, Shuffle again, Sink.Spec writer) {
+    Grouping grouping = again.grouping();
+    return TaskGraph.Stage.merging(
+        "merge early",
+        new PipelineTask(
+            new ExchangeSource.PartSpec(types, buckets), List.of(), sink(again, writer)),
+        new TaskGraph.Merging(buckets, grouping != null && !grouping.grows()));
   }
 
   /** Adds levels of mergers until the readers are best off taking what is left. */

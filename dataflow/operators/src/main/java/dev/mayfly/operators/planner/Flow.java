@@ -106,6 +106,11 @@ final class Flow {
     return this;
   }
 
+  /** Whether its rows stream through, so that a checkpoint has little else to save. */
+  boolean canBeSplit() {
+    return minSplit > 0;
+  }
+
   /** Forbids splits, because an operator must see all of its task's rows. */
   Flow unsplittable() {
     minSplit = 0;

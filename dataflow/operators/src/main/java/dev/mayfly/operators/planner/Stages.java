@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects the stages of one round of planning.
@@ -41,6 +42,9 @@ final class Stages {
     }
   }
 
+  /** Merges are optional, so they must leave room for the stages that a job needs. */
+  private static final int LAST_MERGING_STAGE = 32;
+
   private final History history;
   private final Map<Integer, Measured> measured;
   private final int mostTasks;
@@ -64,6 +68,11 @@ final class Stages {
 
   /** Ends a flow with a sink, and returns the stage's number. */
   int close(Flow flow, Sink.Spec sink) {
+    return close(flow, sink, null);
+  }
+
+  /** The same, with a stage that may merge what the flow writes. */
+  int close(Flow flow, Sink.Spec sink, TaskGraph.@Nullable Stage merging) {
     if (closed == history.numbers.size()) {
       if (tasks > 0 && tasks + flow.mostTasks() >= mostTasks) {
         throw new Pause();
@@ -71,6 +80,10 @@ final class Stages {
       planned.add(flow.toStage(sink));
       tasks += planned.getLast().tasks().size();
       history.numbers.add(history.jobStages++);
+      if (merging != null && history.jobStages < LAST_MERGING_STAGE) {
+        planned.add(merging);
+        history.jobStages++;
+      }
     }
     int number = history.numbers.get(closed++);
     flow.consumed().forEach(unread::remove);

@@ -26,23 +26,6 @@ class ExchangeWriterTest {
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
-  void littleOfALargeSegmentIsLeftToUploadAtTheEnd() throws IOException {
-    Sink writer = open(new int[0]);
-    long batches = 3000;
-
-    for (int batch = 0; batch < batches; batch++) {
-      writer.add(randomRows());
-      writer.advanced((double) batch / batches);
-    }
-    writer.finish();
-
-    assertThat(segments).hasSize(2);
-    long last = segments.getLast().object().rows();
-    assertThat(last).isLessThan(batches * Batch.ROWS / 6);
-    assertThat(segments.getFirst().object().rows() + last).isEqualTo(batches * Batch.ROWS);
-  }
-
-  @Test
   void aRehearsalLeavesNoRowsBehind() throws IOException {
     Sink writer = open(KEY);
 

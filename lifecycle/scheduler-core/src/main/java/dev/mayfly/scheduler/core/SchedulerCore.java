@@ -35,7 +35,7 @@ public final class SchedulerCore {
   public static final int LOG_FORMAT = 1;
 
   /** Names the plans and checkpoint state of this build, which can run no others. */
-  public static final int PLAN_FORMAT = 2;
+  public static final int PLAN_FORMAT = 3;
 
   private static final int JOBS_NAMED = 5;
 

@@ -5,6 +5,7 @@ import static dev.mayfly.scheduler.core.Rig.BO;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Writing;
 import java.util.List;
@@ -14,10 +15,19 @@ import org.junit.jupiter.api.Test;
 class WriteAdmissionTest {
   private static final long LINK = 78_000_000;
 
+  private static final long PART = 64_000_000;
   private final Rig rig = new Rig(1001);
 
   private List<ScriptedWorker> writers() {
     return rig.workers.stream().filter(each -> each.got(ToWorker.MessageCase.WRITE_NOW)).toList();
+  }
+
+  private void wrote(ScriptedWorker worker, long bytes, double seconds) {
+    worker.inbox.removeIf(ToWorker::hasWriteNow);
+    Writing.Builder turn = Writing.newBuilder().setToken(worker.token()).setBytes(bytes);
+    FromWorker done =
+        FromWorker.newBuilder().setWriting(turn.setMicros((long) (seconds * 1e6))).build();
+    rig.handle(new Event.Received(worker.connection, done));
   }
 
   private String allAsk(int workers) {
@@ -31,7 +41,7 @@ class WriteAdmissionTest {
     for (int round = 0; round < rounds; round++) {
       List<ScriptedWorker> writers = writers();
       for (ScriptedWorker writer : writers) {
-        writer.writing(Writing.State.DONE, speedAmong.applyAsLong(writers.size()));
+        wrote(writer, PART, (double) PART / (double) speedAmong.applyAsLong(writers.size()));
         writer.writing(Writing.State.WAITS, 0);
       }
     }
@@ -49,9 +59,9 @@ class WriteAdmissionTest {
   void theLimitFollowsTheStoreUpAndDown() {
     allAsk(1000);
     assertThat(writersAfter(5, crowd -> Math.min(LINK, 4_800_000_000L / crowd)))
-        .isBetween(290, 310);
-    assertThat(writersAfter(3, crowd -> 1_600_000_000L / crowd)).isBetween(95, 105);
-    assertThat(writersAfter(3, crowd -> 1_000_000L / crowd)).isEqualTo(32);
+        .isBetween(305, 325);
+    assertThat(writersAfter(3, crowd -> 1_600_000_000L / crowd)).isBetween(100, 110);
+    assertThat(writersAfter(3, crowd -> 29_000_000L / crowd)).isEqualTo(3);
   }
 
   @Test
@@ -61,11 +71,23 @@ class WriteAdmissionTest {
   }
 
   @Test
+  void smallWritesToADistantStoreAreNotTakenForAFullOne() {
+    allAsk(500);
+    for (int round = 0; round < 8; round++) {
+      for (ScriptedWorker writer : writers()) {
+        wrote(writer, 1_500_000, 0.6);
+        writer.writing(Writing.State.WAITS, 0);
+      }
+    }
+    assertThat(writers()).hasSize(500);
+  }
+
+  @Test
   void fastWritesOneAtATimeDoNotOpenTheGate() {
     rig.submit(ANA, stage(100));
     for (ScriptedWorker worker : rig.dial(100, 1)) {
       worker.writing(Writing.State.WAITS, 0);
-      worker.writing(Writing.State.DONE, LINK);
+      wrote(worker, LINK, 1);
     }
     rig.workers.forEach(each -> each.writing(Writing.State.WAITS, 0));
     assertThat(writers()).hasSize(32);

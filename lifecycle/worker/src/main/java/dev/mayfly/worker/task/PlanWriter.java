@@ -44,12 +44,7 @@ final class PlanWriter {
     // Code goes first, since all of a stage's tasks would read one range of the pack for it.
     for (TaskGraph.Stage stage : stages) {
       byte[] code = Closures.serialize(stage.code(), "The code of stage '" + stage.name() + "'");
-      checkpoint.addPlan(
-          StageSpec.newBuilder()
-              .setName(stage.name())
-              .setCode(place(code))
-              .addAllInputs(stage.inputs())
-              .setMinSplit(stage.minSplit()));
+      checkpoint.addPlan(StageSpecs.withoutTasks(stage, place(code)));
     }
     for (int index = 0; index < stages.size(); index++) {
       StageSpec.Builder spec = checkpoint.getPlan(index).toBuilder();

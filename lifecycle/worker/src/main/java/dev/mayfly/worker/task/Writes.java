@@ -34,7 +34,7 @@ final class Writes {
   private static final int CHUNK = ObjectStore.Upload.PART_BYTES;
 
   /** An object up to this size needs no turn. Its time is mostly that of any request. */
-  private static final int FREE_BYTES = 4 << 20;
+  private static final int FREE_BYTES = 1 << 20;
 
   private static final int FIRST_BUFFER = 8 << 10;
 

@@ -56,7 +56,10 @@ public final class AttemptChecks {
       head = task.head;
       start = task.start;
       end = task.end;
-      inputs = task.job.inputsOf(task.stage).stream().map(task.job::segmentsOf).toList();
+      inputs =
+          task.merge != null
+              ? List.of(task.merge.inputs)
+              : task.job.inputsOf(task.stage).stream().map(task.job::segmentsOf).toList();
     }
   }
 
@@ -91,7 +94,7 @@ public final class AttemptChecks {
       task.holder = token;
     } else {
       task.backup = token;
-      world.reach(Branch.BACKED_UP);
+      world.reach(task.merge == null ? Branch.BACKED_UP : Branch.MERGE_BACKED_UP);
     }
     if (task.fruitlessGrants++ == 0) {
       task.fruitlessInStorm = !world.isHealthy();
@@ -174,7 +177,9 @@ public final class AttemptChecks {
       world.reach(Branch.YIELDED);
       yieldedFor.put(attempt.worker, task.job.plan.analyst());
     }
-    world.reachIf(attempt.grantedInTerm != term, Branch.LEASE_OUTLIVED_LEADER);
+    world.reachIf(
+        attempt.grantedInTerm != term,
+        task.merge == null ? Branch.LEASE_OUTLIVED_LEADER : Branch.MERGE_OUTLIVED_LEADER);
   }
 
   /** A leader tells a worker that a checkpoint counts. */
@@ -229,6 +234,10 @@ public final class AttemptChecks {
       previous = cut;
     }
     world.reach(Branch.SPLIT);
+    world.reachIf(
+        parent.job.merges.stream()
+            .anyMatch(merge -> merge.source == parent.stage && !merge.isDone()),
+        Branch.MERGE_RACED_A_SPLIT);
   }
 
   void rolledBack(RollBack record) {
@@ -250,7 +259,8 @@ public final class AttemptChecks {
       for (TaskAccount task : job.stages.get(stage)) {
         if (lostWork(task, record.getKeysList()) || downstream) {
           world.reachIf(downstream && task.head != null, Branch.ROLLED_BACK_DOWNSTREAM);
-          reopened.add(stage);
+          world.reachIf(task.merge != null && task.merge.isDone(), Branch.MERGE_LOST_ITS_OUTPUT);
+          reopened.add(task.merge == null ? stage : task.merge.source);
           if (task.planned) {
             job.stages.subList(stage + 1, job.stages.size()).clear();
             world.reach(Branch.PLAN_DROPPED);

@@ -19,6 +19,10 @@ final class JobAccount {
   final String id;
   final Plan plan;
   final List<List<TaskAccount>> stages = new ArrayList<>();
+
+  /** Those that are open or done, oldest first. */
+  final List<MergeAccount> merges = new ArrayList<>();
+
   JobState state = JobState.RESERVED;
   boolean swept;
   boolean forgotten;
@@ -86,7 +90,8 @@ final class JobAccount {
   }
 
   boolean isFinished(int stage) {
-    return stages.get(stage).stream().allMatch(task -> task.finished);
+    return stages.get(stage).stream().allMatch(task -> task.finished)
+        && merges.stream().allMatch(merge -> merge.source != stage || merge.isDone());
   }
 
   boolean isFinished() {
@@ -96,6 +101,12 @@ final class JobAccount {
   Set<String> segmentsOf(int stage) {
     Set<String> keys = new LinkedHashSet<>();
     stages.get(stage).forEach(task -> keys.addAll(task.segments));
+    for (MergeAccount merge : merges) {
+      if (merge.source == stage && merge.isDone()) {
+        keys.removeAll(merge.inputs);
+        keys.addAll(merge.outputs());
+      }
+    }
     return keys;
   }
 }

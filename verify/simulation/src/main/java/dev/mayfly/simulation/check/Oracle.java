@@ -30,11 +30,13 @@ public final class Oracle {
   private final Accounts accounts = new Accounts();
   private final Agreement agreement = new Agreement();
   private final AttemptChecks attempts;
+  private final MergeChecks merges;
   private final OutputChecks output;
 
   public Oracle(World world, Bucket bucket) {
     this.world = world;
     attempts = new AttemptChecks(world, accounts, bucket);
+    merges = new MergeChecks(world, accounts);
     output = new OutputChecks(world, accounts, bucket);
     bucket.watch(output);
   }
@@ -111,7 +113,7 @@ public final class Oracle {
       }
     }
     if (applied.outcome() == Outcome.DONE) {
-      accepted(record, applied.token(), term);
+      accepted(record, applied.token(), term, state);
     } else if (record.hasCommit()) {
       world.reach(
           switch (applied.outcome()) {
@@ -120,19 +122,31 @@ public final class Oracle {
             case DONE, REFUSED -> Branch.COMMIT_OUT_OF_ORDER;
           });
     } else {
+      world.reachIf(record.hasPlanMerge(), Branch.MERGE_REFUSED);
       world.reachIf(applied.outcome() == Outcome.REPEAT, Branch.REQUEST_REPEATED);
     }
   }
 
-  private void accepted(LogRecord record, long token, long term) {
+  private void accepted(LogRecord record, long token, long term, State state) {
     switch (record.getChangeCase()) {
       case RESERVE -> accounts.reserved(record.getReserve());
       case SUBMIT -> inState(record.getSubmit().getJob(), JobState.RESERVED).start();
       case GRANT -> attempts.granted(record.getGrant(), token, term);
-      case COMMIT -> attempts.committed(record.getCommit(), term);
-      case END_LEASE -> attempts.ended(record.getEndLease());
+      case COMMIT -> {
+        attempts.committed(record.getCommit(), term);
+        merges.committed(record.getCommit().getCommit().getLease());
+      }
+      case END_LEASE -> {
+        attempts.ended(record.getEndLease());
+        merges.ended(record.getEndLease().getLease(), state);
+      }
+      case PLAN_MERGE -> merges.planned(record.getPlanMerge());
+      case DROP_MERGE -> merges.dropped(record.getDropMerge());
       case SPLIT -> attempts.split(record.getSplit());
-      case ROLL_BACK -> attempts.rolledBack(record.getRollBack());
+      case ROLL_BACK -> {
+        attempts.rolledBack(record.getRollBack());
+        merges.rolledBack(accounts.job(record.getRollBack().getJob()));
+      }
       case SEAL -> output.sealed(accounts.job(record.getSeal().getJob()));
       case PUBLISH -> {
         JobAccount job = inState(record.getPublish().getJob(), JobState.PUBLISHING);
@@ -193,6 +207,7 @@ public final class Oracle {
             TaskAccount task = accounts.task(record.getEndLease().getLease());
             boolean byStorage =
                 record.getEndLease().getFailure().getCause() == Failure.Cause.STORAGE;
+            Invariant.JOBS_FINISH.require(task.merge == null, () -> "a merge failed job " + job.id);
             yield badInput
                 ? job.plan.hasBadInput()
                 : !byStorage && task.fruitlessGrants >= FEWEST_TRIES && task.fruitlessInStorm;

@@ -15,6 +15,7 @@ final class TaskAccount {
   final List<String> segments = new ArrayList<>();
   long end;
   @Nullable Checkpoint head;
+  @Nullable MergeAccount merge;
   boolean finished;
 
   /** Whether the stages after its own came from its result. */

@@ -24,6 +24,12 @@ final class Trace {
           case END_LEASE -> of(record.getEndLease());
           case SPLIT -> of(record.getSplit());
           case ROLL_BACK -> String.join(" ", record.getRollBack().getKeysList());
+          case PLAN_MERGE ->
+              record.getPlanMerge().getParts()
+                  + " parts of "
+                  + record.getPlanMerge().getInputsList();
+          case DROP_MERGE ->
+              record.getDropMerge().getJob() + " task " + record.getDropMerge().getTask();
           case SEAL -> record.getSeal().getJob();
           case PUBLISH -> record.getPublish().getJob();
           case FAIL -> record.getFail().getJob() + " " + record.getFail().getReason();

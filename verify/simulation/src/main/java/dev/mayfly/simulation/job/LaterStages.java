@@ -36,7 +36,7 @@ public final class LaterStages {
     return stages;
   }
 
-  private static boolean plans(StageSpec stage) {
+  static boolean plans(StageSpec stage) {
     return stage.getTasksCount() == 1 && stage.getMinSplit() == 0;
   }
 

@@ -2,11 +2,13 @@ package dev.mayfly.simulation.job;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.MergeSpec;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.simulation.storage.Outputs;
 import dev.mayfly.simulation.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -31,8 +33,14 @@ public record Plan(
     // A few jobs last long enough to be swept while they run.
     int positions = world.chance(0.03) ? 400 : world.between(8, 70);
     int stages = positions > 100 ? 2 : world.between(1, 4);
+    List<Integer> ordinary = new ArrayList<>();
     for (int i = 0; i < stages; i++) {
-      spec.addStages(drawStage(world, i, positions));
+      StageSpec stage = drawStage(world, ordinary, positions);
+      ordinary.add(spec.getStagesCount());
+      spec.addStages(stage);
+      if (i + 1 < stages && !LaterStages.plans(stage) && world.chance(0.5)) {
+        spec.addStages(drawMerging(world));
+      }
     }
     if (world.chance(0.15)) {
       String output = world.pick(List.of("by-" + analyst, "shared", "bill/day"));
@@ -52,14 +60,32 @@ public record Plan(
     return spec.equals(REMOVAL);
   }
 
-  private static StageSpec drawStage(World world, int index, int positions) {
+  private static StageSpec drawMerging(World world) {
+    StageCode code =
+        new StageCode(
+            world.pick(List.of(StageCode.Holding.values())),
+            8,
+            world.pick(List.of(20, 150, 600)),
+            false,
+            world.chance(0.05) ? world.between(0, 7) : -1,
+            true);
+    return StageSpec.newBuilder()
+        .setName("merges")
+        .setCode(code.encode())
+        .setMerges(MergeSpec.newBuilder().setMostParts(4).setShrinks(true))
+        .build();
+  }
+
+  private static StageSpec drawStage(World world, List<Integer> earlier, int positions) {
+    int index = earlier.size();
     StageCode code =
         new StageCode(
             world.pick(List.of(StageCode.Holding.values())),
             positions,
             world.pick(List.of(20, 150, 400, 600)),
             positions < 100 && world.chance(0.08),
-            world.chance(0.015) ? world.between(0, positions - 1) : -1);
+            world.chance(0.015) ? world.between(0, positions - 1) : -1,
+            false);
     StageSpec.Builder stage =
         StageSpec.newBuilder()
             .setName("stage-" + index)
@@ -67,10 +93,10 @@ public record Plan(
             .setMinSplit(world.chance(0.5) ? world.between(1, 4) : 0);
     // Now and then a second source, which the next stage reads along with the first.
     if (index > 1 || (index == 1 && world.chance(0.85))) {
-      stage.addInputs(index - 1);
+      stage.addInputs(earlier.get(index - 1));
     }
     if (index > 1 && world.chance(0.4)) {
-      stage.addInputs(index - 2);
+      stage.addInputs(earlier.get(index - 2));
     }
     if (world.chance(0.02)) {
       return stage.build();

@@ -68,6 +68,11 @@ final class Scheduler implements StateMachine {
 
   void handle(Event event) {
     core.handle(event, now());
+    if (event instanceof Event.Tick) {
+      Meddler.draw(world, core.state())
+          .map(record -> new Effect.Propose(record.setAtMs(now().toEpochMilli()).build()))
+          .ifPresent(this::perform);
+    }
     requireNoAlarm();
   }
 

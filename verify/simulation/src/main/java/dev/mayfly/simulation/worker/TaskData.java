@@ -47,7 +47,7 @@ final class TaskData {
   private final Grant grant;
   private final String jobFolder;
   private final String attemptFolder;
-  private final Map<Integer, List<Integer>> inputByRoute = new HashMap<>();
+  private final Map<Integer, List<Row>> inputByRoute = new HashMap<>();
   private final List<ObjectRef> kept;
   private List<Row> held = new ArrayList<>();
   private int names;
@@ -71,17 +71,25 @@ final class TaskData {
       List<String> keys = segments.stream().map(ObjectRef::getKey).toList();
       platform.checks.reading(grant.getLease().getToken(), i, keys);
       for (Row row : rowsOf(segments)) {
-        inputByRoute.computeIfAbsent(row.route(), _ -> new ArrayList<>()).add(row.value());
+        inputByRoute
+            .computeIfAbsent(
+                code.merges() ? row.route() % code.positions() : row.route(),
+                _ -> new ArrayList<>())
+            .add(row);
       }
     }
     held = Row.decode(read(grant.getHead().getState()));
   }
 
   void step(int position) {
+    if (code.merges()) {
+      held.addAll(inputByRoute.getOrDefault(position, List.of()));
+      return;
+    }
     List<Integer> values =
         grant.getInputsCount() == 0
             ? List.of(position)
-            : inputByRoute.getOrDefault(position, List.of());
+            : inputByRoute.getOrDefault(position, List.of()).stream().map(Row::value).toList();
     for (int value : values) {
       int route = platform.world.between(0, code.positions() - 1);
       held.add(new Row(Row.through(grant.getLease().getStage(), value), route));

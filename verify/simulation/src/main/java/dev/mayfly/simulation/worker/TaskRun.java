@@ -66,8 +66,12 @@ final class TaskRun {
 
   private long placeOf(Fault fault) {
     return position < end && world.strikes(fault)
-        ? world.between((int) position, (int) end - 1)
+        ? data.code.stride() * world.between(stepAt(position), stepAt(end) - 1)
         : NOWHERE;
+  }
+
+  private int stepAt(long place) {
+    return (int) (place / data.code.stride());
   }
 
   void requestSave(boolean last) {
@@ -120,7 +124,7 @@ final class TaskRun {
     if (over || stuck) {
       return;
     }
-    if (position == data.code.badPosition()) {
+    if (stepAt(position) == data.code.badPosition()) {
       fail(failure(Failure.Cause.BAD_INPUT));
       return;
     }
@@ -128,9 +132,10 @@ final class TaskRun {
       fail(failure(world.chance(0.3) ? Failure.Cause.OUT_OF_MEMORY : Failure.Cause.JOB_CODE));
       return;
     }
-    data.step((int) position++);
+    data.step(stepAt(position));
+    position += data.code.stride();
     reportProgress(Heartbeat.Phase.RUNNING);
-    if (position == end - 1) {
+    if (position == end - data.code.stride()) {
       worker.tell((keeper, _) -> keeper.wantsNext(token));
     }
     if (stopAsked) {

@@ -64,13 +64,13 @@ final class Attempts {
             .setJar(task.job().spec().getJar())
             .setCode(task.stage().spec().getCode())
             .setPayload(task.payload())
-            .addAllInputs(workforce.stages.inputsOf(task.stage()))
+            .addAllInputs(workforce.stages.inputsOf(task))
             .setOrigin(task.origin())
             .setStart(task.start())
             .setEnd(task.end())
             .setIntermediate(!task.stage().equals(task.job().stages().getLast()))
             .setBackup(attempt.lease.isBackup())
-            .setHasSlack(waiting(task.stage()) >= context.settings.slots())
+            .setHasSlack(hasSlack(task))
             .setFastestBytesPerSecond(workforce.writes.fastestBytesPerSecond())
             .setSpeeds(speedsFor(task.job()))
             .setWhole(!task.canBeCut())
@@ -92,8 +92,12 @@ final class Attempts {
         .setShare(workforce.queue.shareOfCluster(job));
   }
 
-  private static int waiting(Stage stage) {
-    return stage.taskCount() - stage.finishedCount() - stage.leases().size();
+  private boolean hasSlack(Task task) {
+    Stage stage = task.stage();
+    return task.merge() != null
+        || (stage.merges() != null && task.canBeCut())
+        || stage.taskCount() - stage.finishedCount() - stage.leases().size()
+            >= context.settings.slots();
   }
 
   void grantDecided(GrantLease grant) {
@@ -183,5 +187,8 @@ final class Attempts {
       workforce.stragglers.attemptEnded(attempt, end.ending(), workforce.spare());
     }
     workforce.placement.requeue(lease.task());
+    if (end.ending() == Ending.FINISHED) {
+      workforce.compaction.taskFinished(lease.task().stage());
+    }
   }
 }

@@ -1,14 +1,16 @@
 package dev.mayfly.scheduler.core.leader;
 
+import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.report.JobCosts;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Stage;
 import java.math.BigDecimal;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Fails a running job that has passed its deadline or its cost limit. */
+/** Fails a running job that has passed its deadline, its cost limit or its room in the log. */
 final class LimitWatch {
   /** On 3,000 workers, a job spends under three cents in this time. */
   private static final long ROUND_MS = 250;
@@ -40,6 +42,11 @@ final class LimitWatch {
                 .formatted(
                     plain((double) deadlineMs / 1000),
                     wait == null ? "" : " while it waited for " + wait));
+      } else if (job.stages().stream().mapToLong(Stage::noteBytes).sum() > Limits.JOB_NOTE_BYTES) {
+        context.failJob(
+            job,
+            "the notes of the job's segments have passed the limit of %s MiB; divide it into smaller jobs"
+                .formatted(Limits.JOB_NOTE_BYTES >> 20));
       } else if (maxDollars > 0
           && !job.readyToSeal()
           && JobCosts.of(job, context.wallMs()).dollars() >= maxDollars) {

@@ -3,13 +3,11 @@ package dev.mayfly.scheduler.core.leader;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
-import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.executors.StageProgress;
 import dev.mayfly.scheduler.core.leader.sharing.JobQueue;
 import dev.mayfly.scheduler.core.report.LiveView;
 import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Stage;
-import dev.mayfly.scheduler.core.state.Task;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -27,20 +25,8 @@ final class Outlook implements LiveView {
 
   @Override
   public Progress progress(Stage stage) {
-    double unsaved = 0;
-    double speed = 0;
-    for (Lease lease : stage.leases()) {
-      LiveAttempt attempt = workforce.executors.holder(lease).attempt();
-      if (attempt != null) {
-        Task task = lease.task();
-        unsaved +=
-            task.weightOf(
-                Math.clamp(attempt.headway.position(), task.position(), task.end())
-                    - task.position());
-        speed += attempt.headway.speed();
-      }
-    }
-    return new Progress(unsaved, speed);
+    StageProgress progress = StageProgress.of(stage, workforce.executors);
+    return new Progress(progress.unsaved(), progress.speed());
   }
 
   @Override

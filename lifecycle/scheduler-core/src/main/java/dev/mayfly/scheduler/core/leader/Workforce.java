@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.core.leader.failures.Budgets;
 import dev.mayfly.scheduler.core.leader.failures.Expiry;
 import dev.mayfly.scheduler.core.leader.failures.Setbacks;
 import dev.mayfly.scheduler.core.leader.fleet.Fleet;
+import dev.mayfly.scheduler.core.leader.merging.Compaction;
 import dev.mayfly.scheduler.core.leader.placement.Hosts;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.placement.StageOpener;
@@ -44,6 +45,7 @@ final class Workforce {
   final Expiry expiry;
   final Stragglers stragglers;
   final WriteAdmission writes;
+  final Compaction compaction;
 
   private final LeaderContext context;
 
@@ -67,6 +69,7 @@ final class Workforce {
     expiry = new Expiry(context, budgets);
     stragglers = new Stragglers(context, executors, recalls, placement, policy);
     writes = new WriteAdmission(context);
+    compaction = new Compaction(context, executors, recalls, writes);
   }
 
   /** Call after anything about a proxy has changed. Drops it once it has no further use. */
@@ -158,6 +161,7 @@ final class Workforce {
       reviewedAtMs = context.nowMs();
 
       stragglers.review(spare());
+      compaction.review(spare());
     }
   }
 

@@ -214,7 +214,7 @@ public final class Job {
   void addStages(List<StageSpec> specs) {
     for (StageSpec stageSpec : specs) {
       Stage stage = new Stage(this, stages.size(), stageSpec);
-      stages.add(stage);
+      addStage(stage);
       for (TaskSpec task : stageSpec.getTasksList()) {
         long given = task.getWeight() > 0 ? task.getWeight() : task.getEnd() - task.getStart();
         double weight = (double) Math.max(1, given);
@@ -222,6 +222,14 @@ public final class Job {
         stage.weight += weight;
       }
     }
+  }
+
+  void addStage(Stage stage) {
+    if (stage.spec.hasMerges()) {
+      stage.merges = new Merges(stages.getLast(), stage);
+      stages.getLast().merges = stage.merges;
+    }
+    stages.add(stage);
   }
 
   void count(Tally tally, long amount) {

@@ -10,6 +10,7 @@ import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.GrantLease;
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.SavedMerge;
 import dev.mayfly.scheduler.api.Refusal;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -22,11 +23,13 @@ final class LeaseRules {
   private final State state;
   private final Consumer<Change> changes;
   private final Endings endings;
+  private final MergeRules merges;
 
-  LeaseRules(State state, Consumer<Change> changes, Endings endings) {
+  LeaseRules(State state, Consumer<Change> changes, Endings endings, MergeRules merges) {
     this.state = state;
     this.changes = changes;
     this.endings = endings;
+    this.merges = merges;
   }
 
   Verdict grant(GrantLease grant, long at) {
@@ -120,7 +123,9 @@ final class LeaseRules {
     endings.replaceLease(lease, record.getEnding(), failure.getMessage(), at);
 
     task.charge += record.getCharge();
-    if (task.charge >= WHOLE_BUDGET) {
+    if (task.charge >= WHOLE_BUDGET && task.merge != null) {
+      merges.giveWay(task.merge, SavedMerge.State.FAILED, at);
+    } else if (task.charge >= WHOLE_BUDGET) {
       String again =
           record.getCharge() < WHOLE_BUDGET ? " (tried repeatedly without progress)" : "";
       endings.failJob(

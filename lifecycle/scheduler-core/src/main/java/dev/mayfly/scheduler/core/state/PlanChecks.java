@@ -50,7 +50,7 @@ final class PlanChecks {
                 .formatted(plan.get(index).getName()));
       }
     }
-    return Optional.empty();
+    return MergeRules.problem(stages.stream().map(Stage::spec).toList(), plan);
   }
 
   private static boolean isSound(StageSpec stage, int index, Predicate<Blob> grantable) {

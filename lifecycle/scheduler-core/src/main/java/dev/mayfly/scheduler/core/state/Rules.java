@@ -8,6 +8,7 @@ public final class Rules {
   private final AdmissionRules admission;
   private final LeaseRules leases;
   private final TaskRules tasks;
+  private final MergeRules merges;
   private final OutputRules output;
   private final VouchingRules vouching;
 
@@ -15,8 +16,9 @@ public final class Rules {
   public Rules(State state, Consumer<Change> changes) {
     Endings endings = new Endings(state, changes);
     admission = new AdmissionRules(state, changes, endings);
-    leases = new LeaseRules(state, changes, endings);
-    tasks = new TaskRules(state, changes, endings);
+    merges = new MergeRules(state, changes, endings);
+    leases = new LeaseRules(state, changes, endings, merges);
+    tasks = new TaskRules(state, changes, endings, merges);
     vouching = new VouchingRules(state, endings);
     output = new OutputRules(state, changes, endings);
   }
@@ -36,6 +38,8 @@ public final class Rules {
       case BILL -> leases.bill(record.getBill());
       case SPLIT -> tasks.split(record.getSplit());
       case ROLL_BACK -> tasks.rollBack(record.getRollBack(), at);
+      case PLAN_MERGE -> merges.plan(record.getPlanMerge());
+      case DROP_MERGE -> merges.drop(record.getDropMerge(), at);
       case SEAL -> output.seal(record.getSeal(), at);
       case PUBLISH -> output.publish(record.getPublish(), at);
       case FAIL -> output.fail(record.getFail(), at);

@@ -63,11 +63,15 @@ public final class Snapshots {
     saved.getSpentKeysList().forEach(state.keys::spend);
     state.forgottenUntilMs = saved.getForgottenUntilMs();
     for (int i = 0; i < saved.getJobs(); i++) {
-      Job job = load(next(in, SavedJob.parser()));
+      SavedJob savedJob = next(in, SavedJob.parser());
+      Job job = load(savedJob);
       state.add(job);
       for (Stage stage : job.state.ended() ? List.<Stage>of() : job.stages) {
         for (int left = stage.taskCount; left > 0; left--) {
           load(next(in, SavedTask.parser()), stage, state);
+        }
+        if (stage.spec.hasMerges()) {
+          stage.requireMerges().load(savedJob.getStages(stage.index()).getMergesList());
         }
       }
     }
@@ -118,6 +122,7 @@ public final class Snapshots {
               .addAllTallies(Arrays.stream(stage.tallies).boxed().toList())
               .setStartedAtMs(stage.startedAtMs)
               .setLastEndedAtMs(stage.lastEndedAtMs)
+              .addAllMerges(stage.spec.hasMerges() ? stage.requireMerges().save() : List.of())
               .setPlannedTheRest(stage.plannedTheRest));
     }
     return saved.build();
@@ -150,7 +155,7 @@ public final class Snapshots {
       stage.lastEndedAtMs = savedStage.getLastEndedAtMs();
       load(savedStage.getTalliesList(), stage.tallies);
       stage.plannedTheRest = savedStage.getPlannedTheRest();
-      job.stages.add(stage);
+      job.addStage(stage);
     }
     return job;
   }
@@ -208,6 +213,7 @@ public final class Snapshots {
             saved.getPayload());
     task.head = saved.hasHead() ? saved.getHead() : null;
     task.segments.addAll(saved.getSegmentsList());
+    task.segments.forEach(segment -> stage.noteBytes += segment.getNote().size());
     task.finished = saved.getFinished();
     task.marks.addAll(saved.getMarksList());
     task.charge = saved.getCharge();

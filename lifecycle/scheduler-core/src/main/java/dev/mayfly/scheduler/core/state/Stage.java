@@ -13,8 +13,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Tasks that run the same code, and may start once the stages that they read have finished. */
 public final class Stage {
@@ -38,6 +40,12 @@ public final class Stage {
   long startedAtMs;
   long lastEndedAtMs;
   boolean plannedTheRest;
+
+  /** A merging stage and the stage that it merges share this. */
+  @Nullable Merges merges;
+
+  /** Of its tasks' segments, replaced or not. */
+  long noteBytes;
 
   Stage(Job job, int index, StageSpec spec) {
     this.job = job;
@@ -81,6 +89,19 @@ public final class Stage {
   /** The live leases, without backups. */
   public Collection<Lease> leases() {
     return Collections.unmodifiableCollection(leases);
+  }
+
+  /** The merges of its segments, if a merging stage follows it. */
+  public @Nullable Merges merges() {
+    return spec.hasMerges() ? null : merges;
+  }
+
+  Merges requireMerges() {
+    return Objects.requireNonNull(merges);
+  }
+
+  public long noteBytes() {
+    return noteBytes;
   }
 
   public int taskCount() {
@@ -146,13 +167,22 @@ public final class Stage {
     return true;
   }
 
+  /** Whether its segments are final. Only a roll-back can undo that. */
   public boolean finished() {
     // A finished task implies finished inputs, since a roll-back resets everything downstream.
-    return taskCount == 0 ? ready() : finishedCount == taskCount;
+    return taskCount == 0
+        ? ready()
+        : finishedCount == taskCount && (merges == null || merges.open.isEmpty());
   }
 
-  /** Every committed segment, in an order that does not depend on when tasks ran. */
+  /**
+   * The segments that hold its rows. Those that no merge wrote come first, in an order that does
+   * not depend on when tasks ran.
+   */
   public List<ListedSegment> segments() {
+    if (spec.hasMerges()) {
+      return List.of();
+    }
     List<ListedSegment> segments = new ArrayList<>();
     for (Task task : tasks.stream().sorted(OUTPUT_ORDER).toList()) {
       for (ObjectRef segment : task.segments) {
@@ -160,7 +190,7 @@ public final class Stage {
             ListedSegment.newBuilder().setObject(segment).setOrigin(task.origin()).build());
       }
     }
-    return segments;
+    return merges == null ? segments : merges.applyTo(segments);
   }
 
   Task add(int origin, long start, long end, double taskWeight, Blob payload) {
@@ -186,11 +216,13 @@ public final class Stage {
     for (ObjectRef segment : segments) {
       tallies[Tally.ROWS.ordinal()] += sign * segment.getRows();
       tallies[Tally.BYTES.ordinal()] += sign * segment.getSize();
+      noteBytes += (long) sign * segment.getNote().size();
     }
   }
 
   void dropTasks() {
     tasks = List.of();
+    merges = null;
     spec = StageSpec.newBuilder().setName(spec.getName()).build();
   }
 }

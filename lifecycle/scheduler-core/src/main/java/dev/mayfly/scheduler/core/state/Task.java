@@ -30,6 +30,7 @@ public final class Task {
   boolean finished;
   @Nullable Lease lease;
   @Nullable Lease backup;
+  @Nullable Merge merge;
   int charge;
   int rollbacks;
   long stalledMs;
@@ -108,6 +109,11 @@ public final class Task {
   /** The attempt that runs from the head beside the holder. There is none without a holder. */
   public @Nullable Lease backup() {
     return backup;
+  }
+
+  /** The merge that it is a part of, if its stage merges. */
+  public @Nullable Merge merge() {
+    return merge;
   }
 
   /** The thousandths of its failure budget that the task has used since it last made progress. */
@@ -192,10 +198,21 @@ public final class Task {
       stage.finishedCount++;
     }
     stage.covered += before - weightLeft();
+    if (stage.merges != null) {
+      stage.merges.committed(this, checkpoint.getSegmentsList());
+    }
     if (checkpoint.getPlanCount() > 0) {
       stage.plannedTheRest = true;
       job().addStages(checkpoint.getPlanList());
     }
+  }
+
+  /** Ends a task of a dropped merge, which leaves nothing and never runs again. */
+  void giveUp() {
+    reset();
+    stage.covered += weight;
+    stage.finishedCount++;
+    finished = true;
   }
 
   /** Discards all committed work. The range stays as it is, because its splits still stand. */

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -16,11 +17,13 @@ final class TaskRules {
   private final State state;
   private final Consumer<Change> changes;
   private final Endings endings;
+  private final MergeRules merges;
 
-  TaskRules(State state, Consumer<Change> changes, Endings endings) {
+  TaskRules(State state, Consumer<Change> changes, Endings endings, MergeRules merges) {
     this.state = state;
     this.changes = changes;
     this.endings = endings;
+    this.merges = merges;
   }
 
   /** Only a task that nobody holds is split, so a range never changes under an attempt. */
@@ -82,7 +85,8 @@ final class TaskRules {
     for (Task writer : writers) {
       writer.rollbacks++;
       reset(writer, detail, at);
-      reopened.add(writer.stage());
+      // The readers of a stage have read its merges.
+      reopened.add(writer.merge == null ? writer.stage() : writer.stage().requireMerges().source());
     }
     // A second run may write other rows, so whatever read the first must start again, and whatever
     // was planned from it must go.
@@ -98,6 +102,10 @@ final class TaskRules {
       }
     }
     job.stages.subList(standing, job.stages.size()).clear();
+    job.stages.stream()
+        .map(Stage::merges)
+        .filter(Objects::nonNull)
+        .forEach(each -> merges.revise(each, at));
     job.stages.forEach(
         stage ->
             List.copyOf(stage.backups).forEach(backup -> endings.endBackup(backup.task(), at)));

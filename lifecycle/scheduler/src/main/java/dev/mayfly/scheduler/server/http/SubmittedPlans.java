@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.ColumnSpec;
 import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.MergeSpec;
 import dev.mayfly.proto.OutputSpec;
 import dev.mayfly.proto.Slice;
 import dev.mayfly.proto.StageSpec;
@@ -17,6 +18,7 @@ import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.core.state.MergeRules;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.util.HexFormat;
 import java.util.List;
@@ -66,6 +68,7 @@ final class SubmittedPlans {
       limit(tasks, Limits.JOB_TASKS, "a job", "tasks");
       spec.addStages(stage(stage, index, field));
     }
+    MergeRules.problem(List.of(), spec.getStagesList()).ifPresent(problem -> check(false, problem));
     JobSpec encoded = spec.build();
     limit(encoded.getSerializedSize(), Limits.JOB_SPEC_BYTES, "an encoded plan", "bytes");
     return encoded;
@@ -94,6 +97,11 @@ final class SubmittedPlans {
             .setName(text(stage.name(), field + ".name", NAME_CHARACTERS))
             .setCode(blob(required(stage.code(), field + ".code"), field + ".code"))
             .setMinSplit(stage.minSplit());
+    SubmitRequest.Merging merges = stage.merges();
+    if (merges != null) {
+      spec.setMerges(
+          MergeSpec.newBuilder().setMostParts(merges.mostParts()).setShrinks(merges.shrinks()));
+    }
     limit(required(stage.inputs(), field + ".inputs").size(), Limits.JOB_STAGES, field, "inputs");
     for (Integer input : stage.inputs()) {
       check(

@@ -112,6 +112,18 @@ public final class AuditTrail implements AutoCloseable {
                 .putArray("cuts");
         record.getSplit().getCutsList().forEach(cuts::add);
       }
+      case PLAN_MERGE -> {
+        ArrayNode inputs =
+            line.put("job", record.getPlanMerge().getJob())
+                .put("stage", record.getPlanMerge().getStage())
+                .put("parts", record.getPlanMerge().getParts())
+                .putArray("inputs");
+        record.getPlanMerge().getInputsList().forEach(inputs::add);
+      }
+      case DROP_MERGE ->
+          line.put("job", record.getDropMerge().getJob())
+              .put("stage", record.getDropMerge().getStage())
+              .put("task", record.getDropMerge().getTask());
       case ROLL_BACK -> {
         ArrayNode keys = line.put("job", record.getRollBack().getJob()).putArray("keys");
         record.getRollBack().getKeysList().forEach(keys::add);

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.leader.placement;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Blob;
+import dev.mayfly.proto.ListedSegment;
 import dev.mayfly.proto.SegmentList;
 import dev.mayfly.proto.Slice;
 import dev.mayfly.protocol.Hashes;
@@ -12,6 +13,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Merge;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.HashMap;
@@ -55,7 +57,7 @@ public final class StageOpener {
 
   /** Whether the task may be granted now. */
   boolean placeable(Task task) {
-    return open.contains(task.stage()) && task.runnable();
+    return (task.merge() != null || open.contains(task.stage())) && task.runnable();
   }
 
   /** Queues the tasks of every stage that can now start. */
@@ -99,22 +101,33 @@ public final class StageOpener {
     return false;
   }
 
-  /** The lists that a grant for this stage carries. Its inputs have finished. */
-  public List<Blob> inputsOf(Stage stage) {
-    return stage.inputs().stream().map(input -> listing(input).blob).toList();
+  /** The lists that a grant for this task carries. Its inputs have finished. */
+  public List<Blob> inputsOf(Task task) {
+    Merge merge = task.merge();
+    if (merge != null) {
+      List<ListedSegment> segments =
+          merge.inputs().stream()
+              .map(input -> ListedSegment.newBuilder().setObject(input).build())
+              .toList();
+      return List.of(Blob.newBuilder().setInline(encode(segments)).build());
+    }
+    return task.stage().inputs().stream().map(input -> listing(input).blob).toList();
   }
 
   private Listing listing(Stage stage) {
     return listings.computeIfAbsent(stage, StageOpener::list);
   }
 
+  private static ByteString encode(List<ListedSegment> segments) {
+    return SegmentList.newBuilder()
+        .setFormatVersion(LIST_FORMAT)
+        .addAllSegments(segments)
+        .build()
+        .toByteString();
+  }
+
   private static Listing list(Stage stage) {
-    ByteString bytes =
-        SegmentList.newBuilder()
-            .setFormatVersion(LIST_FORMAT)
-            .addAllSegments(stage.segments())
-            .build()
-            .toByteString();
+    ByteString bytes = encode(stage.segments());
     if (bytes.size() <= mostInline(stage.job())) {
       return new Listing(Blob.newBuilder().setInline(bytes).build(), null);
     }

@@ -19,12 +19,13 @@ public final class JobQueue {
       Task task, boolean backup, boolean retry, double weight, long sinceWallMs) {}
 
   /**
-   * Backups go first, since a peer may have yielded for one. Then come interrupted tasks, so that a
-   * hand-off is short and a doomed job fails early. Then the largest go first, so that a stage ends
-   * on its smallest.
+   * Backups and merges go first, since a peer may have yielded for one. Then come interrupted
+   * tasks, so that a hand-off is short and a doomed job fails early. Then the largest go first, so
+   * that a stage ends on its smallest.
    */
   private static final Comparator<Waiting> ORDER =
       Comparator.comparing(Waiting::backup, Comparator.reverseOrder())
+          .thenComparing(waiting -> waiting.task().merge() == null)
           .thenComparing(Waiting::retry, Comparator.reverseOrder())
           .thenComparingInt(waiting -> waiting.task().stage().index())
           .thenComparing(Comparator.comparingDouble(Waiting::weight).reversed())
@@ -75,13 +76,15 @@ public final class JobQueue {
 
   /**
    * Sets the next task aside for a busy worker, which may start to read its input. The task still
-   * waits, and goes to any worker that would otherwise idle. A task that resumes is not hinted.
+   * waits, and goes to any worker that would otherwise idle. A task that resumes is not hinted, nor
+   * is one of a merge, which has inputs of its own.
    */
   public @Nullable Task hint(Executor executor, Stage stage, long nowMs) {
     dropHint(executor);
     Waiting next = queue.peek();
     if (next == null
         || !next.task().stage().equals(stage)
+        || next.task().merge() != null
         || next.task().head() != null
         || next.task().lease() != null) {
       return null;

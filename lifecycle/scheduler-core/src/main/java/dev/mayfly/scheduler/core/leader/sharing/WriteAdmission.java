@@ -27,6 +27,8 @@ public final class WriteAdmission {
   /** The job that was served longest ago is first. No queue is empty. */
   private final SequencedMap<Job, SequencedMap<LiveAttempt, Waiter>> queues = new LinkedHashMap<>();
 
+  private long fullAtMs;
+
   public WriteAdmission(LeaderContext context) {
     this.context = context;
   }
@@ -47,9 +49,11 @@ public final class WriteAdmission {
       leaveQueue(attempt);
       writers.put(attempt, proxy);
     } else {
-      if (writing.getMicros() > 0) {
-        limit.turnEnded(
-            1e6 * (double) writing.getBytes() / (double) writing.getMicros(), writers.size());
+      double seconds = (double) writing.getMicros() / 1e6;
+      if (writing.getBytes() > 0
+          && seconds > 0
+          && limit.turnEnded((double) writing.getBytes(), seconds, writers.size())) {
+        fullAtMs = context.nowMs();
       }
       ended(attempt);
     }
@@ -60,9 +64,22 @@ public final class WriteAdmission {
     return (long) limit.fastest();
   }
 
+  /** What the store took in a second when it was last full, or infinity if not lately. */
+  public double storeBytesPerSecond() {
+    return limit.capacity();
+  }
+
+  /** How many more attempts may be asked to write in a moment, without a queue that grows. */
+  public int room() {
+    return Math.max(0, limit.writers() / 2 - queues.values().stream().mapToInt(Map::size).sum());
+  }
+
   /** Gives away the turns of workers that have gone quiet, and may be gone. */
   public void tick() {
     writers.values().removeIf(proxy -> !proxy.responsive());
+    if (context.since(fullAtMs) > context.settings.workerLifetime().toMillis()) {
+      limit.forgetCapacity();
+    }
     admit();
   }
 

@@ -5,14 +5,25 @@ package dev.mayfly.scheduler.core.leader.sharing;
  * their requests far from every timeout. A store with no limit of its own soon has none here.
  */
 final class WriteLimit {
-  /** Any store bears this many, and a few that hang leave room for others. */
-  private static final int LEAST = 32;
+  private static final int FIRST = 32;
+
+  /** The store stays busy between turns, and one that hangs leaves room for others. */
+  private static final int LEAST = 3;
 
   /** One part of an upload in a second, which is a fifth of a function's link. */
   private static final double AIMED_BYTES_PER_SECOND = 16e6;
 
-  private double writers = LEAST;
+  /** A turn may take this much longer, or half as long again as the shortest, for its requests. */
+  private static final double REQUEST_SECONDS = 0.25;
+
+  /** The store is taken to be full once slow turns outnumber quick ones by this many. */
+  private static final int SLOW_TURNS = 8;
+
+  private double writers = FIRST;
   private double fastest;
+  private double shortest = Double.POSITIVE_INFINITY;
+  private int slowTurns;
+  private double capacity = Double.POSITIVE_INFINITY;
 
   int writers() {
     return (int) writers;
@@ -22,17 +33,39 @@ final class WriteLimit {
     return fastest;
   }
 
+  /** The bytes a second that the store took when it was full. Infinite if it has not been. */
+  double capacity() {
+    return capacity;
+  }
+
+  /** Forgets the capacity, which may have been that of a passing fault. */
+  void forgetCapacity() {
+    capacity = Double.POSITIVE_INFINITY;
+  }
+
   /**
-   * Takes in the speed of a turn that was one of {@code crowd}. Over a round of turns, the limit
-   * moves to the number among whom the same bytes a second would give each the aimed speed.
+   * Takes in a turn that was one of {@code crowd}, and returns whether it showed a full store. Over
+   * a round of turns, the limit moves to the number among whom the same bytes a second would give
+   * each the aimed speed.
    */
-  void turnEnded(double bytesPerSecond, int crowd) {
-    fastest = Math.max(fastest, bytesPerSecond);
+  boolean turnEnded(double bytes, double seconds, int crowd) {
+    fastest = Math.max(fastest, bytes / seconds);
+    shortest = Math.min(shortest, seconds);
     // Where the workers' own links are slow, fewer writers would be no faster.
     double aim = Math.clamp(fastest / 2, 1, AIMED_BYTES_PER_SECOND);
-    double ratio = bytesPerSecond / aim;
+    double ratio = Math.max(bytes / aim + REQUEST_SECONDS, 1.5 * shortest) / seconds;
     // A few fast writers say little about many.
     double shown = Math.max(writers, crowd * ratio);
-    writers = Math.clamp(writers + ratio - 1, LEAST, shown);
+    boolean slow = crowd >= LEAST && ratio < 1.25;
+    slowTurns = Math.clamp(slowTurns + (slow ? 1 : -1), 0, SLOW_TURNS);
+    boolean full = slowTurns == SLOW_TURNS;
+    // Room that nobody uses must not have to be taken away one turn at a time.
+    double most = full && ratio < 1 ? Math.clamp(1.5 * crowd, LEAST, writers) : shown;
+    writers = Math.clamp(writers + ratio - 1, LEAST, most);
+    double taken = crowd * bytes / seconds;
+    if (full || taken > capacity) {
+      capacity = Double.isInfinite(capacity) ? taken : capacity + (taken - capacity) / SLOW_TURNS;
+    }
+    return full;
   }
 }

@@ -1,0 +1,100 @@
+package dev.mayfly.scheduler.core.leader.merging;
+
+import dev.mayfly.proto.MergeSpec;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SavedMerge;
+import dev.mayfly.protocol.Limits;
+import dev.mayfly.scheduler.core.state.Merge;
+import dev.mayfly.scheduler.core.state.Merges;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Which of a stage's free segments are worth merging, by what its merges so far have written. It
+ * knows sizes, and nothing of the rows.
+ */
+final class Batches {
+  /** Segments that don't shrink are merged only below this size, to save requests. */
+  private static final long SMALL_BYTES = 1 << 20;
+
+  /** A merge's output is written and read again, so it must read this many times as much. */
+  private static final double LEAST_GAIN = 2.5;
+
+  /** While there is time, a merge waits until it can read this many times its output. */
+  private static final int PATIENT_GAIN = 16;
+
+  private static final int LEAST_SEGMENTS = 12;
+
+  private final List<ObjectRef> candidates;
+  private final boolean shrinks;
+
+  /** What the last merge wrote, or a guess. */
+  private long outputBytes = 16 << 20;
+
+  private int done;
+  private int failed;
+  private int taken;
+
+  Batches(Merges merges) {
+    boolean shrank = false;
+    for (Merge merge : merges.all()) {
+      failed += merge.state() == SavedMerge.State.FAILED ? 1 : 0;
+      if (merge.state() == SavedMerge.State.DONE) {
+        done++;
+        outputBytes = bytesOf(merge.outputs());
+        shrank |= (double) bytesOf(merge.inputs()) >= LEAST_GAIN * (double) outputBytes;
+      }
+    }
+    MergeSpec spec = merges.stage().spec().getMerges();
+    shrinks = spec.getShrinks() && (shrank || done == 0);
+    // Code that fails on one batch will probably fail on the next.
+    candidates =
+        merges.free().stream()
+            .filter(each -> failed <= done / 4 && (shrinks || each.getSize() < SMALL_BYTES))
+            .toList();
+  }
+
+  static long bytesOf(Collection<ObjectRef> segments) {
+    return segments.stream().mapToLong(ObjectRef::getSize).sum();
+  }
+
+  long bytes() {
+    return bytesOf(candidates);
+  }
+
+  /** Whether merges are being tried, and none has yet shown that it shrinks its rows. */
+  boolean onTrial() {
+    return shrinks && done == 0;
+  }
+
+  /**
+   * Takes the oldest segments, as many as a grant can list, or none if they are not worth it yet.
+   *
+   * @param readable the bytes that merges can read before the stage ends
+   * @param tooMany whether the stage's readers would need a level of mergers anyway
+   */
+  List<ObjectRef> next(double readable, boolean tooMany) {
+    List<ObjectRef> batch = new ArrayList<>();
+    int room = Limits.INLINE_LISTS;
+    for (ObjectRef segment : candidates.subList(taken, candidates.size())) {
+      // Eight bytes cover what a list puts around it.
+      room -= segment.getSerializedSize() + 8;
+      if (room < 0) {
+        break;
+      }
+      batch.add(segment);
+    }
+    double least = LEAST_GAIN * (double) outputBytes;
+    double wanted = Math.clamp(readable / 3, least, (double) PATIENT_GAIN * (double) outputBytes);
+    boolean worthIt =
+        shrinks
+            ? (tooMany || readable >= least) && (room < 0 || (double) bytesOf(batch) >= wanted)
+            : tooMany;
+    if (!worthIt || batch.size() < (room < 0 ? 2 : LEAST_SEGMENTS)) {
+      return List.of();
+    }
+    taken += batch.size();
+    return batch;
+  }
+}

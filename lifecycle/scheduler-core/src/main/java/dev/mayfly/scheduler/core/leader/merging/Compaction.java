@@ -1,0 +1,231 @@
+package dev.mayfly.scheduler.core.leader.merging;
+
+import dev.mayfly.proto.DropMerge;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.PlanMerge;
+import dev.mayfly.protocol.Limits;
+import dev.mayfly.scheduler.api.ClusterSpeeds;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.Executors;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.executors.Recalls;
+import dev.mayfly.scheduler.core.leader.executors.StageProgress;
+import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Merge;
+import dev.mayfly.scheduler.core.state.Merges;
+import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.Task;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * Runs just enough merges to keep up with a stage, and at its end waits only for those that are
+ * quicker than doing without them. If the log is slow it may repeat a record, which is refused.
+ */
+public final class Compaction {
+  /** The part of its link that a merge's task fills, since its core is the limit. */
+  private static final double PART_OF_THE_LINK = 0.6;
+
+  /** A merge's tasks take this long at most, since each keeps a task of the stage waiting. */
+  private static final double LONGEST_PART_SECONDS = 6;
+
+  /** A task reads at least this much of each segment, to be worth its request. */
+  private static final long LEAST_READ_BYTES = 512 << 10;
+
+  /** The planner adds a level of mergers rather than have its readers make more requests. */
+  private static final int DIRECT_READS = 3072;
+
+  private static final int MOST_ON_TRIAL = 4;
+
+  private final LeaderContext context;
+  private final Executors executors;
+  private final Recalls recalls;
+  private final WriteAdmission writes;
+  private final Flushes flushes;
+
+  /** When to drop the merges that a stage still waits for, though its own tasks have finished. */
+  private final Map<Merges, Long> deadlines = new HashMap<>();
+
+  public Compaction(
+      LeaderContext context, Executors executors, Recalls recalls, WriteAdmission writes) {
+    this.context = context;
+    this.executors = executors;
+    this.recalls = recalls;
+    this.writes = writes;
+    flushes = new Flushes(context, executors);
+  }
+
+  /** Looks at every stage that may be merged. Fewer than zero slots are spare if tasks queue. */
+  public void review(int spare) {
+    deadlines
+        .keySet()
+        .removeIf(each -> each.open().isEmpty() || each.source().job().state().ended());
+    for (Job job : context.state.activeJobs()) {
+      for (Stage stage : job.stages()) {
+        Merges merges = stage.merges();
+        if (merges != null && stage.startedAtMs() > 0 && !stage.finished()) {
+          new Review(merges).run(spare);
+        }
+      }
+    }
+  }
+
+  /** Once a stage's last task has finished, its readers are waiting for its merges. */
+  public void taskFinished(Stage stage) {
+    Merges merges = stage.merges();
+    if (merges != null && stage.finishedCount() == stage.taskCount() && !stage.finished()) {
+      new Review(merges).run(Integer.MAX_VALUE);
+    }
+  }
+
+  /** One look at one stage. */
+  private final class Review {
+    final Merges merges;
+    final StageProgress progress;
+    final Batches batches;
+    final ClusterSpeeds speeds = ClusterSpeeds.DEFAULTS;
+    final double left;
+
+    /** Infinite unless the store has been full. */
+    final double storeRate = writes.storeBytesPerSecond();
+
+    final double taskRate = Math.min(storeRate, PART_OF_THE_LINK * speeds.linkBytesPerSecond());
+
+    /** More tasks than this would only wait for the store, or starve the stage. */
+    final int most;
+
+    final double backlog;
+    final boolean tooMany;
+
+    Review(Merges merges) {
+      this.merges = merges;
+      progress = StageProgress.of(merges.source(), executors);
+      batches = new Batches(merges);
+      left = progress.secondsLeft();
+      int slots = context.settings.slots();
+      int byFleet = Math.max(slots / 4, slots - progress.holders().size());
+      most = (int) Math.max(1, Math.min(byFleet, 1.5 * storeRate / taskRate));
+      StageProgress merging = StageProgress.of(merges.stage(), executors);
+      backlog =
+          (double) batches.bytes()
+              + Math.max(0, merges.stage().weight() - merges.stage().covered() - merging.unsaved());
+      long segments =
+          merges.free().size() + merges.open().stream().mapToLong(m -> m.inputs().size()).sum();
+      tooMany = segments * Math.min(slots, 64) > DIRECT_READS;
+    }
+
+    void run(int spare) {
+      // A checkpoint adds to the bytes, which is no help if the store can't read them in time.
+      boolean keepsUp = backlog <= storeRate * (left + 2);
+      int perReview = (int) Math.min(writes.room(), speeds.writesPerSecond() / 8);
+      flushes.review(progress, Double.isFinite(storeRate), keepsUp ? perReview : 0);
+      int wanted = Math.clamp((long) Math.ceil(backlog / taskRate / horizon()), 1, most);
+      if (!dropLate()) {
+        plan(2 * wanted);
+      }
+      makeRoom(wanted, spare);
+    }
+
+    /** The time in which the backlog should be merged. */
+    double horizon() {
+      return Math.clamp(left / 4, 0.5, 60);
+    }
+
+    int openTasks() {
+      return merges.stage().taskCount() - merges.stage().finishedCount();
+    }
+
+    void plan(int wantedTasks) {
+      Job job = merges.source().job();
+      int open = merges.open().size();
+      double readable = Math.min(storeRate, most * taskRate) * left;
+      for (int tasks = openTasks();
+          tasks < wantedTasks && !(batches.onTrial() && open >= MOST_ON_TRIAL);
+          open++) {
+        List<ObjectRef> batch = batches.next(readable, tooMany);
+        if (batch.isEmpty()) {
+          return;
+        }
+        PlanMerge.Builder plan =
+            PlanMerge.newBuilder()
+                .setJob(job.id())
+                .setStage(merges.stage().index())
+                .setEpoch(job.epoch())
+                .setParts(partsOf(batch));
+        batch.forEach(segment -> plan.addInputs(segment.getKey()));
+        context.propose(LogRecord.newBuilder().setPlanMerge(plan));
+        tasks += plan.getParts();
+      }
+    }
+
+    /** More parts end sooner, and each reads from every segment. */
+    int partsOf(List<ObjectRef> batch) {
+      double bytes = (double) Batches.bytesOf(batch);
+      double byTime = Math.ceil(bytes / taskRate / Math.min(horizon(), LONGEST_PART_SECONDS));
+      // The last segment of every slot should be read within three seconds.
+      double byRequests =
+          Math.min(
+              bytes / batch.size() / LEAST_READ_BYTES,
+              3 * speeds.readsPerSecond() / context.settings.slots());
+      int allowed = Math.min(Limits.MERGE_PARTS, merges.stage().spec().getMerges().getMostParts());
+      return Math.clamp((long) Math.min(byTime, byRequests), 1, Math.min(allowed, most));
+    }
+
+    /** The task that is furthest ahead gives up its slot, since it would idle at the end. */
+    void makeRoom(int wanted, int spare) {
+      // Otherwise a merge gains less than a late task loses.
+      if (Double.isInfinite(storeRate) && left < 4 * LONGEST_PART_SECONDS) {
+        return;
+      }
+      long coming =
+          merges.stage().leases().size()
+              + progress.holders().stream().filter(each -> !each.working()).count();
+      progress.holders().stream()
+          .filter(each -> each.working() && each.hasPaidItsWay() && each.headway.speed() > 0)
+          .filter(each -> secondsLeft(each) > 2)
+          .sorted(Comparator.comparingDouble(this::secondsLeft))
+          .limit(Math.max(0, Math.min(-(long) spare, Math.min(wanted, openTasks()) - coming)))
+          .forEach(each -> recalls.makeRoom(Stream.of(each)));
+    }
+
+    double secondsLeft(LiveAttempt attempt) {
+      return attempt.headway.secondsLeft(attempt.headway.speed(), context.nowMs());
+    }
+
+    /** Returns whether the stage has stopped waiting for merges. */
+    boolean dropLate() {
+      if (merges.source().finishedCount() < merges.source().taskCount()) {
+        deadlines.remove(merges);
+        return false;
+      }
+      double patience = LONGEST_PART_SECONDS + 2 * backlog / Math.min(storeRate, most * taskRate);
+      long deadline =
+          deadlines.computeIfAbsent(merges, _ -> context.nowMs() + (long) (1000 * patience));
+      boolean overdue = context.nowMs() > deadline;
+      for (Merge merge : merges.open()) {
+        if (overdue || (!tooMany && !merge.tasks().stream().allMatch(this::isHalfDone))) {
+          Task task = merge.tasks().getFirst();
+          context.propose(
+              LogRecord.newBuilder()
+                  .setDropMerge(
+                      DropMerge.newBuilder()
+                          .setJob(task.job().id())
+                          .setStage(task.stage().index())
+                          .setTask(task.index())));
+        }
+      }
+      return overdue || !tooMany;
+    }
+
+    boolean isHalfDone(Task task) {
+      LiveAttempt attempt = task.lease() == null ? null : executors.holder(task.lease()).attempt();
+      long position = attempt == null ? task.position() : attempt.headway.position();
+      return task.finished() || position - task.start() > task.end() - position;
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.MergeSpec;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SegmentList;
+import dev.mayfly.proto.StageSpec;
+import dev.mayfly.proto.ToWorker;
+import dev.mayfly.scheduler.api.JobState;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** When the leader asks for flushes and merges, and what the readers of a merged stage get. */
+class MergeTest {
+  private static final int WIDTH = 16;
+  private static final long MB = 1_000_000;
+
+  private Rig rig = new Rig(WIDTH);
+  private String job = "";
+  private List<ScriptedWorker> scanners = List.of();
+
+  private static StageSpec.Builder merging(boolean shrinks) {
+    return StageSpec.newBuilder()
+        .setName("merges")
+        .setMerges(MergeSpec.newBuilder().setMostParts(1).setShrinks(shrinks));
+  }
+
+  /** Starts a scan of 100 s. */
+  private void scan(int width, boolean shrinks) {
+    job = rig.submit(ANA, stage(width), merging(shrinks), stage(1, 0));
+    scanners = rig.dial(width, 1);
+    rig.passSeconds(10);
+  }
+
+  private static String commit(ScriptedWorker worker, Commit.Kind kind, long bytes) {
+    long at = kind == Commit.Kind.FINISHED ? worker.grant.getEnd() : worker.position;
+    Commit.Builder commit = worker.prepare(kind, at);
+    ObjectRef segment = commit.getCheckpoint().getSegments(0).toBuilder().setSize(bytes).build();
+    worker.working &= kind == Commit.Kind.PERIODIC;
+    worker.send(commit.setCheckpoint(commit.getCheckpoint().toBuilder().setSegments(0, segment)));
+    return segment.getKey();
+  }
+
+  private List<String> allCommit(Commit.Kind kind, long bytes) {
+    return working(0).stream().map(each -> commit(each, kind, bytes)).toList();
+  }
+
+  private List<ScriptedWorker> working(int stage) {
+    return rig.workers.stream()
+        .filter(each -> each.working && each.grant.getLease().getStage() == stage)
+        .toList();
+  }
+
+  private static List<String> inputOf(ScriptedWorker worker) {
+    try {
+      return SegmentList.parseFrom(worker.grant.getInputs(0).getInline()).getSegmentsList().stream()
+          .map(each -> each.getObject().getKey())
+          .toList();
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Has every scanner flush, and returns what the merge that follows reads. */
+  private List<String> startAMerge() {
+    scan(WIDTH, true);
+    List<String> flushed = new ArrayList<>(allCommit(Commit.Kind.PERIODIC, 20 * MB));
+    rig.passSeconds(1);
+    List<ScriptedWorker> asked =
+        scanners.stream().filter(each -> each.got(ToWorker.MessageCase.YIELD)).toList();
+    assertThat(asked).as("one task makes room").hasSize(1);
+    Commit.Builder yielded =
+        asked.getFirst().prepare(Commit.Kind.YIELDED, asked.getFirst().position);
+    asked.getFirst().working = false;
+    asked
+        .getFirst()
+        .send(yielded.setCheckpoint(yielded.getCheckpoint().toBuilder().clearSegments()));
+    assertThat(inputOf(working(1).getFirst())).isEqualTo(flushed);
+    return flushed;
+  }
+
+  @Test
+  void readersGetAMergeInThePlaceOfItsInputs() {
+    startAMerge();
+    String merged = commit(working(1).getFirst(), Commit.Kind.FINISHED, 30 * MB);
+    rig.failOver();
+    rig.workers.forEach(each -> each.dial(false));
+    List<String> expected = new ArrayList<>(allCommit(Commit.Kind.FINISHED, MB));
+    expected.add(merged);
+
+    assertThat(inputOf(working(2).getFirst())).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void aLostMergeGivesWayToItsInputsWithoutARescan() {
+    List<String> expected = startAMerge();
+    String merged = commit(working(1).getFirst(), Commit.Kind.FINISHED, 30 * MB);
+    expected.addAll(allCommit(Commit.Kind.FINISHED, MB));
+    rig.objects.remove(merged);
+    working(2).getFirst().fail(Failure.Cause.LOST_OBJECT, merged);
+    rig.passSeconds(1);
+
+    assertThat(working(0)).isEmpty();
+    assertThat(inputOf(working(2).getFirst())).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void aMergeThatFailsLeavesItsJobAlone() {
+    List<String> expected = startAMerge();
+    working(1).getFirst().fail(Failure.Cause.BAD_INPUT, "");
+    rig.passSeconds(5);
+    assertThat(working(1)).as("it is not tried again").isEmpty();
+    expected.addAll(allCommit(Commit.Kind.FINISHED, MB));
+
+    assertThat(inputOf(working(2).getFirst())).containsExactlyInAnyOrderElementsOf(expected);
+    working(2).getFirst().finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aMergeThatHasHardlyBegunIsDroppedAtTheEnd() {
+    List<String> expected = startAMerge();
+    ScriptedWorker merger = working(1).getFirst();
+    while (!working(0).isEmpty()) {
+      expected.addAll(allCommit(Commit.Kind.FINISHED, MB));
+    }
+
+    assertThat(merger.got(ToWorker.MessageCase.LEASE_LOST)).isTrue();
+    assertThat(inputOf(working(2).getFirst())).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void aMergeThatIsNearlyDoneIsWaitedForButNotForEver() {
+    startAMerge();
+    ScriptedWorker merger = working(1).getFirst();
+    merger.position = merger.grant.getEnd() - 100;
+    rig.passSeconds(1);
+    while (!working(0).isEmpty()) {
+      allCommit(Commit.Kind.FINISHED, MB);
+    }
+    rig.passSeconds(2);
+    assertThat(working(2)).isEmpty();
+
+    rig.passSeconds(10);
+    rig.dial();
+    assertThat(working(2)).hasSize(1);
+  }
+
+  @Test
+  void largeSegmentsThatCannotShrinkAreNotMerged() {
+    scan(WIDTH, false);
+    IntStream.range(0, 20).forEach(_ -> allCommit(Commit.Kind.PERIODIC, 20 * MB));
+    rig.passSeconds(1);
+    assertThat(rig.status(job).stages().get(1).tasks()).isZero();
+
+    IntStream.range(0, 20).forEach(_ -> allCommit(Commit.Kind.PERIODIC, 1000));
+    rig.passSeconds(1);
+    assertThat(rig.status(job).stages().get(1).tasks()).as("small ones are").isOne();
+  }
+
+  @Test
+  void mergesStopIfTheFirstDoesNotShrink() {
+    startAMerge();
+    commit(working(1).getFirst(), Commit.Kind.FINISHED, 300 * MB);
+    IntStream.range(0, 4).forEach(_ -> allCommit(Commit.Kind.PERIODIC, 128 * MB));
+    rig.passSeconds(2);
+
+    assertThat(rig.status(job).stages().get(1).tasks()).isOne();
+  }
+
+  @Test
+  void flushesAreStaggeredAndComeCloserTogetherNearTheEnd() {
+    scan(WIDTH, false);
+    List<List<Long>> flushes = scanners.stream().<List<Long>>map(_ -> new ArrayList<>()).toList();
+    for (int second = 10; second < 100; second++) {
+      rig.passSeconds(1);
+      for (ScriptedWorker worker : scanners) {
+        if (worker.inbox.removeIf(ToWorker::hasSaveNow)) {
+          commit(worker, Commit.Kind.PERIODIC, 2 * MB);
+          flushes.get(scanners.indexOf(worker)).add(worker.position);
+        }
+      }
+    }
+
+    assertThat(flushes)
+        .allSatisfy(
+            times -> {
+              assertThat(times).hasSizeBetween(2, 4);
+              assertThat(times.getFirst()).isBetween(55L, 80L);
+              assertThat(times.getLast()).isGreaterThan(85);
+            });
+    assertThat(flushes.stream().map(List::getFirst).distinct()).hasSizeGreaterThan(WIDTH / 2);
+  }
+
+  @Test
+  void aJobWhoseNotesWouldFillTheLogFails() {
+    rig = new Rig(1);
+    scan(1, false);
+    ScriptedWorker worker = scanners.getFirst();
+    ByteString note = ByteString.copyFrom(new byte[24 << 10]);
+    Commit.Builder commit = worker.prepare(Commit.Kind.PERIODIC, worker.position);
+    ObjectRef first = commit.getCheckpoint().getSegments(0);
+    List<ObjectRef> segments =
+        IntStream.range(0, 11_000)
+            .mapToObj(
+                i ->
+                    first.toBuilder()
+                        .setKey(first.getKey() + i)
+                        .setNote(note)
+                        .setSize(2 * MB)
+                        .build())
+            .toList();
+    worker.send(commit.setCheckpoint(commit.getCheckpoint().toBuilder().addAllSegments(segments)));
+    rig.passSeconds(1);
+
+    assertThat(rig.status(job).failure().message()).contains("notes", "256 MiB");
+  }
+}
