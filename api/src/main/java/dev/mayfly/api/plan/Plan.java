@@ -290,6 +290,32 @@ public sealed interface Plan extends Serializable {
     }
   }
 
+  /**
+   * Yields a row for each member of the JSON array or object in the first column. The member takes
+   * that column's place, and its index or key is added as text.
+   *
+   * @param keepsEmpty whether a row with no members is kept, with nulls in those two columns
+   */
+  record Unnest(Plan input, boolean keepsEmpty) implements Plan {
+    public Unnest {
+      Type json = input.schema().type(0);
+      Checks.require(json.equals(Type.VARCHAR), "Expected JSON text but got %s", json);
+    }
+
+    @Override
+    public Schema schema() {
+      return input.schema().concat(Schema.parse("key VARCHAR"));
+    }
+  }
+
+  /** Its input's rows, in no order, computed once for all equal steps. The planner adds it. */
+  record Shared(Plan input) implements Plan {
+    @Override
+    public Schema schema() {
+      return input.schema();
+    }
+  }
+
   private static Schema named(List<String> names, List<Type> types) {
     return new Schema(
         IntStream.range(0, names.size())

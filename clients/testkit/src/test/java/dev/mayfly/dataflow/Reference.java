@@ -52,7 +52,8 @@ final class Reference {
       case Plan.Aggregate aggregate -> aggregate(aggregate);
       case Plan.FlatMap map -> flatMap(map);
       case Plan.Fold fold -> fold(fold, fold.folder());
-      case Plan.Window _ -> throw new IllegalArgumentException("Only SQL has windows");
+      case Plan.Window _, Plan.Unnest _, Plan.Shared _ ->
+          throw new IllegalArgumentException("No dataflow has such a step");
     };
   }
 

@@ -3,6 +3,8 @@ package dev.mayfly.sql;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.sql.reference.Answers;
 import dev.mayfly.sql.reference.DuckDb;
 import dev.mayfly.sql.reference.TestTable;
@@ -38,7 +40,11 @@ final class Engines implements AutoCloseable {
   }
 
   JobOutput run(Plan plan, Tuning tuning, long seed) throws IOException {
-    return tester.withFaults(seed).run(new Output(plan, "csv", Map.of("header", "false"), tuning));
+    return tester.withFaults(seed).run(asCsv(plan, tuning));
+  }
+
+  private static Output asCsv(Plan plan, Tuning tuning) {
+    return new Output(plan, "csv", Map.of("header", "false"), tuning);
   }
 
   /** Mayfly's lines. */
@@ -54,8 +60,21 @@ final class Engines implements AutoCloseable {
   JobOutput assertAnswer(
       String query, List<List<Object>> expected, boolean ordered, Tuning tuning, long seed)
       throws IOException {
+    return assertAnswer(
+        query, expected, ordered, tuning, Costs.of(tester.catalog().speeds()), seed);
+  }
+
+  JobOutput assertAnswer(
+      String query,
+      List<List<Object>> expected,
+      boolean ordered,
+      Tuning tuning,
+      Costs costs,
+      long seed)
+      throws IOException {
     Plan plan = compile(query);
-    JobOutput output = run(plan, tuning, seed);
+    JobOutput output =
+        tester.withFaults(seed).run(Planner.plan(asCsv(plan, tuning), tester.catalog(), costs));
     String csv =
         output.files().stream().map(JobOutput.DataFile::text).collect(Collectors.joining());
     Answers.assertSame(query, plan.schema(), csv, expected, ordered);

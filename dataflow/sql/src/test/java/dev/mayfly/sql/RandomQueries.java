@@ -160,9 +160,17 @@ final class RandomQueries {
 
   private String table(List<String> own, List<String> outer) {
     String table =
-        nests(8) ? "(" + query(KINDS, outer) + ")" : nests(20) ? using() : expressions.pick(tables);
+        nests(8)
+            ? "(" + query(KINDS, outer) + ")"
+            : nests(20) ? using() : nests(20) ? members() : expressions.pick(tables);
     own.add("a" + aliases++);
     return table + " " + own.getLast();
+  }
+
+  /** A table whose rows are repeated for each member of an array. */
+  private String members() {
+    return "(SELECT k, CAST(m.value AS BIGINT) AS n, d, f, m.key AS s, b, day, at_time FROM v %s json_each(CASE WHEN b THEN '[' || n || ', null]' ELSE '[]' END) m ON TRUE)"
+        .formatted(expressions.pick(List.of("JOIN", "LEFT JOIN")));
   }
 
   /** A join on shared columns, with the columns of any other table. */

@@ -112,6 +112,10 @@ final class RefusalTest {
     SELECT ^extract(century FROM day) FROM t => 'century' is not supported
     SELECT ^s SIMILAR TO 'a' FROM t => SIMILAR TO
     SELECT ^x'00' => BINARY
+    SELECT 1 FROM t, ^json_each(k) => Expected JSON text
+    SELECT 1 FROM t, ^json_each(p.value) p => only the tables before it
+    SELECT 1 FROM t LEFT ^JOIN json_each(s) p ON k > 1 => LEFT JOIN ... ON TRUE
+    SELECT 1 FROM t FULL ^JOIN json_each(s) p ON TRUE => LEFT JOIN ... ON TRUE
     SELECT ^? => parameter
     SELECT k FROM t WHERE ^k => must be BOOLEAN
     SELECT k FROM t LIMIT ^1.5 => whole number

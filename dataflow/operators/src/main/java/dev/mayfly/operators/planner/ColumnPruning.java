@@ -11,13 +11,15 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Drops the columns that nothing reads, down to the scans. Users' functions read all of theirs. */
 final class ColumnPruning {
   /** The input's columns that any use needs of a step that is the same in every use. */
-  private final Map<Plan, BitSet> neededByAll = new HashMap<>();
+  private final Map<Plan, Set<Integer>> neededByAll = new HashMap<>();
 
   private boolean neededMore;
 
@@ -63,6 +65,19 @@ final class ColumnPruning {
       case Plan.Join join -> pruneJoin(join, wanted);
       case Plan.Sort sort -> pruneSort(sort, wanted);
       case Plan.Window window -> pruneWindow(window, wanted);
+      case Plan.Unnest unnest -> {
+        int key = unnest.input().schema().size();
+        List<Integer> kept =
+            range(key).stream().filter(column -> column == 0 || wanted.contains(column)).toList();
+        yield narrow(
+            Plans.mapInputs(unnest, input -> prune(input, kept)),
+            Plans.concat(kept, List.of(key)),
+            wanted);
+      }
+      case Plan.Shared shared -> {
+        List<Integer> kept = inEveryUse(shared, wanted);
+        yield narrow(new Plan.Shared(prune(shared.input(), kept)), kept, wanted);
+      }
       case Plan.Values _, Plan.FlatMap _, Plan.Fold _ ->
           Plans.select(Plans.mapInputs(plan, this::whole), wanted);
     };
@@ -72,7 +87,7 @@ final class ColumnPruning {
     int width = window.input().schema().size();
     BitSet needed = WindowColumns.readBy(window);
     wanted.stream().filter(column -> column < width).forEach(needed::set);
-    List<Integer> kept = inEveryUse(window, needed);
+    List<Integer> kept = inEveryUse(window, needed.stream().boxed().toList());
     List<Integer> calls = IntStream.range(width, window.schema().size()).boxed().toList();
     return narrow(
         WindowColumns.over(prune(window.input(), kept), window, kept::indexOf),
@@ -80,12 +95,10 @@ final class ColumnPruning {
         wanted);
   }
 
-  private List<Integer> inEveryUse(Plan plan, BitSet needed) {
-    BitSet all = neededByAll.computeIfAbsent(plan, _ -> needed);
-    int before = all.cardinality();
-    all.or(needed);
-    neededMore |= all.cardinality() > before;
-    return all.stream().boxed().toList();
+  private List<Integer> inEveryUse(Plan plan, List<Integer> needed) {
+    Set<Integer> all = neededByAll.computeIfAbsent(plan, _ -> new TreeSet<>(needed));
+    neededMore |= all.addAll(needed);
+    return List.copyOf(all);
   }
 
   private Plan pruneSort(Plan.Sort sort, List<Integer> wanted) {

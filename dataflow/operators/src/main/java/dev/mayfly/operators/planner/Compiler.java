@@ -13,6 +13,7 @@ import dev.mayfly.operators.row.Closures;
 import dev.mayfly.operators.row.Filter;
 import dev.mayfly.operators.row.FlatMap;
 import dev.mayfly.operators.row.Fold;
+import dev.mayfly.operators.row.Unnest;
 import dev.mayfly.operators.sort.Sort;
 import dev.mayfly.operators.state.Blocks;
 import dev.mayfly.operators.table.ValuesSource;
@@ -21,7 +22,9 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +35,7 @@ final class Compiler {
   private final Sizes sizes;
   private final Exchanges exchanges;
   private final Joins joins;
+  private final Map<Plan.Shared, Exchanges.Sent> kept = new HashMap<>();
   private final FirstRows firstRows;
 
   Compiler(
@@ -80,6 +84,8 @@ final class Compiler {
       case Plan.Sort sort -> sort.keepsTableOrder() ? firstRows.compile(sort, scans) : sort(sort);
       case Plan.Fold fold -> fold(fold);
       case Plan.Window window -> window(window);
+      case Plan.Unnest unnest -> unnest(unnest);
+      case Plan.Shared shared -> shared(shared);
     };
   }
 
@@ -89,6 +95,23 @@ final class Compiler {
     values.rows().forEach(rows::append);
     TaskGraph.Task task = new TaskGraph.Task(0, 1, 0, new Blocks().encode(rows, 0));
     return new Flow(new ValuesSource.Spec(types), types, 1, () -> List.of(task), 0).named("values");
+  }
+
+  private Flow unnest(Plan.Unnest unnest) {
+    Flow flow = compile(unnest.input());
+    return flow.partitionBy(flow.partitionedBy().contains(0) ? List.of() : flow.partitionedBy())
+        .then(new Unnest.Spec(flow.types(), unnest.keepsEmpty()), unnest.schema().types());
+  }
+
+  private Flow shared(Plan.Shared shared) {
+    Exchanges.Sent rows = kept.get(shared);
+    if (rows == null) {
+      rows = exchanges.sendAnywhere(compile(shared.input()).named("keep"), sizes.bytes(shared));
+      kept.put(shared, rows);
+    }
+    return exchanges
+        .share(List.of(rows), sizes.sharers(sizes.bytes(shared)))
+        .named("reuse stage " + rows.stage());
   }
 
   private Flow union(Plan.UnionAll union) {

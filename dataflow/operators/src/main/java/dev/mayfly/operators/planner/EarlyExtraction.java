@@ -86,7 +86,7 @@ final class EarlyExtraction {
       }
       case Plan.Join join -> join(join, wanted);
       case Plan.UnionAll _ -> Plans.mapInputs(plan, input -> with(input, wanted));
-      case Plan.Window _ -> passOn(plan, wanted);
+      case Plan.Window _, Plan.Shared _, Plan.Unnest _ -> passOn(plan, wanted);
       default -> Plans.mapInputs(plan, input -> rewrite(input, List.of()));
     };
   }
@@ -162,7 +162,7 @@ final class EarlyExtraction {
     return Exprs.columns(List.of(part)).nextSetBit(0);
   }
 
-  /** Whether a column of a plan has come, as it is, through an exchange. */
+  /** Whether a column of a plan has come, as it is, through an exchange or been repeated. */
   private boolean isShuffled(Plan plan, int column) {
     return switch (plan) {
       case Plan.Filter filter -> isShuffled(filter.input(), column);
@@ -174,7 +174,8 @@ final class EarlyExtraction {
               || !sizes.broadcasts(join)
               || isShuffled(join.left(), column);
       case Plan.Window window -> column < window.input().schema().size();
-      case Plan.UnionAll _ -> true;
+      case Plan.Unnest unnest -> column > 0 && column < unnest.input().schema().size();
+      case Plan.UnionAll _, Plan.Shared _ -> true;
       default -> false;
     };
   }

@@ -40,6 +40,11 @@ final class FilterPushdown {
                 .toList();
         yield filter(Plans.mapInputs(aggregate, input -> push(input, onKeys)), staying);
       }
+      case Plan.Unnest unnest -> {
+        List<Expr> staying = new ArrayList<>(conditions);
+        List<Expr> passed = take(staying, 1, unnest.input().schema().size());
+        yield filter(Plans.mapInputs(unnest, input -> push(input, passed)), staying);
+      }
       case Plan.Join join -> pushIntoJoin(join, conditions);
       default -> filter(Plans.mapInputs(plan, FilterPushdown::apply), conditions);
     };

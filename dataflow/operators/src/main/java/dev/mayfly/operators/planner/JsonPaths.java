@@ -65,6 +65,11 @@ final class JsonPaths {
         aggregate.aggregations().forEach(each -> below.note(each.argument()));
         yield Plans.mapInputs(aggregate, below::applyTo);
       }
+      case Plan.Unnest unnest -> {
+        JsonPaths below = part(unnest.input(), 0);
+        below.uses.getFirst().add(WHOLE);
+        yield Plans.mapInputs(unnest, below::applyTo);
+      }
       case Plan.Join join -> join(join);
       default -> Plans.mapInputs(plan, JsonPaths::apply);
     };

@@ -11,6 +11,7 @@ import dev.mayfly.api.plan.WindowCall;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.operators.function.JsonFunctions;
 import dev.mayfly.operators.scalar.Scalars;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -101,6 +102,9 @@ final class JsonTyping {
                 + " it");
       }
     }
+    if (expr instanceof Expr.Cast(Expr operand, Type type) && operand.type().equals(type)) {
+      return of(operand, columns) == Json.NONE ? operand : expr;
+    }
     boolean casts =
         expr instanceof Expr.Cast
             || (expr instanceof Expr.Call call && call.name().equals("try_cast"));
@@ -187,6 +191,12 @@ final class JsonTyping {
               .toList();
       case Plan.Filter p -> columns(p.input());
       case Plan.Sort p -> columns(p.input());
+      case Plan.Shared p -> columns(p.input());
+      case Plan.Unnest p -> {
+        List<Json> columns = new ArrayList<>(concat(columns(p.input()), List.of(Json.NONE)));
+        columns.set(0, Json.ALL);
+        yield columns;
+      }
       case Plan.Project p -> p.exprs().stream().map(each -> of(each, columns(p.input()))).toList();
       case Plan.Join p ->
           p.kind().yieldsRight()

@@ -39,6 +39,8 @@ public final class Plans {
       case Plan.Sort p -> new Plan.Sort(change.apply(p.input()), p.keys(), p.offset(), p.limit());
       case Plan.Fold p ->
           new Plan.Fold(change.apply(p.input()), p.keys(), p.order(), p.folder(), p.schema());
+      case Plan.Unnest p -> new Plan.Unnest(change.apply(p.input()), p.keepsEmpty());
+      case Plan.Shared p -> new Plan.Shared(change.apply(p.input()));
       case Plan.Window p ->
           new Plan.Window(change.apply(p.input()), p.keys(), p.order(), p.ties(), p.calls());
     };
@@ -62,7 +64,7 @@ public final class Plans {
    * its columns, and every use of a WITH query must pick the same rows.
    */
   static boolean isSameInEveryUse(Plan plan) {
-    return plan instanceof Plan.Window;
+    return plan instanceof Plan.Window || plan instanceof Plan.Shared;
   }
 
   static <T> List<T> concat(List<T> first, List<T> second) {

@@ -41,6 +41,8 @@ final class Sizes {
       case Plan.FlatMap map -> bytes(map.input());
       case Plan.Fold fold -> bytes(fold.input());
       case Plan.Window window -> bytes(window.input());
+      case Plan.Unnest unnest -> 2 * bytes(unnest.input());
+      case Plan.Shared shared -> bytes(shared.input());
       case Plan.Join join ->
           bytes(join.left()) + (join.kind().yieldsRight() ? bytes(join.right()) : 0);
       case Plan.Aggregate aggregate ->

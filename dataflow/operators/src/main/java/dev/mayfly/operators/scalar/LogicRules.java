@@ -8,6 +8,7 @@ import static dev.mayfly.api.plan.Expr.Comparison.LESS_OR_EQUAL;
 import static dev.mayfly.api.plan.Expr.Comparison.NOT_DISTINCT;
 import static dev.mayfly.api.plan.Expr.Comparison.NOT_EQUAL;
 
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.expression.Casts;
@@ -57,7 +58,7 @@ final class LogicRules {
                       new Expr.Literal(null, value.type()),
                       value));
       case "greatest", "least" -> new Rule(1, Rule.MANY, in -> extreme(name, Coercion.unify(in)));
-      case "cast" -> Rule.binary((value, like) -> checked(Exprs.cast(value, like.type())));
+      case "cast" -> Rule.binary((value, like) -> cast(value, like.type()));
       case "try_cast" ->
           Rule.binary((value, like) -> checked(new Expr.Call(name, List.of(value), like.type())));
       default -> null;
@@ -132,6 +133,12 @@ final class LogicRules {
 
   private static Expr extreme(String name, List<Expr> in) {
     return new Expr.Call(name, in, in.getFirst().type());
+  }
+
+  /** A cast of text to text stays, since it makes JSON plain text. The planner drops the others. */
+  private static Expr cast(Expr value, Type type) {
+    return checked(
+        type.equals(Type.VARCHAR) ? new Expr.Cast(value, type) : Exprs.cast(value, type));
   }
 
   private static Expr checked(Expr cast) {

@@ -103,15 +103,17 @@ final class FromColumns {
                   name -> new Column(name, place -> new SqlIdentifier(List.of(table, name), place)))
               .toList();
       tables.put(table, own);
-      return List.of(own);
+      return List.of(table.equals(JsonEach.NO_TABLE) ? List.of() : own);
     }
     List<List<Column>> parts = new ArrayList<>(of(join.getLeft()));
     List<Column> right = of(join.getRight()).stream().flatMap(List::stream).toList();
     if (join.getConditionType() == JoinConditionType.ON) {
-      List<Column> visible =
-          Stream.concat(parts.stream().flatMap(List::stream), right.stream()).toList();
+      List<Column> left = parts.stream().flatMap(List::stream).toList();
+      SqlNode on =
+          JsonEach.withJson(
+              Objects.requireNonNull(join.getCondition()), json -> resolve(json, left));
       join.setOperand(
-          FromMask.CONDITION, resolve(Objects.requireNonNull(join.getCondition()), visible));
+          FromMask.CONDITION, resolve(on, Stream.concat(left.stream(), right.stream()).toList()));
     }
     parts.add(
         join.getJoinType() == JoinType.COMMA ? right : joined(join, parts.removeLast(), right));
@@ -140,11 +142,11 @@ final class FromColumns {
     }
     if (join.isNatural() || !shared.isEmpty()) {
 
-      FromMask.setOn(
-          join,
+      SqlNode on =
           equalities.stream()
               .reduce((first, second) -> ExpressionMask.apply("and", join, List.of(first, second)))
-              .orElse(SqlLiteral.createBoolean(true, place)));
+              .orElse(SqlLiteral.createBoolean(true, place));
+      FromMask.setOn(join, join.getJoinType(), ExpressionMask.asCondition(on));
     }
     shared.addAll(others);
     return shared;

@@ -22,6 +22,7 @@ final class FromMask {
   /** Places among the operands of a join, which has no setters for them. */
   private static final int NATURAL = 1;
 
+  private static final int TYPE = 2;
   private static final int CONDITION_TYPE = 4;
   static final int CONDITION = 5;
 
@@ -62,6 +63,9 @@ final class FromMask {
 
   /** Masks a table or a join. It is preserved if no outer join above can replace it with nulls. */
   private SqlNode from(SqlNode node, boolean preserved) {
+    if (JsonEach.callIn(node) != null) {
+      return JsonEach.afterOneRow(node, expressions);
+    }
     return switch (node.getKind()) {
       case IDENTIFIER -> tableNames.apply((SqlIdentifier) node);
       case AS -> {
@@ -96,6 +100,10 @@ final class FromMask {
     }
     join.setLeft(from(join.getLeft(), preserved && !keepsRight));
 
+    if (JsonEach.callIn(join.getRight()) != null) {
+      JsonEach.mask(join, expressions);
+      return join;
+    }
     join.setRight(from(join.getRight(), false));
     if (hasOn) {
       join.setOperand(CONDITION, condition(Objects.requireNonNull(join.getCondition())));
@@ -107,11 +115,12 @@ final class FromMask {
   }
 
   /** Makes a join one with ON and a masked condition. */
-  static void setOn(SqlJoin join, SqlNode condition) {
+  static void setOn(SqlJoin join, JoinType type, SqlNode condition) {
     SqlParserPos place = join.getParserPosition();
     join.setOperand(NATURAL, SqlLiteral.createBoolean(false, place));
+    join.setOperand(TYPE, type.symbol(place));
     join.setOperand(CONDITION_TYPE, JoinConditionType.ON.symbol(place));
-    join.setOperand(CONDITION, ExpressionMask.asCondition(condition));
+    join.setOperand(CONDITION, condition);
   }
 
   private static SqlNode asExists(SqlJoin join) {

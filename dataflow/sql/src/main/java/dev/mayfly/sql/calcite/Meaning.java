@@ -16,6 +16,12 @@ public sealed interface Meaning {
   /** Its operand, which Calcite is told is BOOLEAN. */
   record Condition() implements Meaning {}
 
+  /**
+   * The condition of a join with {@code json_each}, whose table only names the columns. Its
+   * operands are the JSON and the join's own condition.
+   */
+  record Members() implements Meaning {}
+
   /** A value of the query around this one: the subquery's argument of that index. */
   record Parameter(int index) implements Meaning {}
 

@@ -46,7 +46,7 @@ public final class Opaque extends SqlSpecialOperator {
   @Override
   public RelDataType inferReturnType(SqlOperatorBinding binding) {
     RelDataTypeFactory types = binding.getTypeFactory();
-    return meaning instanceof Meaning.Condition
+    return meaning instanceof Meaning.Condition || meaning instanceof Meaning.Members
         ? types.createTypeWithNullability(types.createSqlType(SqlTypeName.BOOLEAN), true)
         : anyType(types);
   }

@@ -23,7 +23,6 @@ import org.apache.calcite.sql.SqlSelectKeyword;
 import org.apache.calcite.sql.SqlSetOperator;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
-import org.apache.calcite.sql.parser.SqlParserPos;
 import org.jspecify.annotations.Nullable;
 
 /** Masks every expression of a parsed query, and refuses each clause that it does not know. */
@@ -86,11 +85,18 @@ final class QueryMask {
   }
 
   static SqlNode selectAll(SqlNode from, @Nullable SqlNode where) {
-    SqlParserPos place = from.getParserPosition();
+    return select(
+        new SqlNodeList(
+            List.of(SqlIdentifier.star(from.getParserPosition())), from.getParserPosition()),
+        from,
+        where);
+  }
+
+  static SqlNode select(SqlNodeList items, @Nullable SqlNode from, @Nullable SqlNode where) {
     return new SqlSelect(
-        place,
+        items.getParserPosition(),
         null,
-        SqlNodeList.of(SqlIdentifier.star(place)),
+        items,
         from,
         where,
         null,

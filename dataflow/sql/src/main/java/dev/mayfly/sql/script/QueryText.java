@@ -50,6 +50,11 @@ public final class QueryText {
       write(token, "[");
       copyValue("a time zone in single quotes, or a column");
       text.append(']');
+    } else if (token.is("json_each") && tokens.peek().is("(")) {
+      // Without TABLE, Calcite takes only the simplest arguments.
+      write(token, "TABLE(" + token.text());
+      copyParentheses();
+      text.append(')');
     } else if (token.is("GROUP") && tokens.skip("BY", "ALL")) {
       write(token, "GROUP BY \"" + ALL_KEYS + '"');
     } else if (token.text().matches("(?i)ignore|respect") && tokens.skip("NULLS", ")")) {
@@ -82,13 +87,17 @@ public final class QueryText {
   private void arrow(Tokens.Token arrow) {
     write(arrow, "[\"" + arrow.text() + "\"(");
     if (tokens.peek().is("(")) {
-      for (int depth = depthChange(copyNext()); depth > 0 && !tokens.atEnd(); ) {
-        depth += depthChange(copyNext());
-      }
+      copyParentheses();
     } else {
       copyValue("a key, an index or a path");
     }
     text.append(")]");
+  }
+
+  private void copyParentheses() {
+    for (int depth = depthChange(copyNext()); depth > 0 && !tokens.atEnd(); ) {
+      depth += depthChange(copyNext());
+    }
   }
 
   private static int depthChange(Tokens.Token token) {

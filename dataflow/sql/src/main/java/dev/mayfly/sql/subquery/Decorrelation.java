@@ -67,6 +67,7 @@ final class Decorrelation {
       case Plan.Join join -> join.kind() == Plan.JoinKind.INNER ? innerJoin(join) : otherJoin(join);
       case Plan.UnionAll union -> union(union);
       case Plan.Window window -> window(window);
+      case Plan.Unnest unnest -> unnest(unnest);
       case Plan.Sort sort when Relations.keepsAll(sort) -> lift(sort.input());
       default ->
           throw new IllegalArgumentException(
@@ -240,6 +241,22 @@ final class Decorrelation {
     List<Expr> outputs = new ArrayList<>(columns(plan));
     outputs.subList(width, end).clear();
     return new Lifted(plan, input.conditions(), outputs, false);
+  }
+
+  private Lifted unnest(Plan.Unnest unnest) {
+    Lifted input = rows(unnest.input());
+    if (outer.areIn(input.outputs().getFirst())) {
+      input = withDomain(input);
+    }
+    Plan plan =
+        new Plan.Unnest(
+            Relations.project(
+                input.plan(), concat(List.of(input.outputs().getFirst()), columns(input.plan()))),
+            unnest.keepsEmpty());
+    List<Expr> outputs = new ArrayList<>(shift(input.outputs(), 1));
+    outputs.set(0, columns(plan).getFirst());
+    outputs.add(columns(plan).getLast());
+    return new Lifted(plan, shift(input.conditions(), 1), outputs, false);
   }
 
   private Lifted aggregate(Plan.Aggregate aggregate) {

@@ -74,6 +74,8 @@ public record OuterColumns(int depth) {
       case Plan.UnionAll p -> p.inputs().stream().flatMap(OuterColumns::exprs);
       case Plan.Sort p -> exprs(p.input());
       case Plan.Window p -> exprs(p.input());
+      case Plan.Unnest p -> exprs(p.input());
+      case Plan.Shared p -> exprs(p.input());
       case Plan.Scan _, Plan.Values _, Plan.FlatMap _, Plan.Fold _ -> Stream.empty();
     };
   }

@@ -97,13 +97,13 @@ final class Expressions {
             .orElse(null);
   }
 
-  private static @Nullable Meaning meaning(RexNode node) {
+  static @Nullable Meaning meaning(RexNode node) {
     return node instanceof RexCall call && call.getOperator() instanceof Opaque opaque
         ? opaque.meaning()
         : null;
   }
 
-  private static SqlParserPos place(RexNode node) {
+  static SqlParserPos place(RexNode node) {
     return node instanceof RexCall call && call.getOperator() instanceof Opaque opaque
         ? opaque.place()
         : SqlParserPos.ZERO;
@@ -210,6 +210,7 @@ final class Expressions {
       case Meaning.Constant(Expr value) -> value;
       case Meaning.Parameter(int index) -> arguments.get(index);
       case Meaning.Condition() -> condition(call.getOperands().getFirst(), call);
+      case Meaning.Members() -> throw new IllegalStateException("Only a join has members");
       case Meaning.Call(String name) ->
           Refusals.locating(
               operator.place(),

@@ -7,12 +7,14 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.sql.aggregate.Ordering;
 import dev.mayfly.sql.calcite.Analyzer;
+import dev.mayfly.sql.calcite.Meaning;
 import dev.mayfly.sql.calcite.Opaque;
 import dev.mayfly.sql.calcite.Refusals;
 import dev.mayfly.sql.subquery.Relations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.core.Aggregate;
@@ -24,6 +26,7 @@ import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.core.TableScan;
 import org.apache.calcite.rel.core.Values;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 
 /** Translates the operators of one query or subquery. */
@@ -75,6 +78,11 @@ public final class Translator {
               inputs.getFirst(),
               project.getProjects(),
               (input, order) -> over(input).project(project.getProjects(), order));
+      case Join join when Expressions.meaning(join.getCondition()) instanceof Meaning.Members ->
+          Refusals.locating(
+              Expressions.place(join.getCondition()),
+              "In JSON_EACH: ",
+              () -> members(join, inputs.getFirst()));
       case Join join -> join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate -> Groupings.translate(aggregate, inputs.getFirst());
       case SetOp set -> SetOperations.translate(set, inputs);
@@ -92,6 +100,23 @@ public final class Translator {
 
   private Expressions over(Plan input) {
     return new Expressions(input, arguments, depth);
+  }
+
+  /** Yields the left columns, and then each member's key and value. */
+  private Plan members(Join join, Plan left) {
+    List<RexNode> operands = ((RexCall) join.getCondition()).getOperands();
+    int width = left.schema().size();
+    if (RelOptUtil.InputFinder.bits(operands.getFirst()).length() > width) {
+      throw new IllegalArgumentException("It can read only the tables before it");
+    }
+    List<RexNode> row = new ArrayList<>(operands.subList(0, 1));
+    row.addAll(join.getCluster().getRexBuilder().identityProjects(join.getLeft().getRowType()));
+    Plan unnested =
+        new Plan.Unnest(over(left).project(row, List.of()), join.getJoinType() == JoinRelType.LEFT);
+    List<Expr> columns = Relations.columns(unnested);
+    return over(Relations.project(
+            unnested, Relations.concat(columns.subList(1, width + 2), columns.subList(0, 1))))
+        .filter(operands.getLast());
   }
 
   private Plan join(Join join, Plan left, Plan right) {

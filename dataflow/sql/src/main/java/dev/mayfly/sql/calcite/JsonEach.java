@@ -1,0 +1,118 @@
+package dev.mayfly.sql.calcite;
+
+import static dev.mayfly.sql.calcite.Refusals.refuseIf;
+
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.operators.scalar.Coercion;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.JoinConditionType;
+import org.apache.calcite.sql.JoinType;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Masks {@code json_each} in a FROM clause. Calcite is shown an ordinary join with a table of the
+ * right columns, so nothing depends on its correlation variables.
+ */
+final class JsonEach {
+  /** The alias of the one row that a FROM clause joins with if it starts with this function. */
+  static final String NO_TABLE = "no table";
+
+  private static final String NAME = "json_each";
+
+  private JsonEach() {}
+
+  /** The call that an item of FROM is, or null. */
+  static @Nullable SqlCall callIn(SqlNode item) {
+    if (item.isA(Set.of(SqlKind.AS, SqlKind.LATERAL, SqlKind.COLLECTION_TABLE))) {
+      return callIn(((SqlCall) item).operand(0));
+    }
+    return item instanceof SqlCall call && call.getOperator().getName().equalsIgnoreCase(NAME)
+        ? call
+        : null;
+  }
+
+  /** Joins a call that has no table before it with one row. */
+  static SqlJoin afterOneRow(SqlNode item, ExpressionMask expressions) {
+    SqlParserPos place = item.getParserPosition();
+    SqlJoin join =
+        new SqlJoin(
+            place,
+            SqlValidatorUtil.addAlias(row(List.of("unread"), item, expressions), NO_TABLE),
+            SqlLiteral.createBoolean(false, place),
+            JoinType.CROSS.symbol(place),
+            item,
+            JoinConditionType.NONE.symbol(place),
+            null);
+    mask(join, expressions);
+    return join;
+  }
+
+  /** Masks the right side and the condition of a join with such a call. */
+  static void mask(SqlJoin join, ExpressionMask expressions) {
+    SqlNode item = join.getRight();
+    SqlCall call = Objects.requireNonNull(callIn(item));
+    SqlNode on = join.getCondition();
+    boolean left = join.getJoinType() == JoinType.LEFT;
+    boolean isTrue = on instanceof SqlLiteral flag && Objects.equals(flag.getValue(), true);
+    refuseIf(
+        join.isNatural()
+            || on instanceof SqlNodeList
+            || (left
+                ? !isTrue
+                : !Set.of(JoinType.COMMA, JoinType.CROSS, JoinType.INNER)
+                    .contains(join.getJoinType())),
+        join,
+        "JSON_EACH other than after a comma, CROSS JOIN, JOIN ... ON or LEFT JOIN ... ON TRUE");
+    refuseIf(
+        call.operandCount() < 1 || call.operandCount() > 2,
+        call,
+        "JSON_EACH of " + call.operandCount() + " arguments");
+    List<SqlNode> arguments = expressions.mask(call.getOperandList());
+    SqlNode json =
+        arguments.size() == 1
+            ? arguments.getFirst()
+            : ExpressionMask.apply("json_extract", call, arguments);
+    AggregateMask.refuseWindowIn(json, "FROM");
+    SqlNode condition =
+        ExpressionMask.asCondition(
+            on == null ? expressions.constant(Exprs.TRUE, call) : expressions.mask(on));
+    SqlNode table = row(List.of("key", "value"), call, expressions);
+    join.setRight(
+        item.getKind() == SqlKind.AS
+            ? QueryMask.inside(item, _ -> table)
+            : SqlValidatorUtil.addAlias(table, NAME));
+    FromMask.setOn(
+        join,
+        left ? JoinType.LEFT : JoinType.INNER,
+        new Opaque(NAME, new Meaning.Members(), call.getParserPosition())
+            .of(List.of(json, condition)));
+  }
+
+  private static SqlNode row(List<String> names, SqlNode at, ExpressionMask expressions) {
+    List<SqlNode> items =
+        names.stream()
+            .map(name -> SqlValidatorUtil.addAlias(expressions.constant(Coercion.NULL, at), name))
+            .toList();
+    return QueryMask.select(new SqlNodeList(items, at.getParserPosition()), null, null);
+  }
+
+  /** Changes the JSON in a condition that {@link #mask} made, and leaves any other as it is. */
+  static SqlNode withJson(SqlNode condition, UnaryOperator<SqlNode> change) {
+    return condition instanceof SqlCall call
+            && call.getOperator() instanceof Opaque opaque
+            && opaque.meaning() instanceof Meaning.Members
+        ? QueryMask.inside(call, change)
+        : condition;
+  }
+}

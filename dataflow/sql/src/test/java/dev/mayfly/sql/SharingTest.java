@@ -1,0 +1,83 @@
+package dev.mayfly.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.sql.reference.RandomTables;
+import dev.mayfly.testkit.JobOutput;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** What a query repeats is computed once where that is cheaper, with the same answer. */
+final class SharingTest {
+  private static final String FUNNEL =
+      """
+      WITH a AS (SELECT k, min(day) AS day FROM t WHERE b GROUP BY k),
+        b AS (SELECT k, min(t.day) AS day FROM t JOIN a USING (k) WHERE t.day > a.day AND n > 0 GROUP BY k),
+        c AS (SELECT k, min(t.day) AS day FROM t JOIN b USING (k) WHERE t.day > b.day AND f > 0 GROUP BY k),
+        d AS (SELECT k, min(t.day) AS day FROM t JOIN c USING (k) WHERE t.day > c.day AND d > 0 GROUP BY k)
+      SELECT (SELECT count(*) FROM a), (SELECT count(*) FROM b), (SELECT count(*) FROM c), (SELECT max(day) FROM d)
+      """;
+
+  /** With such slow links, only the bytes count. */
+  private static final Costs BYTES_ALONE = new Costs(1, 1e-3, 1e-3, 0.02, 0.03, 0, 0);
+
+  private static Engines engines;
+
+  @BeforeAll
+  static void load() throws Exception {
+    engines = new Engines(RandomTables.of(3));
+  }
+
+  @AfterAll
+  static void close() throws Exception {
+    engines.close();
+  }
+
+  private static long scans(String query) throws Exception {
+    JobOutput output =
+        engines.assertAnswer(
+            query, engines.duck.query(query), false, new Tuning(1000, 0), BYTES_ALONE, 1);
+    return output.stages().stream().filter(stage -> stage.contains("scan t/")).count();
+  }
+
+  @Test
+  void aFunnelScansOnceForEachStep() throws Exception {
+    assertThat(scans(FUNNEL)).isEqualTo(4);
+  }
+
+  @Test
+  void aFewColumnsOfTextFilesAreKeptAndManyAreReadAgain() throws Exception {
+    String uses =
+        "SELECT %1$s FROM t WHERE k = 1 UNION ALL SELECT %1$s FROM t WHERE k = 2 UNION ALL SELECT"
+            + " %1$s FROM t WHERE k > 2";
+    assertThat(scans(uses.formatted("k"))).isEqualTo(1);
+    assertThat(scans(uses.formatted("*"))).isEqualTo(3);
+  }
+
+  @Test
+  void aFilterOfOneUseStillGuardsWhatItReads() throws Exception {
+    String query =
+        """
+        WITH w AS (SELECT n, sum(10 / n) AS a, sum(10 / (n - 1)) AS b FROM t GROUP BY n)
+        SELECT a FROM w WHERE n <> 0 UNION ALL SELECT b FROM w WHERE n <> 1
+        """;
+    assertThat(engines.duck.query("SELECT DISTINCT n FROM t WHERE n IN (0, 1)")).hasSize(2);
+    String guarded =
+        "SELECT sum(10 / n) FROM t WHERE n <> 0 GROUP BY n UNION ALL SELECT sum(10 / (n - 1)) FROM"
+            + " t WHERE n <> 1 GROUP BY n";
+    engines.assertAnswer(
+        query, engines.duck.query(guarded), false, Tuning.AUTOMATIC, BYTES_ALONE, 1);
+  }
+
+  @Test
+  void aLimitStillTakesTheFirstRowsOfItsTable() throws Exception {
+    assertThat(
+            scans(
+                "(SELECT k FROM t LIMIT 3) UNION ALL SELECT max(k) FROM t UNION ALL SELECT min(k)"
+                    + " FROM t UNION ALL SELECT count(k) FROM t"))
+        .isEqualTo(2);
+  }
+}
