@@ -50,6 +50,24 @@ Hand-written comparisons with DuckDB found these. Only the first was a wrong ans
 I guessed that most of Calcite's dependencies could be left out. Its static initialisers reflect on
 them, so only protobuf, the HTTP client and the connection pool could.
 
+## Names
+
+Later checks found wrong answers in Calcite's names too. `HAVING` saw only top-level keys, so it took
+a `ROLLUP` key for an alias. `unknown` was a constant, and `ROLLUP` and `CUBE` dropped repeated sets.
+Patching each would have added to four workarounds for `USING`. Instead every column gets its table
+before Calcite sees it, and sets are listed in full. That also gave `QUALIFY`, `GROUP BY ALL` and
+`FULL JOIN ... USING`. A test tries each of Calcite's words that DuckDB takes as a name.
+
+DuckDB 2.0 is no reference in two places. With `GROUP BY ALL` and an alias in `HAVING` it returned
+equal keys in several groups. It also gave other subtotals where one key had several spellings.
+
+## JSON values
+
+A JSON type would have reached every operator and format. Recognising `CAST(json_extract(...))` alone
+would have missed a value that passes through a subquery. So a pass follows which columns hold JSON,
+and rewrites their casts and comparisons. Numbers are respelled as DuckDB does, but without its
+rounding to a double. Broken JSON still fails the job, since null would hide it; `json_valid` guards.
+
 ## Start-up
 
 Compiling the main job took 1.44 s of the main thread's CPU in a JVM that was recording an
