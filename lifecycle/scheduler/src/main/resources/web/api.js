@@ -7,6 +7,8 @@ const TOKEN = 'mayfly-token';
 const FIRST_BYTE_MS = 4000;
 const DEADLINE_MS = 60_000;
 
+const SILENCE = { status: 503, body: { message: 'no scheduler answers; still trying' } };
+
 /** The member that served the page comes first, since it may be the only one within reach. */
 let members = [new URL('.', location.href).href];
 let current = members[0];
@@ -28,7 +30,7 @@ async function send(member, method, path, token) {
     clearTimeout(timer);
     return { status: response.status, body: await response.json() };
   } catch {
-    return { status: 503, body: { message: 'no scheduler answers; still trying' } };
+    return SILENCE;
   }
 }
 
@@ -38,10 +40,12 @@ async function send(member, method, path, token) {
  */
 async function call(method, path, token) {
   const first = members.indexOf(current);
-  let answer;
+  let answer = SILENCE;
   for (const member of [...members.slice(first), ...members.slice(0, first)]) {
-    answer = await send(member, method, path, token);
-    if (answer.status !== 503) {
+    const reply = await send(member, method, path, token);
+    // A member that answers knows more of the cause than one that is down.
+    if (reply !== SILENCE) answer = reply;
+    if (reply.status !== 503) {
       current = member;
       break;
     }

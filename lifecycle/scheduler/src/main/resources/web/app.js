@@ -1,101 +1,31 @@
 // Chooses a view from the URL's fragment, and keeps it fresh while the tab is visible.
 
 import { forgetToken, get, hasToken, setToken, whoAmI } from './api.js';
-import { cancel, isCancelling } from './cancels.js';
 import { el } from './dom.js';
-import { jobSummary } from './job.js';
+import { workersView } from './fleet.js';
+import { jobView } from './job.js';
+import { listView } from './list.js';
 import { fill } from './redraw.js';
-import { Timeline } from './timeline.js';
-import { fleet, jobList, workerList } from './views.js';
+import { summaryView } from './summary.js';
 
 const REFRESH_MS = 1000;
-const JOBS_PER_PAGE = 100;
 const byId = (id) => document.getElementById(id);
 
-/** The current view's function that fetches and redraws, given the user. */
-let refresh = null;
+/** Each fills a box, and returns the function that fetches and redraws it. */
+const VIEWS = { job: jobView, jobs: listView, summary: summaryView, workers: workersView };
+
+let view = null;
 let timer = null;
+
+/** The view of each kind that was left last, so that going back finds it as it was. */
+const left = new Map();
 
 /** Counts refreshes, so that a slow reply to an older one is dropped. */
 let round = 0;
 
-/** The search lives in the fragment, so that going back to the list finds it as it was. */
-function jobsView(box, fragment) {
-  let limit = JOBS_PER_PAGE;
-  const search = el('input', {
-    id: 'search',
-    type: 'search',
-    value: fragment.get('search') ?? '',
-    placeholder: 'Search by name, id, output, analyst or state',
-    ariaLabel: 'Search jobs',
-  });
-  const mine = el('input', { id: 'mine', type: 'checkbox', checked: fragment.has('mine') });
-  search.oninput = mine.onchange = () => {
-    const words = search.value && `search=${encodeURIComponent(search.value)}`;
-    history.replaceState(null, '', `#${[words, mine.checked && 'mine'].filter(Boolean).join('&')}`);
-    poll();
-  };
-  const showMore = () => {
-    limit *= 4;
-    poll();
-  };
-  const [summary, lists] = [el('div', {}), el('div', {})];
-  box.append(
-    summary,
-    el('div', { className: 'filters' }, search, el('label', {}, mine, 'Only my jobs')),
-    lists,
-  );
-  return async (me, isCurrent) => {
-    const query =
-      `limit=${limit}&search=${encodeURIComponent(search.value)}` +
-      (mine.checked ? `&analyst=${encodeURIComponent(me.name)}` : '');
-    const [cluster, jobs] = await Promise.all([get('cluster'), get(`jobs?${query}`)]);
-    if (!isCurrent()) return;
-    fill(summary, fleet(cluster));
-    fill(lists, jobList(jobs, search.value !== '' || mine.checked, jobs.length === limit && showMore));
-  };
-}
-
-function workersView(box) {
-  return async () => fill(box, workerList(...(await Promise.all([get('cluster'), get('workers')]))));
-}
-
-function jobView(box, id) {
-  const path = `jobs/${encodeURIComponent(id)}`;
-  const summary = el('div', {});
-  const timeline = new Timeline();
-  let [job, source, mayCancel] = [null, '', false];
-  // The buttons work from the last answer, so that they respond while no scheduler does.
-  const draw = () => fill(summary, jobSummary(job, source, mayCancel && !isCancelling(id) && buttons));
-  const buttons = {
-    confirming: false,
-    ask(confirming) {
-      buttons.confirming = confirming;
-      draw();
-    },
-    send() {
-      cancel(id, job.name || id).then(poll);
-      buttons.ask(false);
-    },
-  };
-  let drawn = null;
-  let nextDraw = 0;
-  box.append(summary, timeline.element);
-  return async (me, isCurrent) => {
-    const fresh = await get(path);
-    source ||= (await get(`${path}/source`)).text;
-    if (!isCurrent()) return;
-    [job, mayCancel] = [fresh, me.admin || me.name === fresh.analyst];
-    draw();
-    const version = JSON.stringify(job);
-    if ((version !== drawn || !job.endedAt) && performance.now() >= nextDraw) {
-      const attempts = await get(`${path}/attempts`);
-      timeline.show(job, attempts);
-      drawn = version;
-      // A large job's attempts run to megabytes, so they are fetched less often.
-      nextDraw = performance.now() + attempts.length;
-    }
-  };
+function alertOf(id, text) {
+  fill(byId(id), [text]);
+  byId(id).hidden = !text;
 }
 
 function showSignIn() {
@@ -114,15 +44,20 @@ async function poll() {
   }
   let problem = '';
   try {
+    const { refresh } = view;
     const me = await whoAmI();
-    const [member] = await Promise.all([get('member'), refresh(me, isCurrent)]);
+    const [member, cluster] = await Promise.all([get('member'), get('cluster')]);
+    alertOf(
+      'storage',
+      cluster.storageProblem && `Storage is down, and jobs wait for it: ${cluster.storageProblem}`,
+    );
+    await refresh(me, cluster, isCurrent);
     fill(byId('member'), [`${me.name} on ${member.name}, ${member.leader ? 'leader' : 'follower'}`]);
   } catch (error) {
     problem = error.message;
   }
   if (!isCurrent()) return;
-  fill(byId('problem'), [problem]);
-  byId('problem').hidden = !problem;
+  alertOf('problem', problem);
   showSignIn();
   // Animation frames stop in a hidden tab, and polling with them.
   timer = setTimeout(() => requestAnimationFrame(() => isCurrent() && poll()), REFRESH_MS);
@@ -135,12 +70,20 @@ function route() {
     fragment.delete('token');
     history.replaceState(null, '', `#${fragment}`);
   }
-  const box = el('div', {});
-  byId('view').replaceChildren(box);
-  byId('to-workers').classList.toggle('current', fragment.has('workers'));
-  byId('to-jobs').classList.toggle('current', !fragment.has('workers'));
-  if (fragment.has('job')) refresh = jobView(box, fragment.get('job'));
-  else refresh = fragment.has('workers') ? workersView(box) : jobsView(box, fragment);
+  const kind =
+    ['job', 'workers'].find((name) => fragment.has(name)) ??
+    (fragment.get('view') === 'summary' ? 'summary' : 'jobs');
+  view = left.get(kind);
+  if (view?.hash !== location.hash) {
+    const box = el('div', {});
+    view = { kind, box, top: 0, refresh: VIEWS[kind](box, fragment, poll) };
+  }
+  byId('view').replaceChildren(view.box);
+  scrollTo(0, view.top);
+  for (const name of ['jobs', 'summary', 'workers']) {
+    byId(`to-${name}`).classList.toggle('current', name === (kind === 'job' ? 'jobs' : kind));
+  }
+  byId('to-jobs').href = (kind !== 'jobs' && left.get('jobs')?.hash) || '#';
   poll();
 }
 
@@ -152,7 +95,13 @@ byId('sign-in').onsubmit = (event) => {
 };
 byId('sign-out').onclick = () => {
   forgetToken();
+  left.clear();
   route();
 };
-addEventListener('hashchange', route);
+addEventListener('hashchange', ({ oldURL }) => {
+  // A job's page may have been left with its cancel half confirmed.
+  if (view.kind !== 'job') left.set(view.kind, { ...view, hash: new URL(oldURL).hash, top: scrollY });
+  route();
+});
+history.scrollRestoration = 'manual';
 route();

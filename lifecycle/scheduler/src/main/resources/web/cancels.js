@@ -17,6 +17,8 @@ const refusals = new Map();
 
 function changed() {
   sessionStorage.setItem(UNANSWERED, JSON.stringify([...unanswered]));
+  // The browser asks before the tab is left. A standing handler would delay every departure.
+  window.onbeforeunload = unanswered.size > 0 ? (event) => event.preventDefault() : null;
   const dismiss = (id) => {
     refusals.delete(id);
     changed();
@@ -65,6 +67,4 @@ export async function cancel(id, name) {
   changed();
 }
 
-/** Until the browser's question is answered, the tab stays and keeps trying. */
-addEventListener('beforeunload', (event) => unanswered.size > 0 && event.preventDefault());
 for (const [id, name] of unanswered) cancel(id, name);

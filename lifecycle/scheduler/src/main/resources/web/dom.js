@@ -12,7 +12,11 @@ export const plural = (number, noun) => (number === 1 ? noun : `${noun}s`);
 
 export const words = (name) => name.toLowerCase().replaceAll('_', ' ');
 
-export const dollars = (amount) => `$${amount.toFixed(amount < 1 ? 4 : 2)}`;
+/** A small job costs thousandths of a cent, and still gets two digits. */
+export function dollars(amount) {
+  const digits = amount > 0 && amount < 1 ? Math.max(2, 1 - Math.floor(Math.log10(amount))) : 2;
+  return `$${amount.toFixed(digits).replace(/(\.\d\d+?)0+$/, '$1')}`;
+}
 
 export const moment = (ms) => new Date(ms).toLocaleString([], { dateStyle: 'medium', timeStyle: 'medium' });
 

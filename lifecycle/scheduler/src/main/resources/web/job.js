@@ -1,7 +1,11 @@
-// All that one job's page shows above its timeline.
+// One job's page.
 
+import { get } from './api.js';
+import { cancel, isCancelling } from './cancels.js';
 import { bytes, count, dollars, el, moment, span } from './dom.js';
 import { badge, bar, button, card, elapsed, notice, progress, table, tiles } from './parts.js';
+import { fill } from './redraw.js';
+import { Timeline } from './timeline.js';
 
 /** Spells a word so that a shell takes it as it is, and `mayfly` not for an option. */
 function shellWord(text) {
@@ -23,27 +27,27 @@ function failure({ message, stage, task, position, stackTrace }) {
     { id: 'failure', className: 'notice bad' },
     el('strong', {}, message),
     place && el('div', {}, `At ${place}`),
-    stackTrace && el('pre', {}, stackTrace),
+    stackTrace && el('details', {}, el('summary', {}, 'Stack trace'), el('pre', {}, stackTrace)),
   );
 }
 
-function cancelButtons(cancel) {
+function cancelButtons(buttons) {
   return el(
     'span',
     { className: 'actions' },
-    cancel.confirming
+    buttons.confirming
       ? [
-          button('confirm-cancel', 'Yes, cancel it', cancel.send),
-          button('keep', 'Keep it running', () => cancel.ask(false)),
+          button('confirm-cancel', 'Yes, cancel it', buttons.send),
+          button('keep', 'Keep it running', () => buttons.ask(false)),
         ]
-      : button('cancel', 'Cancel job', () => cancel.ask(true)),
+      : button('cancel', 'Cancel job', () => buttons.ask(true)),
   );
 }
 
 /** The command names the version, since the path may hold a newer one by now. */
 function result(job) {
   if (job.pruned) {
-    return card('result', 'Result', `This result was pruned. ${job.output} holds a newer version.`);
+    return card('result', 'Result', `This result was pruned or removed from ${job.output}.`);
   }
   return (
     job.manifest &&
@@ -86,9 +90,14 @@ function stages(job) {
   );
 }
 
-/** `cancel` is false if the user may not cancel the job, or already has. */
-export function jobSummary(job, source, cancel) {
-  const { counts, cost, limits } = job;
+function whatItRuns({ text, cut }) {
+  const note = `This is cut. The job ran all of it, but only the first ${count(text.length - 1)} characters are kept.`;
+  return card('source', 'What it runs', cut && notice(note), el('pre', {}, text));
+}
+
+/** `buttons` is false if the user may not cancel the job, or already has. */
+function jobSummary(job, source, buttons) {
+  const { counts, cost, limits, waited } = job;
   const { secondsLeft } = job.progress;
   const facts = [
     job.id,
@@ -105,7 +114,7 @@ export function jobSummary(job, source, cancel) {
       { className: 'title' },
       el('h1', {}, job.name || job.id),
       badge(job.state),
-      cancel && ['RESERVED', 'RUNNING'].includes(job.state) && cancelButtons(cancel),
+      buttons && ['RESERVED', 'RUNNING'].includes(job.state) && cancelButtons(buttons),
     ),
     el(
       'p',
@@ -113,9 +122,13 @@ export function jobSummary(job, source, cancel) {
       facts.filter(Boolean).map((fact) => el('span', {}, fact)),
     ),
     job.waitingFor && notice(el('strong', {}, 'Waiting: '), job.waitingFor),
+    job.cancelledBy && notice(`Cancelled by ${job.cancelledBy} on ${moment(job.endedAt)}.`),
     job.failure && failure(job.failure),
     tiles([
       [job.endedAt ? 'from submit to end' : 'since submit', elapsed(job) || '–'],
+      waited.slotMs && ['waited for a free slot', span(waited.slotMs)],
+      waited.workersMs && ['waited for workers', span(waited.workersMs)],
+      waited.storageMs && ['waited for storage', span(waited.storageMs)],
       !job.endedAt && ['left, about', secondsLeft == null ? '–' : span(secondsLeft * 1000)],
       [
         `${count(Math.round(cost.gbSeconds))} GB-s, ${count(cost.storageReads + cost.storageWrites)} requests`,
@@ -130,6 +143,50 @@ export function jobSummary(job, source, cancel) {
     ]),
     result(job),
     stages(job),
-    source ? card('source', 'What it runs', el('pre', {}, source)) : null,
+    source.text ? whatItRuns(source) : null,
   ];
+}
+
+export function jobView(box, fragment, poll) {
+  const id = fragment.get('job');
+  const path = `jobs/${encodeURIComponent(id)}`;
+  const [summary, trouble] = [el('div', {}), el('div', {})];
+  const timeline = new Timeline();
+  let [job, source, mayCancel] = [null, null, false];
+  // The buttons work from the last answer, so that they respond while no scheduler does.
+  const draw = () => fill(summary, jobSummary(job, source, mayCancel && !isCancelling(id) && buttons));
+  const buttons = {
+    confirming: false,
+    ask(confirming) {
+      buttons.confirming = confirming;
+      draw();
+    },
+    send() {
+      cancel(id, job.name || id).then(poll);
+      buttons.ask(false);
+    },
+  };
+  let drawn = null;
+  let nextDraw = 0;
+  box.append(summary, trouble, timeline.element);
+  return async (me, _cluster, isCurrent) => {
+    const fresh = await get(path);
+    source = source?.text ? source : await get(`${path}/source`);
+    if (!isCurrent()) return;
+    [job, mayCancel] = [fresh, me.admin || me.name === fresh.analyst];
+    draw();
+    const version = JSON.stringify(job);
+    if ((version !== drawn || !job.endedAt) && performance.now() >= nextDraw) {
+      // A past job's attempts come from storage, and the rest of its page does not need them.
+      const attempts = await get(`${path}/attempts`).catch((error) => {
+        fill(trouble, notice(`The attempts can't be shown: ${error.message}`));
+      });
+      if (!attempts) return;
+      fill(trouble, []);
+      timeline.show(job, attempts);
+      drawn = version;
+      // A large job's attempts run to megabytes, so they are fetched less often.
+      nextDraw = performance.now() + attempts.length;
+    }
+  };
 }

@@ -9,6 +9,13 @@ export const card = (id, title, ...content) =>
   el('section', { id, className: 'card' }, el('h2', {}, title), ...content);
 export const elapsed = (job) => (job.submittedAt ? span((job.endedAt || Date.now()) - job.submittedAt) : '');
 
+export const jobLink = (id, text, properties) =>
+  el('a', { href: `#job=${encodeURIComponent(id)}`, ...properties }, text);
+
+/** A cell's text of any length. It wraps and is cut to fit, so it pushes no column out of sight. */
+export const prose = (content) =>
+  el('div', { className: 'prose', title: content.textContent ?? content }, content);
+
 export function tiles(pairs) {
   const tile = ([label, value]) =>
     el('div', { className: 'tile' }, el('strong', {}, value), el('span', {}, label));
@@ -19,8 +26,8 @@ export function tiles(pairs) {
 export function table(headings, rows, whenEmpty) {
   if (rows.length === 0) return el('p', { className: 'quiet' }, whenEmpty);
   const cell = (value, column) => {
-    const element = el('td', { title: typeof value === 'string' ? value : '' }, value || null);
-    element.dataset.label = headings[column];
+    const element = el('td', {}, value || null);
+    element.dataset.label = headings[column].textContent ?? headings[column];
     return element;
   };
   return el(

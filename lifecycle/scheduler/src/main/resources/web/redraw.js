@@ -72,7 +72,8 @@ function patch(node, fresh) {
   }
   for (const name of new Set([...node.getAttributeNames(), ...fresh.getAttributeNames()])) {
     const value = fresh.getAttribute(name);
-    if (value === node.getAttribute(name)) continue;
+    // What the user has unfolded stays so.
+    if (name === 'open' || value === node.getAttribute(name)) continue;
     // The security policy lets a script set styles, but not a style attribute.
     if (name === 'style') node.style.cssText = value ?? '';
     else if (value === null) node.removeAttribute(name);

@@ -30,6 +30,8 @@ final class Samples {
         new JobStatus.Progress(1, 1.0),
         List.of(new JobStatus.Stage("stage", 1, 1, 1, 1, 1.0, 1, 2, 1, 1, cost, "plan")),
         null,
+        new JobStatus.Waited(1, 1, 1),
+        null,
         new JobStatus.Failure("message", "stage", 0, 0L, "trace"),
         "manifest",
         false,
@@ -39,7 +41,8 @@ final class Samples {
   }
 
   static ClusterStatus cluster() {
-    return new ClusterStatus(1, 0, 0, 0, 0, 0, 0, 0, 0, null, List.of(), ClusterSpeeds.DEFAULTS);
+    return new ClusterStatus(
+        1, 0, 0, 0, 0, 0, 0, 0, 0, null, null, List.of(), ClusterSpeeds.DEFAULTS);
   }
 
   static ReserveRequest reservation() {

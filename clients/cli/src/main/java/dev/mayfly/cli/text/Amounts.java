@@ -39,9 +39,10 @@ public final class Amounts {
     return format("%.1f %s", bytes / Math.pow(1000, unit), BYTE_UNITS.get(unit - 1));
   }
 
-  /** Small jobs cost a fraction of a cent. */
+  /** A small job costs thousandths of a cent, and still gets two digits. */
   public static String dollars(double dollars) {
-    return dollars < 1 ? format("$%.4f", dollars) : format("$%.2f", dollars);
+    int digits = dollars > 0 ? Math.max(2, 1 - (int) Math.floor(Math.log10(dollars))) : 2;
+    return format("$%." + digits + "f", dollars).replaceFirst("(\\.\\d\\d+?)0+$", "$1");
   }
 
   /** Such as {@code 1 file} or {@code 1,200 files}. */

@@ -12,12 +12,18 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A job's status in words. */
 public final class JobText {
   private static final int BAR = 20;
+
+  /** In dollars, more than a sum of doubles is off by, and less than anything costs. */
+  private static final double ROUNDING = 1e-9;
 
   private JobText() {}
 
@@ -49,7 +55,13 @@ public final class JobText {
           stage.name() + (stage.plan() == null ? "" : " (" + stage.plan() + ")"));
       rest -= stage.cost().dollars();
     }
-    table.row("  -", "", "", "", Amounts.dollars(Math.max(0, rest)), "workers starting and idle");
+    table.row(
+        "  -",
+        "",
+        "",
+        "",
+        Amounts.dollars(rest > ROUNDING ? rest : 0),
+        "workers starting and idle");
     return job.stages().isEmpty() ? List.of() : table.lines();
   }
 
@@ -117,7 +129,8 @@ public final class JobText {
     String link =
         job.state() == JobState.SUCCEEDED ? " in " : job.state().ended() ? " after " : " for ";
     String name = job.name().isEmpty() ? "" : " (" + job.name() + ")";
-    return "job " + job.id() + name + " " + state(job) + link + time(job);
+    String by = job.cancelledBy() == null ? "" : " by " + job.cancelledBy();
+    return "job " + job.id() + name + " " + state(job) + by + link + time(job);
   }
 
   /** Where its result is, or will be. */
@@ -168,16 +181,31 @@ public final class JobText {
         count(cost.storageWrites(), "write"));
   }
 
-  /** What the job set aside, if anything, what its attempts did, and what they cost. */
+  /**
+   * What the job set aside, if anything, what it waited for, what its attempts did, and what they
+   * cost.
+   */
   public static List<String> account(JobStatus job) {
     List<String> lines = new ArrayList<>();
     if (job.counts().badRecords() > 0) {
       String where = job.manifest() == null ? "" : ", listed in the manifest";
       lines.add("set aside: " + count(job.counts().badRecords(), "bad record") + where);
     }
+    waited(job.waited()).ifPresent(lines::add);
     lines.add(lifecycle(job.counts()));
     lines.add(cost(job.cost()));
     return lines;
+  }
+
+  private static Optional<String> waited(JobStatus.Waited waited) {
+    return Stream.of(
+            Map.entry("a free slot", waited.slotMs()),
+            Map.entry("workers", waited.workersMs()),
+            Map.entry("storage", waited.storageMs()))
+        .filter(wait -> wait.getValue() > 0)
+        .map(wait -> Amounts.seconds(wait.getValue() / 1000.0) + " for " + wait.getKey())
+        .reduce((first, second) -> first + ", " + second)
+        .map(waits -> "waited: " + waits);
   }
 
   private static String lifecycle(JobStatus.Counts counts) {

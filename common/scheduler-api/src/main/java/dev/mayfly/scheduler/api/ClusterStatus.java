@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param starting invocations that have not yet dialled in
  * @param neverDialled invocations that ended or timed out without dialling in
  * @param fleetProblem why workers are not arriving, in the platform's or the worker's words
+ * @param storageProblem why the leader can't use storage, if it can't
  */
 public record ClusterStatus(
     int slots,
@@ -22,6 +23,7 @@ public record ClusterStatus(
     long throttled,
     long neverDialled,
     @Nullable String fleetProblem,
+    @Nullable String storageProblem,
     List<FunctionStatus> functions,
     ClusterSpeeds speeds) {
   public ClusterStatus {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param submittedAt zero until it is submitted
  * @param endedAt zero until it ends
  * @param waitingFor why it is not moving, if it is not
+ * @param cancelledBy the user who cancelled it
  * @param manifest the key of its manifest, once it has succeeded
  * @param pruned whether its result has since been deleted
  * @param repeat whether this answers a submit whose key had already started the job
@@ -26,6 +27,8 @@ public record JobStatus(
     Progress progress,
     List<Stage> stages,
     @Nullable String waitingFor,
+    Waited waited,
+    @Nullable String cancelledBy,
     @Nullable Failure failure,
     @Nullable String manifest,
     boolean pruned,
@@ -47,6 +50,8 @@ public record JobStatus(
         progress,
         stages,
         waitingFor,
+        waited,
+        cancelledBy,
         failure,
         manifest,
         pruned,
@@ -60,7 +65,7 @@ public record JobStatus(
    *
    * @param done the share of its work that is behind it. It reaches 1 only with the seal
    * @param secondsLeft for its running stages and those still to come, once there is progress to go
-   *     by
+   *     by, and not while the job stands still
    */
   public record Progress(double done, @Nullable Double secondsLeft) {}
 
@@ -91,6 +96,15 @@ public record JobStatus(
       long bytes,
       Cost cost,
       @Nullable String plan) {}
+
+  /**
+   * For how long the job has stood still, by cause.
+   *
+   * @param slotMs while other jobs had every slot
+   * @param workersMs while its workers were starting, or failing to
+   * @param storageMs while storage failed or did not answer
+   */
+  public record Waited(long slotMs, long workersMs, long storageMs) {}
 
   /** Why a job failed. The task's fields are null if no task is to blame. */
   public record Failure(

@@ -204,6 +204,7 @@ public final class SchedulerCore {
             0,
             0,
             null,
+            null,
             List.of(),
             settings.speeds())
         : leader.cluster();

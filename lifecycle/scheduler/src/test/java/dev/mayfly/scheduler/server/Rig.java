@@ -8,9 +8,14 @@ import dev.mayfly.protocol.Tickets;
 import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.scheduler.server.members.MemberAddress;
 import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.Tls;
 import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.http.HttpClient;
@@ -43,6 +48,10 @@ final class Rig implements AutoCloseable {
   final ScriptedPlatform platform = new ScriptedPlatform();
   final Map<String, String> environment = new HashMap<>();
   final Path users;
+
+  /** While this is false, the schedulers' calls to storage hang. */
+  volatile boolean storageAnswers = true;
+
   private final Path dir;
   private final List<String> options;
   private final List<String> members = new ArrayList<>();
@@ -107,7 +116,25 @@ final class Rig implements AutoCloseable {
     List<String> arguments = arguments(member);
     arguments.addAll(List.of(more));
     parsed.parser().parseArgs(arguments.toArray(String[]::new));
-    running[member] = Scheduler.start(parsed, environment, store, fatal::add);
+    running[member] = Scheduler.start(parsed, environment, gatedStore(), fatal::add);
+  }
+
+  private ObjectStore gatedStore() {
+    InvocationHandler gate =
+        (_, method, arguments) -> {
+          try {
+            while (!storageAnswers) {
+              Thread.sleep(10);
+            }
+            return method.invoke(store, arguments);
+          } catch (InterruptedException e) {
+            throw new InterruptedIOException();
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    Class<?>[] types = {ObjectStore.class};
+    return (ObjectStore) Proxy.newProxyInstance(Rig.class.getClassLoader(), types, gate);
   }
 
   void stop(int member) {

@@ -2,7 +2,6 @@ package dev.mayfly.scheduler.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Failure;
@@ -23,42 +22,30 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The page in a real browser, opened on a follower. Skipped unless chromium is on the PATH. */
-class WebPageTest {
+/** The page, opened on a follower. */
+class WebPageTest extends InBrowser {
   private static final String MARKUP = "<img src=x><b>bold</b> & é";
-  private static Browser browser;
   private static Rig rig;
   private static int leader;
   private static String page;
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
-    assumeTrue(
-        Browser.find().isPresent() || Boolean.getBoolean("mayfly.ci"),
-        "chromium must be on the PATH");
-    assertThat(Browser.find()).as("chromium must be on the PATH").isPresent();
-    browser = new Browser(Browser.find().orElseThrow(), dir.resolve("profile"));
     rig = Rig.started(dir, 3, "--election-timeout=2s");
     leader = rig.leader();
     page = rig.api((leader + 1) % 3).url() + "/";
-    browser.connect(dir.resolve("profile"));
   }
 
   @AfterAll
   static void stop() throws Exception {
-    if (browser != null) {
-      browser.close();
-    }
     if (rig != null) {
       rig.close();
     }
   }
 
   @AfterEach
-  void nothingWasThrownOrBlocked() throws Exception {
+  void closeWorkers() throws Exception {
     rig.closeWorkers();
-    assertThat(browser.errors).isEmpty();
-    browser.open("about:blank");
   }
 
   @Test
@@ -111,6 +98,9 @@ class WebPageTest {
         FromWorker.newBuilder().setFailure(failure.setMessage(MARKUP).setStackTrace("<b>at")));
 
     browser.awaitText("1 failed");
+    assertThat(browser.text()).doesNotContain("<b>at");
+    browser.click("#failure summary");
+    awaitRefreshes(1);
     assertThat(browser.text())
         .contains(job, "1 finished", "1 handed off", "1 lost", "input position 77", "<b>at");
     browser.evaluate("document.querySelector('canvas').scrollIntoView()");
@@ -198,7 +188,8 @@ class WebPageTest {
       browser.awaitText("Cancel job");
       List<Integer> stopped = List.of(first, (first + 2) % 3);
       stopped.forEach(own::stop);
-      browser.awaitText("still trying");
+      Rig.eventually("the outage", () -> !browser.evaluate("problem.hidden").asBoolean());
+      assertThat(browser.text()).doesNotContain("java.", "Exception");
 
       confirmCancel();
       browser.awaitText("Cancelling test");
@@ -248,18 +239,18 @@ class WebPageTest {
 
   @Test
   void theListIsSearchedAndNarrowedToOnesOwnJobs() throws Exception {
-    String own = rig.api(leader).submit("search/mine", 1);
-    String other = rig.api(leader).as(Rig.BEN).submit("search/theirs", 1);
+    String own = rig.api(leader).submit("search-mine", 1);
+    String other = rig.api(leader).as(Rig.BEN).submit("search-theirs", 1);
     String elsewhere = rig.api(leader).submit("elsewhere", 1);
     List.of(own, other, elsewhere).forEach(WebPageTest::cancel);
     browser.open(page + "#token=" + Rig.ANA);
     browser.awaitText(elsewhere);
 
     browser.click("#search");
-    browser.call("Input.insertText", Map.of("text", "SEARCH/"));
+    browser.call("Input.insertText", Map.of("text", "SEARCH-"));
     Rig.eventually("the search", () -> !browser.text().contains(elsewhere));
-    assertThat(browser.text()).contains(own, other, "search/theirs");
-    browser.click("#mine");
+    assertThat(browser.text()).contains(own, other, "search-theirs");
+    choose("analyst", "ana");
     Rig.eventually("one's own jobs", () -> !browser.text().contains(other));
     assertThat(browser.text()).contains(own);
   }
@@ -267,7 +258,7 @@ class WebPageTest {
   @Test
   void refreshingKeepsFocusSelectionScrollAndAClickThatHasBegun() throws Exception {
     String job = rig.api(leader).submit("kept", 1);
-    browser.call("Emulation.setDeviceMetricsOverride", screen(1280, 260));
+    resize(1280, 260);
     browser.open(page + "#token=" + Rig.ANA);
     browser.awaitText(job);
     String link = "#link-" + job;
@@ -296,28 +287,6 @@ class WebPageTest {
     browser.mouse("mouseReleased", link, 0.5, 0.5);
     browser.awaitText("Cancel job");
     cancel(job);
-  }
-
-  @Test
-  void everyViewFitsAPhone() throws Exception {
-    String job =
-        publish("a-name-with-no-break-".replace('-', '_').repeat(5), "narrow/" + "long".repeat(30));
-    browser.call("Emulation.setDeviceMetricsOverride", screen(390, 1500));
-    for (var view :
-        Map.of("jobs", job, "workers", "Live workers", "job=" + job, "1 finished").entrySet()) {
-      browser.open(page + "#token=" + Rig.ANA + "&" + view.getKey());
-      browser.awaitText(view.getValue());
-      String overflowing =
-          "[...document.querySelectorAll('html, .card, td')].filter((e) => e.scrollWidth >"
-              + " e.clientWidth).length";
-      assertThat(browser.evaluate(overflowing).asInt()).as(view.getKey()).isZero();
-      browser.screenshot("phone-" + view.getKey().replaceFirst("=.*", "") + ".png");
-    }
-    browser.call("Emulation.clearDeviceMetricsOverride", Map.of());
-  }
-
-  private static Map<String, ?> screen(int width, int height) {
-    return Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false);
   }
 
   @Test

@@ -44,6 +44,8 @@ public final class Leader {
   private final Requests requests;
   private final Billing billing;
   private final LimitWatch limits;
+  private final Waits waits;
+  private final Outlook outlook;
 
   /** Takes over from the applied state, which must hold everything that earlier leaders logged. */
   public Leader(
@@ -60,6 +62,8 @@ public final class Leader {
     limits = new LimitWatch(context);
     chores = new Chores(context);
     workforce = new Workforce(context, chores, policy);
+    outlook = new Outlook(context, workforce, chores);
+    waits = new Waits(context, chores);
     attempts = new Attempts(context, workforce);
     recovery = new Recovery(context, workforce.stages, chores);
     vouching = new Vouching(context, chores, cluster);
@@ -126,7 +130,8 @@ public final class Leader {
     workforce.tick();
     janitor.tick();
     billing.tick();
-    limits.tick(new Outlook(context, workforce, chores)::waitingFor);
+    waits.tick(outlook);
+    limits.tick(outlook);
   }
 
   /** Acts on a record that has just been applied, whoever proposed it. */
@@ -195,8 +200,7 @@ public final class Leader {
 
   /** The job's status, with what only the leader knows. */
   public JobStatus report(Job job) {
-    return Reports.job(
-        job, new Outlook(context, workforce, chores), context.settings.slots(), context.wallMs());
+    return Reports.job(job, outlook, context.settings.slots(), context.wallMs());
   }
 
   /** What the log or the bucket has lost, if anything. */
@@ -209,6 +213,7 @@ public final class Leader {
   }
 
   public ClusterStatus cluster() {
-    return workforce.fleet.status(workforce.executors.connected(), workforce.queue);
+    return workforce.fleet.status(
+        workforce.executors.connected(), workforce.queue, chores.outage().orElse(null));
   }
 }

@@ -4,11 +4,10 @@ import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.report.JobCosts;
+import dev.mayfly.scheduler.core.report.LiveView;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import java.math.BigDecimal;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Fails a running job that has passed its deadline, its cost limit or its room in the log. */
 final class LimitWatch {
@@ -22,8 +21,8 @@ final class LimitWatch {
     this.context = context;
   }
 
-  /** Takes the function that says why a job waits, which is often why it is late. */
-  void tick(Function<Job, @Nullable String> waitingFor) {
+  /** Takes the view that says why a job waits, which is often why it is late. */
+  void tick(LiveView view) {
     if (context.since(roundAtMs) < ROUND_MS) {
       return;
     }
@@ -35,13 +34,13 @@ final class LimitWatch {
       long deadlineMs = job.spec().getDeadlineMs();
       double maxDollars = job.spec().getMaxDollars();
       if (deadlineMs > 0 && context.wallMs() - job.submittedAtMs() >= deadlineMs) {
-        String wait = waitingFor.apply(job);
+        LiveView.Wait wait = view.waitOf(job);
         context.failJob(
             job,
             "the job passed its deadline of %s s%s; --deadline gives it longer"
                 .formatted(
                     plain((double) deadlineMs / 1000),
-                    wait == null ? "" : " while it waited for " + wait));
+                    wait == null ? "" : " while it waited for " + wait.reason()));
       } else if (job.stages().stream().mapToLong(Stage::noteBytes).sum() > Limits.JOB_NOTE_BYTES) {
         context.failJob(
             job,

@@ -30,33 +30,41 @@ final class Outlook implements LiveView {
   }
 
   @Override
-  public @Nullable String waitingFor(Job job) {
+  public @Nullable Wait waitOf(Job job) {
     if (job.state() == JobState.RESERVED) {
-      return "its client to upload and submit it";
+      return new Wait("its client to upload and submit it", null);
     }
     JobQueue queue = workforce.queue.of(job);
     if (queue == null) {
       return null;
     }
-    Optional<String> storage = workforce.setbacks.storageProblem(job);
+    boolean idle = queue.held == 0;
+    Optional<String> outage = chores.outage();
+    Optional<String> storage =
+        workforce
+            .setbacks
+            .storageProblem(job)
+            .or(() -> idle && queue.waiting() == 0 ? chores.problem(job) : Optional.empty())
+            .or(() -> outage);
     if (storage.isPresent()) {
-      return "storage: " + storage.get();
+      return new Wait(
+          "storage: " + storage.get(), idle || outage.isPresent() ? Stall.STORAGE : null);
     }
-    if (queue.waiting() == 0) {
-      return queue.held > 0
-          ? null
-          : chores.problem(job).map(problem -> "storage: " + problem).orElse(null);
+    return queue.waiting() == 0 ? null : waitForWorkers(idle);
+  }
+
+  private @Nullable Wait waitForWorkers(boolean idle) {
+    if (idle && workforce.fleet.problem() != null) {
+      return new Wait("workers: " + workforce.fleet.problem(), Stall.WORKERS);
     }
-    if (queue.held == 0 && workforce.fleet.problem() != null) {
-      return "workers: " + workforce.fleet.problem();
-    }
-    if (workforce.queue.held() >= context.settings.slots()) {
-      return queue.held > 0 ? null : "a slot: all " + context.settings.slots() + " are in use";
+    int slots = context.settings.slots();
+    if (workforce.queue.held() >= slots) {
+      return idle ? new Wait("a slot: all " + slots + " are in use", Stall.SLOT) : null;
     }
     return workforce
         .fleet
         .brokenFunction()
-        .map(broken -> "workers: " + broken)
-        .orElse(queue.held > 0 ? null : "workers to start");
+        .map(broken -> new Wait("workers: " + broken, idle ? Stall.WORKERS : null))
+        .orElse(idle ? new Wait("workers to start", Stall.WORKERS) : null);
   }
 }

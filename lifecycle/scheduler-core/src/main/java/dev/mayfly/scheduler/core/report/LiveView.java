@@ -15,7 +15,7 @@ public interface LiveView {
         }
 
         @Override
-        public @Nullable String waitingFor(Job job) {
+        public @Nullable Wait waitOf(Job job) {
           return null;
         }
       };
@@ -28,7 +28,22 @@ public interface LiveView {
    */
   record Progress(double unsaved, double speed) {}
 
+  /** What a submitted job can stand still for. */
+  enum Stall {
+    SLOT,
+    WORKERS,
+    STORAGE
+  }
+
+  /**
+   * Why a job waits.
+   *
+   * @param reason completes "it waits for"
+   * @param stall null if it is only slowed, or is not yet submitted
+   */
+  record Wait(String reason, @Nullable Stall stall) {}
+
   Progress progress(Stage stage);
 
-  @Nullable String waitingFor(Job job);
+  @Nullable Wait waitOf(Job job);
 }

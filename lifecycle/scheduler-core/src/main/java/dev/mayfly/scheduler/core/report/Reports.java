@@ -19,6 +19,8 @@ public final class Reports {
   public static JobStatus job(Job job, LiveView live, int slots, long nowMs) {
     List<JobStatus.Stage> stages =
         job.stages().stream().map(stage -> stage(stage, live.progress(stage), nowMs)).toList();
+    LiveView.Wait wait = live.waitOf(job);
+    JobStatus.Progress progress = Forecast.of(job, stages, slots);
     return new JobStatus(
         job.id(),
         job.spec().getName(),
@@ -29,9 +31,16 @@ public final class Reports {
         job.submittedAtMs(),
         job.endedAtMs(),
         limits(job.spec()),
-        Forecast.of(job, stages, slots),
+        wait == null || wait.stall() == null
+            ? progress
+            : new JobStatus.Progress(progress.done(), null),
         stages,
-        live.waitingFor(job),
+        wait == null ? null : wait.reason(),
+        new JobStatus.Waited(
+            job.tally(Tally.SLOT_WAIT_MILLIS),
+            job.tally(Tally.WORKER_WAIT_MILLIS),
+            job.tally(Tally.STORAGE_WAIT_MILLIS)),
+        job.cancelledBy().isEmpty() ? null : job.cancelledBy(),
         failure(job),
         job.state() == JobState.SUCCEEDED ? job.manifest().toString() : null,
         job.pruned(),

@@ -239,6 +239,7 @@ final class AdmissionRules {
     }
     return switch (job.state) {
       case RESERVED, RUNNING -> {
+        job.cancelledBy = request.getAnalyst();
         endings.endJob(job, JobState.CANCELLED, at);
         yield Verdict.done(job);
       }

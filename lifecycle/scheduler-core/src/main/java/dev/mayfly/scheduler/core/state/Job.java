@@ -43,6 +43,7 @@ public final class Job {
   boolean pruned;
   JobFindings findings = new JobFindings();
   int badRecords;
+  String cancelledBy = "";
 
   /** The tries that share the reservation, oldest first, and whether each has released it. */
   final SequencedMap<String, Boolean> tries = new LinkedHashMap<>(0);
@@ -152,6 +153,11 @@ public final class Job {
 
   public @Nullable JobFailure failure() {
     return failure;
+  }
+
+  /** Empty unless it was cancelled. */
+  public String cancelledBy() {
+    return cancelledBy;
   }
 
   public boolean swept() {

@@ -11,6 +11,7 @@ public final class Rules {
   private final MergeRules merges;
   private final OutputRules output;
   private final VouchingRules vouching;
+  private final WaitRules waits;
 
   /** Every change that a record makes is passed to {@code changes}, which must only collect it. */
   public Rules(State state, Consumer<Change> changes) {
@@ -21,6 +22,7 @@ public final class Rules {
     tasks = new TaskRules(state, changes, endings, merges);
     vouching = new VouchingRules(state, endings);
     output = new OutputRules(state, changes, endings);
+    waits = new WaitRules(state);
   }
 
   /** Applies one record, whole or not at all. */
@@ -35,7 +37,10 @@ public final class Rules {
       case GRANT -> leases.grant(record.getGrant(), at);
       case COMMIT -> leases.commit(record.getCommit(), at);
       case END_LEASE -> leases.end(record.getEndLease(), at);
-      case BILL -> leases.bill(record.getBill());
+      case BILL -> {
+        waits.count(record.getBill());
+        yield leases.bill(record.getBill());
+      }
       case SPLIT -> tasks.split(record.getSplit());
       case ROLL_BACK -> tasks.rollBack(record.getRollBack(), at);
       case PLAN_MERGE -> merges.plan(record.getPlanMerge());

@@ -101,6 +101,7 @@ public final class Snapshots {
             .addAllFiles(job.files)
             .setPruned(job.pruned)
             .setBadRecords(job.badRecords)
+            .setCancelledBy(job.cancelledBy)
             .setSwept(job.swept);
     job.tries.forEach(
         (id, released) -> saved.addTries(SubmitTry.newBuilder().setId(id).setReleased(released)));
@@ -142,6 +143,7 @@ public final class Snapshots {
     job.pruned = saved.getPruned();
     job.findings.add(saved.getFindings());
     job.badRecords = saved.getBadRecords();
+    job.cancelledBy = saved.getCancelledBy();
     saved.getTriesList().forEach(each -> job.tries.put(each.getId(), each.getReleased()));
     job.failure = saved.hasFailure() ? saved.getFailure() : null;
     load(saved.getTalliesList(), job.tallies);

@@ -23,5 +23,9 @@ public enum Tally {
 
   /** These two are counted for stages alone, and a roll-back lowers them. */
   ROWS,
-  BYTES
+  BYTES,
+
+  SLOT_WAIT_MILLIS,
+  WORKER_WAIT_MILLIS,
+  STORAGE_WAIT_MILLIS
 }

@@ -26,15 +26,12 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Routes and admits requests. A request shows its token and its size before a byte of its body is
  * kept, and then runs on a virtual thread.
  */
 public final class Api implements RequestHandler, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Api.class);
   private static final int SMALL_BODY = 16 << 10;
   private static final int PLAN_BODY = 64 << 20;
 
@@ -90,6 +87,7 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("POST " + JOB + "/release", SMALL_BODY, onLeader(jobs::release)),
             new Route("POST /v1/outputs/prune", SMALL_BODY, onLeader(jobs::prune)),
             new Route("GET /v1/jobs", 0, onLeader(jobs::list)),
+            new Route("GET /v1/totals", 0, onLeader(jobs::totals)),
             new Route("GET " + JOB + "/attempts", 0, onLeader(jobs::attempts)),
             new Route("GET " + JOB + "/source", 0, onLeader(jobs::source)),
             new Route("GET /v1/workers", 0, onLeader(_ -> jobs.workers())),
@@ -210,9 +208,7 @@ public final class Api implements RequestHandler, AutoCloseable {
     } catch (RefusedException e) {
       respond(call.exchange(), Json.refusal(e.refusal()));
     } catch (RuntimeException e) {
-      LOG.error("{} {} failed", call.exchange().method(), call.exchange().rawPath(), e);
-      RefusedException unknown = RefusedException.unavailable("the scheduler failed: " + e);
-      respond(call.exchange(), Json.refusal(unknown.refusal()));
+      respond(call.exchange(), Json.refusal(Call.failed(e).refusal()));
     } finally {
       release.run();
     }

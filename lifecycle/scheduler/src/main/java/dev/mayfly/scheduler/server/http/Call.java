@@ -11,6 +11,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An authenticated request, on a virtual thread of its own.
@@ -18,6 +20,7 @@ import java.util.concurrent.TimeoutException;
  * @param job the id in its path, or empty
  */
 record Call(Exchange exchange, Caller caller, String job, byte[] body) {
+  private static final Logger LOG = LoggerFactory.getLogger(Call.class);
   private static final Duration DEADLINE = Duration.ofSeconds(20);
 
   <T> T json(Class<T> type) {
@@ -51,6 +54,12 @@ record Call(Exchange exchange, Caller caller, String job, byte[] body) {
                         + " s; repeat the request"));
   }
 
+  /** The details are for the operator, and would tell a user nothing. */
+  static RefusedException failed(Exception unexpected) {
+    LOG.error("a request failed", unexpected);
+    return RefusedException.unavailable("the scheduler failed at this request; its log says why");
+  }
+
   /** Returns nothing, and cancels the future, if it is not complete in time. */
   static <T> Optional<T> await(CompletableFuture<T> future, Duration limit) {
     try {
@@ -62,9 +71,7 @@ record Call(Exchange exchange, Caller caller, String job, byte[] body) {
       Thread.currentThread().interrupt();
       throw RefusedException.unavailable("the scheduler is stopping");
     } catch (ExecutionException e) {
-      throw e.getCause() instanceof RefusedException refused
-          ? refused
-          : RefusedException.unavailable(String.valueOf(e.getCause()));
+      throw e.getCause() instanceof RefusedException refused ? refused : failed(e);
     }
   }
 }

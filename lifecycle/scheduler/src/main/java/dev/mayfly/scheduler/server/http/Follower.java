@@ -62,7 +62,7 @@ final class Follower implements AutoCloseable {
     } catch (IllegalArgumentException e) {
       throw Json.invalid("the request cannot be relayed: its URL or token is malformed");
     } catch (IOException e) {
-      throw RefusedException.unavailable("the leader does not answer: " + e);
+      throw RefusedException.unavailable("the leader does not answer");
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw RefusedException.unavailable("the scheduler is stopping");

@@ -4,6 +4,7 @@ import static dev.mayfly.scheduler.server.http.Call.await;
 
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.Limits;
 import dev.mayfly.protocol.OutputSites;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Attempt;
@@ -17,6 +18,7 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReleaseRequest;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.api.Totals;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
@@ -26,17 +28,20 @@ import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 
 /** What the leader answers about jobs and the fleet. Each method blocks its caller. */
 final class JobRoutes {
   private static final Duration LONGEST_POLL = Duration.ofMinutes(1);
+  private static final Duration TIMELINE_READ = Duration.ofSeconds(3);
   private static final int KEY_CHARACTERS = 200;
   private static final int FULL_DISK_RETRY_SECONDS = 30;
 
@@ -178,23 +183,11 @@ final class JobRoutes {
   }
 
   List<JobStatus> list(Call call) {
-    long limit = call.number("limit", Long.MAX_VALUE);
-    String analyst = call.exchange().query("analyst");
-    String search = Objects.requireNonNullElse(call.exchange().query("search"), "");
-    List<String> words = List.of(search.toLowerCase(Locale.ROOT).strip().split("\\s+", -1));
-    return read(SchedulerCore::jobs).stream()
-        .filter(job -> analyst == null || job.analyst().equals(analyst))
-        .filter(job -> words.stream().allMatch(searchable(job)::contains))
-        .sorted(
-            Comparator.comparing((JobStatus job) -> job.state().ended())
-                .thenComparing(JobStatus::reservedAt, Comparator.reverseOrder()))
-        .limit(limit)
-        .toList();
+    return JobSearch.list(call, read(SchedulerCore::jobs), driver.now().toEpochMilli());
   }
 
-  private static String searchable(JobStatus job) {
-    return String.join(" ", job.id(), job.name(), job.analyst(), job.output(), job.state().name())
-        .toLowerCase(Locale.ROOT);
+  Totals totals(Call call) {
+    return JobSearch.totals(call, read(SchedulerCore::jobs));
   }
 
   List<Attempt> attempts(Call call) {
@@ -204,19 +197,44 @@ final class JobRoutes {
     if (!job.state().ended() || remembered.size() >= job.counts().grants()) {
       return remembered;
     }
-    try {
-      List<Attempt> stored = timelines.read(job.id());
-      return stored.size() > remembered.size() ? stored : remembered;
-    } catch (IOException e) {
-      throw RefusedException.unavailable("cannot read the job's timeline: " + e.getMessage());
+    List<Attempt> stored = storedAttempts(job.id());
+    return stored.size() > remembered.size() ? stored : remembered;
+  }
+
+  /** Storage is tried for minutes, and a caller would take that silence for the scheduler's. */
+  private List<Attempt> storedAttempts(String job) {
+    String problem = await(driver.query(SchedulerCore::cluster)).storageProblem();
+    if (problem == null) {
+      var read = new FutureTask<>(() -> timelines.read(job));
+      Thread.startVirtualThread(read);
+      try {
+        return read.get(TIMELINE_READ.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (ExecutionException e) {
+        problem = Objects.requireNonNull(e.getCause()).getMessage();
+      } catch (TimeoutException e) {
+        problem = "it has not answered for " + TIMELINE_READ.toSeconds() + " s";
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw RefusedException.unavailable("the scheduler is stopping");
+      } finally {
+        read.cancel(true);
+      }
     }
+    throw RefusedException.unavailable("the timeline is in storage, which fails: " + problem);
   }
 
   JobSource source(Call call) {
     return read(core ->
             Optional.ofNullable(core.state().job(call.job()))
-                .map(job -> new JobSource(job.spec().getSource())))
+                .map(job -> source(job.spec().getSource())))
         .orElseThrow(() -> unknown(call.job()));
+  }
+
+  /**
+   * A client cuts a long text to fill the limit, less half a character at most, and marks its end.
+   */
+  private static JobSource source(String text) {
+    return new JobSource(text, text.length() >= Limits.JOB_SOURCE - 1 && text.endsWith("…"));
   }
 
   List<WorkerStatus> workers() {

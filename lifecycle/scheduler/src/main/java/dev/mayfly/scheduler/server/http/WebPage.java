@@ -24,7 +24,10 @@ final class WebPage {
           "redraw.js",
           "parts.js",
           "job.js",
-          "views.js",
+          "filters.js",
+          "list.js",
+          "summary.js",
+          "fleet.js",
           "timeline.js");
 
   private static final Map<String, String> TYPES =

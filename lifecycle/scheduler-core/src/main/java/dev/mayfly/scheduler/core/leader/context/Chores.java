@@ -6,6 +6,7 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Event.ChoreResult;
 import dev.mayfly.scheduler.core.state.Job;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ public final class Chores {
   private static final long FIRST_PAUSE_MS = 100;
   private static final long LONGEST_PAUSE_MS = 5000;
 
+  /** Less than a request for a status waits for storage, so that the first one already says so. */
+  private static final long SILENCE_MS = 1500;
+
   private static final class Chore {
     final @Nullable Job job;
     final StorageWork work;
@@ -27,6 +31,7 @@ public final class Chores {
     final Consumer<ChoreResult> then;
     long pauseMs = FIRST_PAUSE_MS;
     long dueAtMs;
+    long askedAtMs = -1;
     @Nullable String problem;
 
     Chore(@Nullable Job job, StorageWork work, BooleanSupplier wanted, Consumer<ChoreResult> then) {
@@ -58,6 +63,9 @@ public final class Chores {
   private void start(Chore chore) {
     long number = context.uniqueNumber();
     running.put(number, chore);
+    if (chore.askedAtMs < 0) {
+      chore.askedAtMs = context.nowMs();
+    }
     context.emit(new Effect.Chore(number, chore.work));
   }
 
@@ -80,6 +88,20 @@ public final class Chores {
     List<Chore> due = paused.stream().filter(chore -> chore.dueAtMs <= context.nowMs()).toList();
     paused.removeIf(chore -> chore.dueAtMs <= context.nowMs());
     due.stream().filter(chore -> chore.wanted.getAsBoolean()).forEach(this::start);
+  }
+
+  /** Why storage is of no use at all, going by the one chore that is always quick when it is. */
+  public Optional<String> outage() {
+    return Stream.concat(running.values().stream(), paused.stream())
+        .filter(chore -> chore.work instanceof Effect.ListMarkers)
+        .filter(chore -> context.since(chore.askedAtMs) >= SILENCE_MS)
+        .min(Comparator.comparingLong(chore -> chore.askedAtMs))
+        .map(
+            chore ->
+                chore.problem != null
+                    ? chore.problem
+                    : "it has not answered for %d s"
+                        .formatted(Math.ceilDiv(context.since(chore.askedAtMs), 1000)));
   }
 
   /** What storage last said against a chore that the job still waits for. */

@@ -230,7 +230,7 @@ public final class Fleet {
         .findFirst();
   }
 
-  public ClusterStatus status(int workers, FairQueue queue) {
+  public ClusterStatus status(int workers, FairQueue queue, @Nullable String storageProblem) {
     return new ClusterStatus(
         context.settings.slots(),
         workers,
@@ -242,6 +242,7 @@ public final class Fleet {
         throttled,
         neverDialled,
         problem(),
+        storageProblem,
         functions.statuses(),
         context.settings.speeds());
   }

@@ -1,0 +1,21 @@
+package dev.mayfly.scheduler.core.state;
+
+import dev.mayfly.proto.BillJob;
+
+/** Adds up the time for which jobs stood still. It is only ever shown. */
+final class WaitRules {
+  private final State state;
+
+  WaitRules(State state) {
+    this.state = state;
+  }
+
+  void count(BillJob bill) {
+    Job job = state.job(bill.getJob());
+    if (job != null) {
+      job.count(Tally.SLOT_WAIT_MILLIS, bill.getSlotWaitMillis());
+      job.count(Tally.WORKER_WAIT_MILLIS, bill.getWorkerWaitMillis());
+      job.count(Tally.STORAGE_WAIT_MILLIS, bill.getStorageWaitMillis());
+    }
+  }
+}

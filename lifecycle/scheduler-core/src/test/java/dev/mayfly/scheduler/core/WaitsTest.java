@@ -1,0 +1,53 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.ANA;
+import static dev.mayfly.scheduler.core.Rig.stage;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.mayfly.scheduler.api.JobStatus;
+import org.junit.jupiter.api.Test;
+
+/** What a job's status says of the time for which it stood still. */
+class WaitsTest {
+  private final Rig rig = new Rig(1);
+
+  @Test
+  void eachCauseIsCountedApartAndOutlastsItsLeader() {
+    String first = rig.submit(ANA, stage(1));
+    rig.passSeconds(3);
+    rig.dial(1, 1);
+    String second = rig.submit(ANA, stage(1));
+    rig.passSeconds(20);
+    rig.request(number -> new Event.Cancel(number, new Event.Caller("root", true), second));
+    rig.passSeconds(1);
+    rig.failOver();
+
+    assertThat(rig.status(first).waited().workersMs()).isCloseTo(3000, within(300L));
+    assertThat(rig.status(first).waited().slotMs()).isZero();
+    assertThat(rig.status(second).waited().slotMs()).isCloseTo(20_000, within(300L));
+    assertThat(rig.status(second).waited().workersMs()).isZero();
+    assertThat(rig.status(second).cancelledBy()).isEqualTo("root");
+  }
+
+  @Test
+  void anOutageOfStorageIsNoticedWithNobodyAskingAndLeavesNoTimeToGoBy() {
+    String job = rig.submit(ANA, stage(1));
+    rig.dial(1, 1);
+    rig.passSeconds(10);
+    assertThat(rig.status(job).progress().secondsLeft()).isPositive();
+
+    rig.storageFails = _ -> true;
+    rig.passSeconds(30);
+    JobStatus during = rig.status(job);
+    assertThat(during.waitingFor()).isEqualTo("storage: " + rig.core.cluster().storageProblem());
+    assertThat(during.progress().secondsLeft()).isNull();
+
+    rig.storageFails = _ -> false;
+    rig.passSeconds(6);
+    assertThat(rig.core.cluster().storageProblem()).isNull();
+    assertThat(rig.status(job).waitingFor()).isNull();
+    // Both its start and its end are seen up to a probe late.
+    assertThat(rig.status(job).waited().storageMs()).isCloseTo(30_000, within(7000L));
+  }
+}
