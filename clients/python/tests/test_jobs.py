@@ -68,13 +68,14 @@ def test_errors_name_their_cause(cluster: mayfly.Cluster, tmp_path: Path) -> Non
         mayfly.Cluster(command="/no/mayfly").read("failed")
 
 
-def test_a_job_is_joined_and_cancelled(cluster: mayfly.Cluster, home: Path) -> None:
+def test_a_key_joins_a_job_and_starts_anew_after_a_cancel(cluster: mayfly.Cluster, home: Path) -> None:
     with no_workers(home):
         first = cluster.sql("SELECT 1 n", "retried", key="retried")
         assert cluster.sql("SELECT 1 n", "retried", key="retried").id == first.id
         cluster.job(first.id).cancel()
     with pytest.raises(mayfly.JobError, match="was cancelled"):
         first.wait()
+    assert cluster.sql("SELECT 1 n", "retried", key="retried").read().to_pylist() == [{"n": 1}]
 
 
 def test_the_daily_example_can_be_run_again(home: Path) -> None:
@@ -86,3 +87,5 @@ def test_the_daily_example_can_be_run_again(home: Path) -> None:
 
     assert run("2027-01-04", "Oslo,1.50\nOslo,2\n") == ["2027-01-04 Oslo 3.50"]
     assert run("2027-01-05", "Lima,4\n") == ["2027-01-04 Oslo 3.50", "2027-01-05 Lima 4.00"]
+    late = run("2027-01-05", "Lima,4\nLima,1\n")
+    assert late == ["2027-01-04 Oslo 3.50", "2027-01-05 Lima 5.00"]

@@ -117,7 +117,8 @@ class Cluster:
         options: Mapping[str, object],
         text: str = "",
     ) -> Job:
-        options = {**options, "output": output, "detach": True}
+        keyed = options.get("key") is not None
+        options = {**options, "output": output, "detach": True, "retry": keyed}
         return Job(self, self._call(command, arguments, options, text)["id"])
 
     def _call(

@@ -87,6 +87,8 @@ class CommandLineIT {
     String kept = large.err().replaceFirst("(?s).*333,334 rows.* it is kept at (\\S+) .*", "$1");
     assertThat(mayfly.json("ls", kept, "--json").at("/outputs/0/rows").asInt()).isEqualTo(333_334);
 
+    assertThat(mayfly.json("ls", kept.split("/", 2)[0], "--json").get("outputs")).hasSize(1);
+
     assertThat(mayfly.refused("sql", "with space", "--detach")).contains("--output");
     assertThat(mayfly.refused("sql", "no such.sql")).contains("no such.sql does not exist");
     assertThat(mayfly.refused("sql", "SELECT nope")).contains("the query, line 1");

@@ -76,6 +76,7 @@ final class PrintedResult {
     } else {
       terminal.printData(text.toString(UTF_8));
     }
+    var _ = client.remove(path);
   }
 
   private static Table table(Schema columns, byte[] jsonLines) {

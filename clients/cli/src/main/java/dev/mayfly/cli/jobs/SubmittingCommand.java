@@ -70,7 +70,7 @@ public abstract class SubmittingCommand extends FollowingCommand {
 
   /** Whether any option concerns a result that is kept. */
   protected final boolean publishes() {
-    return output != null || replace || detach || key != null || json();
+    return output != null || replace || detach || key != null || retry || json();
   }
 
   private Submission withOptions(Submission plain) {
