@@ -68,7 +68,9 @@ def test_errors_name_their_cause(cluster: mayfly.Cluster, tmp_path: Path) -> Non
         mayfly.Cluster(command="/no/mayfly").read("failed")
 
 
-def test_a_key_joins_a_job_and_starts_anew_after_a_cancel(cluster: mayfly.Cluster, home: Path) -> None:
+def test_a_key_joins_a_job_and_starts_anew_after_a_cancel(
+    cluster: mayfly.Cluster, home: Path
+) -> None:
     with no_workers(home):
         first = cluster.sql("SELECT 1 n", "retried", key="retried")
         assert cluster.sql("SELECT 1 n", "retried", key="retried").id == first.id
