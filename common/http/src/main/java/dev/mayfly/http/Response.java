@@ -34,6 +34,14 @@ public record Response(int status, Map<String, String> headers, Body body) {
     }
   }
 
+  /** Part of a file that is sent no faster than a rate. */
+  public record Paced(FileRange range, double bytesPerSecond) implements Body {
+    @Override
+    public long length() {
+      return range.length();
+    }
+  }
+
   /** Declares a length but sends only {@code sent}: the answer to a HEAD, or an injected stall. */
   public record Partial(long length, Body sent) implements Body {}
 

@@ -47,6 +47,8 @@ final class ResponseWriter implements ChannelProgressiveFutureListener {
     channel.write(head);
     if (headOnly || response.body().length() == 0) {
       discard(response.body());
+    } else if (response.body() instanceof Response.Paced paced) {
+      return new PacedFile(channel, paced, onProgress).send();
     } else {
       sent = _ -> {};
       reported = 0;
@@ -60,6 +62,7 @@ final class ResponseWriter implements ChannelProgressiveFutureListener {
     switch (body) {
       case Response.Bytes _ -> {}
       case Response.Partial partial -> discard(partial.sent());
+      case Response.Paced paced -> discard(paced.range());
       case Response.FileRange range -> {
         try {
           range.file().close();
@@ -74,6 +77,7 @@ final class ResponseWriter implements ChannelProgressiveFutureListener {
     return switch (body) {
       case Response.Bytes bytes -> Unpooled.wrappedBuffer(bytes.bytes());
       case Response.Partial partial -> message(partial.sent());
+      case Response.Paced paced -> message(paced.range());
       case Response.FileRange range -> {
         sent = range.sent();
         yield channel.pipeline().get(SslHandler.class) == null

@@ -15,6 +15,9 @@ final class Part extends InputStream {
 
   boolean awaited;
 
+  /** How many slices it was granted before its turn. They are no part of its lead. */
+  int outOfTurn;
+
   private final ReadAhead queue;
   private final long end;
   private final boolean limitsLead;
@@ -40,7 +43,7 @@ final class Part extends InputStream {
   boolean leadsBy(long bytes) {
     return limitsLead
         && end - granted > ReadAhead.MOST_IN_FLIGHT
-        && (long) slices.size() * ReadAhead.SLICE_BYTES >= bytes;
+        && (long) (slices.size() - outOfTurn) * ReadAhead.SLICE_BYTES >= bytes;
   }
 
   Slice grantSlice() {

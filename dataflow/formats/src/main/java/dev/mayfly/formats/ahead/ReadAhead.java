@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * grants one slice after another to the requests that fetch them, each on its own thread. A request
  * may be far longer than the window: it pauses until its next slice is granted.
  *
+ * <p>One connection to S3 is slower than a function's link. So a long range is cut into several
+ * requests, and while the first is behind with its slices, the next is granted some out of turn.
+ *
  * <p>What the reader waits for is always granted, so no order of reading can block it. This
  * object's monitor guards the state of all the package's classes.
  */
@@ -48,6 +51,18 @@ public final class ReadAhead implements AutoCloseable {
    */
   public static final long LAST_BYTES = 4 << 20;
 
+  /** A request is about this long at most, unless requests are scarce. */
+  private static final long USUAL_REQUEST = 32 << 20;
+
+  /** A request is behind if this many of its slices have yet to arrive. */
+  private static final int BEHIND_SLICES = 4;
+
+  /**
+   * The slices that the next request gets for each one of a request that is behind. That one then
+   * needs three fifths of the link, and the next is two fifths done when its turn comes.
+   */
+  private static final double SHARE_OUT_OF_TURN = 2.0 / 3;
+
   /** {@code [start, end)} of a file. */
   public record Range(long start, long end) {
     public long length() {
@@ -58,6 +73,7 @@ public final class ReadAhead implements AutoCloseable {
   final FileSource source;
   private final Gaps gaps;
   private final long window;
+  private final long longRequest;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("read-ahead").daemon().factory());
   private final Deque<Part> waiting = new ArrayDeque<>();
@@ -66,6 +82,7 @@ public final class ReadAhead implements AutoCloseable {
   private long held;
   private long inFlight;
   private long delivered;
+  private double owedOutOfTurn;
   private int running;
   private boolean early;
   private boolean closed;
@@ -82,6 +99,7 @@ public final class ReadAhead implements AutoCloseable {
     this.gaps = new Gaps(bytesPerRequest);
     this.source = source;
     this.window = window;
+    this.longRequest = Math.max(USUAL_REQUEST, bytesPerRequest + bytesPerRequest / 4);
   }
 
   /** The most bytes that are held before the reader asks for them. */
@@ -120,15 +138,23 @@ public final class ReadAhead implements AutoCloseable {
    * @param now whether it is needed before all that is already queued
    */
   public synchronized InputStream stream(InputFile file, Range range, boolean now) {
-    Part part = new Request(this, file, range.start()).add(range, true);
+    List<Part> parts = new ArrayList<>();
+    long count = Math.max(1, Math.round((double) range.length() / (double) longRequest));
+    for (long start = range.start(); count > 0; count--) {
+      long even = start + (range.end() - start) / count;
+      // A file with checksums is fetched in whole blocks.
+      long end = count == 1 ? range.end() : even - even % InputFile.BLOCK_BYTES;
+      parts.add(new Request(this, file, start).add(new Range(start, end), true));
+      start = end;
+    }
     ungranted += range.length();
     if (now) {
-      waiting.addFirst(part);
+      parts.reversed().forEach(waiting::addFirst);
     } else {
-      waiting.addLast(part);
+      waiting.addAll(parts);
     }
     grantMore();
-    return part;
+    return new Chain(parts);
   }
 
   /**
@@ -142,7 +168,9 @@ public final class ReadAhead implements AutoCloseable {
     for (Range range : ranges) {
       int before = follows[streams.size()];
       Request request =
-          before != Gaps.NONE && recent.remove(streams.get(before).request)
+          before != Gaps.NONE
+                  && recent.remove(streams.get(before).request)
+                  && streams.get(before).request.length() < longRequest
               ? streams.get(before).request
               : new Request(this, file, range.start());
       Part part = request.add(range, false);
@@ -172,7 +200,27 @@ public final class ReadAhead implements AutoCloseable {
           || (!early && part.leadsBy(Math.max(LEAST_LEAD, delivered / PAST_PER_LEAD)))) {
         return;
       } else {
+        boolean behind = part.request.flows && part.request.unfilled.size() >= BEHIND_SLICES;
         grant(part.request);
+        owedOutOfTurn += behind ? SHARE_OUT_OF_TURN : 0;
+        if (owedOutOfTurn >= 1) {
+          owedOutOfTurn--;
+          grantOutOfTurn(part.request);
+        }
+      }
+    }
+  }
+
+  /** Leaves room in the window for the first request, which the reader needs sooner. */
+  private void grantOutOfTurn(Request first) {
+    if (held + MOST_IN_FLIGHT >= limit() || running >= MOST_REQUESTS) {
+      return;
+    }
+    for (Part part : waiting) {
+      if (!part.request.equals(first) && !part.isGranted() && !part.request.ended) {
+        part.outOfTurn++;
+        grant(part.request);
+        return;
       }
     }
   }
@@ -266,6 +314,7 @@ public final class ReadAhead implements AutoCloseable {
     }
     int filled = slice.filled + count;
     slice.filled = filled;
+    slice.part.request.flows = true;
     inFlight -= count;
     if (slice.part.awaited) {
       notifyAll();

@@ -15,6 +15,10 @@ final class Request implements Runnable {
 
   final Deque<Slice> unfilled = new ArrayDeque<>(2);
   boolean started;
+
+  /** Whether its first byte has come. */
+  boolean flows;
+
   boolean paused;
   boolean ended;
 
@@ -37,6 +41,10 @@ final class Request implements Runnable {
     ungranted.addLast(part);
     end = range.end();
     return part;
+  }
+
+  long length() {
+    return end - start;
   }
 
   boolean isGranted() {

@@ -41,8 +41,16 @@ public final class StorageMain implements Callable<Integer> {
   @Option(names = "--profile", paramLabel = "FILE", description = "Faults to inject, as JSON.")
   private @Nullable Path profile;
 
-  @Option(names = "--aws", description = "Have Amazon S3's latency and request rates.")
+  @Option(names = "--aws", description = "Have Amazon S3's latency, speed and request rates.")
   private boolean aws;
+
+  @Option(
+      names = "--connection-mib",
+      defaultValue = S3Limits.CONNECTION_MIB,
+      description =
+          "With --aws, the MiB/s that one connection reads, or 0 for no limit. Default:"
+              + " ${DEFAULT-VALUE}.")
+  private double connectionMib;
 
   @Option(names = "--seed", description = "Seeds the faults. Default: 0.")
   private long seed;
@@ -73,7 +81,7 @@ public final class StorageMain implements Callable<Integer> {
                   .withTls(Tls.fromEnvironment(environment).serverContext()),
               new FaultInjector(
                   profile == null ? FaultProfile.NONE : FaultProfile.read(profile),
-                  aws ? new S3Limits(1) : null,
+                  aws ? new S3Limits(1, connectionMib) : null,
                   seed));
       String bucket = environment.getOrDefault(StorageSettings.PREFIX + "_BUCKET", "");
       if (!bucket.isEmpty()) {

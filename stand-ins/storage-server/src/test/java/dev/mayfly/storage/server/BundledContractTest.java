@@ -8,9 +8,14 @@ import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.server.faults.FaultInjector;
+import dev.mayfly.storage.server.faults.FaultProfile;
+import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -54,6 +59,27 @@ class BundledContractTest extends StoreContract {
         Thread.sleep(10);
       }
       assertThat(counting.statistics().bytesOut()).isBetween(1L, size - 1L);
+    }
+  }
+
+  @Test
+  void aLimitedConnectionGivesTheSameBytesNoFasterThanItsRate(@TempDir Path own) throws Exception {
+    byte[] bytes = Fixtures.random((3 << 20) + 17);
+    var limited = new FaultInjector(FaultProfile.NONE, new S3Limits(1, 10), 7);
+    try (var slow =
+            StorageServer.start(
+                own, Fixtures.KEYS, StorageServer.options("127.0.0.1", 0), limited);
+        var client = new S3Store(Fixtures.settings(slow.uri()))) {
+      slow.createBucket(Fixtures.BUCKET);
+      client.put("k", bytes);
+      long began = System.nanoTime();
+      assertThat(client.get("k")).isEqualTo(bytes);
+      assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(Duration.ofMillis(280));
+      try (var in = client.read("k", 5, 300_000, null)) {
+        assertThat(in.readAllBytes()).isEqualTo(Arrays.copyOfRange(bytes, 5, 300_005));
+      }
+      assertThat(client.head("k")).isPresent();
+      assertThat(client.requests().reads()).isEqualTo(3);
     }
   }
 

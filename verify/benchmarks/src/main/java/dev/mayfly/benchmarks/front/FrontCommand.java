@@ -37,9 +37,16 @@ public final class FrontCommand implements Callable<Integer> {
               + " no latency.")
   private double share = 1;
 
+  @Option(
+      names = "--connection-mib",
+      defaultValue = S3Limits.CONNECTION_MIB,
+      description =
+          "The MiB/s of input on one connection, or 0 for no limit. Default: ${DEFAULT-VALUE}.")
+  private double connectionMib;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    S3Limits limits = share == 0 ? null : new S3Limits(share);
+    S3Limits limits = share == 0 ? null : new S3Limits(share, connectionMib);
     try (Front front = new Front(new InetSocketAddress(bind, port), limits, () -> store)) {
       System.out.println("ready " + front.uri());
       Thread.currentThread().join();

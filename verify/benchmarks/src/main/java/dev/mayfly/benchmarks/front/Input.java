@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.benchmarks.front.Traffic.Count;
 import dev.mayfly.benchmarks.pool.Table;
+import dev.mayfly.http.Pace;
 import dev.mayfly.storage.Xml;
 import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
@@ -83,11 +85,40 @@ record Input(
     String placed =
         ranged ? "Content-Range: bytes " + from + "-" + (to - 1) + "/" + size + "\r\n" : "";
     head(ranged ? 206 : 200, "ETag: " + etag(table, file) + "\r\n" + placed, to - from);
+    WritableByteChannel paced = paced();
     for (long at = from; at < to && !request.method().equals("HEAD"); at += STEP_BYTES) {
       long end = Math.min(to, at + STEP_BYTES);
-      table.send(file, at, end, scratch, out);
+      table.send(file, at, end, scratch, paced);
       counter.accept(Count.INPUT_BYTES, end - at);
     }
+  }
+
+  /** The connection, at the speed that one read may have. */
+  private WritableByteChannel paced() {
+    if (limits == null || Double.isInfinite(limits.connectionBytesPerSecond())) {
+      return out;
+    }
+    Pace pace = new Pace(limits.connectionBytesPerSecond());
+    return new WritableByteChannel() {
+      @Override
+      public int write(ByteBuffer bytes) throws IOException {
+        int count =
+            out.write(bytes.slice(bytes.position(), Math.min(bytes.remaining(), Pace.TURN_BYTES)));
+        bytes.position(bytes.position() + count);
+        LockSupport.parkNanos(pace.after(count));
+        return count;
+      }
+
+      @Override
+      public boolean isOpen() {
+        return out.isOpen();
+      }
+
+      @Override
+      public void close() throws IOException {
+        out.close();
+      }
+    };
   }
 
   private static String page(Table table, Request request) {

@@ -1,6 +1,8 @@
 package dev.mayfly.benchmarks.harness;
 
 import dev.mayfly.cluster.ClusterSpec;
+import dev.mayfly.cluster.Role;
+import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -33,6 +35,13 @@ public final class Options {
               + " full-size, and otherwise none.")
   @Nullable Path profile;
 
+  @Option(
+      names = "--connection-mib",
+      description =
+          "With the aws profile, the MiB/s that one connection to storage reads, or 0 for no limit."
+              + " Default: ${DEFAULT-VALUE}.")
+  double connectionMib = Double.parseDouble(S3Limits.CONNECTION_MIB);
+
   @Option(names = "--keep", description = "Keep the temporary cluster's folder, with its logs.")
   boolean keep;
 
@@ -55,8 +64,16 @@ public final class Options {
     return ClusterSpec.AWS.equals(profile);
   }
 
+  /** The limits of a front that serves all of a run's input, if the profile has any. */
+  public @Nullable S3Limits inputLimits() {
+    return likeAws() ? new S3Limits(1, connectionMib) : null;
+  }
+
   /** Finishes a benchmark's specification with the user's profile. */
   ClusterSpec build(ClusterSpec.Builder spec) throws IOException {
+    if (likeAws()) {
+      spec.option(Role.STORAGE, "connection-mib", "" + connectionMib);
+    }
     return (profile == null || profile.equals(Path.of("none")) ? spec : spec.profile(profile))
         .build();
   }

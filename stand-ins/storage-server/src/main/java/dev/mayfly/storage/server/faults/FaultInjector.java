@@ -104,7 +104,7 @@ public final class FaultInjector {
 
   private void apply(@Nullable RequestFault fault, Exchange exchange, Pending operation) {
     switch (fault) {
-      case null -> operation.run(exchange::respond);
+      case null -> operation.run(response -> exchange.respond(paced(response)));
       case SLOW_DOWN -> exchange.respond(operation.refuse());
       case STALL -> operation.run(response -> stall(exchange, response));
       case LOST_REPLY -> operation.run(response -> lose(exchange, response));
@@ -113,6 +113,13 @@ public final class FaultInjector {
         exchange.after(profile.lateBy(), () -> operation.run(exchange::respond));
       }
     }
+  }
+
+  private Response paced(Response response) {
+    double rate = limits == null ? Double.POSITIVE_INFINITY : limits.connectionBytesPerSecond();
+    return Double.isFinite(rate) && response.body() instanceof Response.FileRange range
+        ? new Response(response.status(), response.headers(), new Response.Paced(range, rate))
+        : response;
   }
 
   private void stall(Exchange exchange, Response response) {

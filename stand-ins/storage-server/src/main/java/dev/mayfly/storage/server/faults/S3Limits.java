@@ -6,14 +6,18 @@ import java.util.Map;
 import java.util.random.RandomGenerator;
 
 /**
- * Amazon S3's time to the first byte, and its request rates for each top-level prefix. Thread-safe.
+ * Amazon S3's time to the first byte, its speed on one connection, and its request rates for each
+ * top-level prefix. Thread-safe.
  *
  * <p>The times are those that Bodner et al. measured (arXiv 2501.07771), and the late requests are
- * Starling's (SIGMOD 2020).
+ * Starling's (SIGMOD 2020). The speed is the median of Durner et al. (VLDB 2023).
  */
 public final class S3Limits {
   public static final int READS_PER_SECOND = 5_500;
   public static final int WRITES_PER_SECOND = 3_500;
+
+  /** As an option's default. */
+  public static final String CONNECTION_MIB = "55";
 
   private static final double MEDIAN_READ_MILLIS = 27;
   private static final double MEDIAN_WRITE_MILLIS = 40;
@@ -32,13 +36,33 @@ public final class S3Limits {
   private record Budget(String prefix, boolean write) {}
 
   private final double share;
+  private final double connectionMib;
 
   /** When the requests admitted so far would have been served at exactly the rate. */
   private final Map<Budget, Long> servedAtNanos = new HashMap<>();
 
-  /** {@code share} is the part of each rate that falls to this server, if others serve the rest. */
+  /** With the usual speed of a connection. */
   public S3Limits(double share) {
+    this(share, Double.parseDouble(CONNECTION_MIB));
+  }
+
+  /**
+   * Sets the limits.
+   *
+   * @param share the part of each rate that falls to this server, if others serve the rest
+   * @param connectionMib the MiB a second that one connection can read, or zero for any number
+   */
+  public S3Limits(double share, double connectionMib) {
+    if (connectionMib < 0) {
+      throw new IllegalArgumentException("a connection's speed can't be negative");
+    }
     this.share = share;
+    this.connectionMib = connectionMib;
+  }
+
+  /** How fast an object's data may be sent on one connection. It may be infinite. */
+  public double connectionBytesPerSecond() {
+    return connectionMib == 0 ? Double.POSITIVE_INFINITY : connectionMib * (1 << 20);
   }
 
   /** Draws the wait before a reply starts. */

@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class S3LimitsTest {
-  private final S3Limits limits = new S3Limits(1);
+  private final S3Limits limits = new S3Limits(1, 0);
 
   @Test
   void eachTopLevelPrefixHasItsOwnRatesOfReadsAndWrites() {
