@@ -150,7 +150,17 @@ public final class Leader {
       case SWEPT -> janitor.decided(record.getSwept().getJob());
       case FORGET -> janitor.decided(record.getForget().getJob());
       case VOUCH -> vouching.decided(record);
-      case COMMIT, END_LEASE, BILL, ROLL_BACK, SEAL, PUBLISH, ADOPT, FAIL, CHANGE_NOT_SET -> {}
+      case COMMIT,
+          END_LEASE,
+          BILL,
+          ROLL_BACK,
+          SEAL,
+          PUBLISH,
+          ADOPT,
+          FAIL,
+          PLAN_MERGE,
+          DROP_MERGE,
+          CHANGE_NOT_SET -> {}
     }
   }
 
