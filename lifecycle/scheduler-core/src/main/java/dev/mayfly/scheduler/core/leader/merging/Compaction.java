@@ -88,7 +88,7 @@ public final class Compaction {
     final Merges merges;
     final StageProgress progress;
     final Batches batches;
-    final ClusterSpeeds speeds = ClusterSpeeds.DEFAULTS;
+    final ClusterSpeeds speeds = context.settings.speeds();
     final double left;
 
     /** Infinite unless the store has been full. */
@@ -171,7 +171,7 @@ public final class Compaction {
       double byRequests =
           Math.min(
               bytes / batch.size() / LEAST_READ_BYTES,
-              3 * speeds.readsPerSecond() / context.settings.slots());
+              3.0 * speeds.readsPerSecond() / context.settings.slots());
       int allowed = Math.min(Limits.MERGE_PARTS, merges.stage().spec().getMerges().getMostParts());
       return Math.clamp((long) Math.min(byTime, byRequests), 1, Math.min(allowed, most));
     }
