@@ -32,7 +32,7 @@ final class Flushes {
   void review(StageProgress progress, boolean storeIsFull, int most) {
     double left = progress.secondsLeft();
     double gap =
-        storeIsFull || progress.stage().noteBytes() == 0 && progress.stage().covered() > 0
+        storeIsFull || (progress.stage().noteBytes() == 0 && progress.stage().covered() > 0)
             ? LEAST_GAP_SECONDS
             : USUAL_GAP_SECONDS;
     progress.holders().stream()
