@@ -127,6 +127,11 @@ public final class PipelineTask implements ResumableTask {
   }
 
   @Override
+  public boolean narrow(long end) {
+    return Objects.requireNonNull(running).source().narrow(end);
+  }
+
+  @Override
   public void close() throws IOException {
     if (running != null) {
       for (Operator operator : running.chain()) {

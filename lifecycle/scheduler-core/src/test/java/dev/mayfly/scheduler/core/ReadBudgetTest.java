@@ -94,6 +94,8 @@ class ReadBudgetTest {
           worker.finish();
         } else if (asked) {
           worker.commit(Commit.Kind.YIELDED, worker.position);
+        } else if (worker.askedToCut()) {
+          worker.cut(worker.position);
         }
       }
       rig.workers.stream()

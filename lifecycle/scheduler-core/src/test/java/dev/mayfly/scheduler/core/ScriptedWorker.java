@@ -155,6 +155,24 @@ final class ScriptedWorker {
     return commit.getCheckpoint().getSegments(0).getKey();
   }
 
+  boolean askedToCut() {
+    return inbox.stream().anyMatch(message -> message.getSaveNow().getCutsCount() > 0);
+  }
+
+  /** Commits a checkpoint at this position with the cuts that it was asked for, and goes on. */
+  void cut(long at) {
+    Commit.Builder commit = prepare(Commit.Kind.PERIODIC, at);
+    List<Long> cuts =
+        inbox.stream()
+            .flatMap(message -> message.getSaveNow().getCutsList().stream())
+            .filter(cut -> cut > at)
+            .toList();
+    inbox.removeIf(ToWorker::hasSaveNow);
+    position = at;
+    grant = grant.toBuilder().setEnd(cuts.isEmpty() ? grant.getEnd() : cuts.getFirst()).build();
+    send(commit.setCheckpoint(commit.getCheckpoint().toBuilder().addAllCuts(cuts)));
+  }
+
   /** Commits a checkpoint that is the same as the last. */
   void commitNothing(Commit.Kind kind) {
     Commit.Builder commit = prepare(kind, grant.hasHead() ? grant.getHead().getPosition() : 0);

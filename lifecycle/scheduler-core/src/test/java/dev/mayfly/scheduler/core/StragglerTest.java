@@ -21,8 +21,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StragglerTest {
   private final Rig rig = new Rig(10);
 
-  private List<ScriptedWorker> askedToYield() {
-    return rig.workers.stream().filter(worker -> worker.got(ToWorker.MessageCase.YIELD)).toList();
+  private List<ScriptedWorker> askedToYieldOrCut() {
+    return rig.workers.stream()
+        .filter(worker -> worker.got(ToWorker.MessageCase.YIELD) || worker.askedToCut())
+        .toList();
   }
 
   @Test
@@ -31,9 +33,10 @@ class StragglerTest {
     String job = four.submit(ANA, stage(1).setMinSplit(5));
     ScriptedWorker first = four.dial(1, 1).getFirst();
     four.passSeconds(3);
-    assertThat(first.got(ToWorker.MessageCase.YIELD)).isTrue();
+    assertThat(first.askedToCut()).isTrue();
 
-    first.commit(Commit.Kind.YIELDED, 4);
+    first.cut(4);
+    assertThat(four.status(job).counts().grants()).isOne();
     four.dial(3, 1);
     assertThat(four.workers)
         .allSatisfy(each -> assertThat(each.grant.getEnd() - each.position).isBetween(20L, 28L));
@@ -46,12 +49,26 @@ class StragglerTest {
   }
 
   @Test
+  void aCutOutsideTheUnreadRangeIsRefused() {
+    for (List<Long> cuts : List.of(List.of(10L), List.of(100L), List.of(50L, 50L))) {
+      Rig one = new Rig(1);
+      String job = one.submit(ANA, stage(1).setMinSplit(5));
+      ScriptedWorker worker = one.dial(1, 1).getFirst();
+      long token = worker.token();
+      Commit.Builder commit = worker.prepare(Commit.Kind.PERIODIC, 10);
+      worker.send(commit.setCheckpoint(commit.getCheckpoint().toBuilder().addAllCuts(cuts)));
+      assertThat(worker.inbox).anyMatch(message -> message.getLeaseLost().getToken() == token);
+      assertThat(one.status(job).stages().getFirst().tasks()).isOne();
+    }
+  }
+
+  @Test
   void aTaskIsCutOnlyBetweenItsWholeFiles() {
     Rig four = new Rig(4);
     String job = four.submit(ANA, ofWholeFiles(0L, 40L, 40L, 100L));
     ScriptedWorker first = four.dial(1, 1).getFirst();
     four.passSeconds(3);
-    first.commit(Commit.Kind.YIELDED, 4);
+    first.cut(4);
     four.dial(3, 1);
     four.passSeconds(10);
     assertThat(four.workers.stream().filter(each -> each.working))
@@ -65,7 +82,7 @@ class StragglerTest {
     rig.submit(ANA, ofWholeFiles(0L, 100L));
     rig.dial(4, 1);
     rig.passSeconds(20);
-    assertThat(askedToYield()).isEmpty();
+    assertThat(askedToYieldOrCut()).isEmpty();
   }
 
   private static StageSpec.Builder ofWholeFiles(Long... spans) {
@@ -81,7 +98,7 @@ class StragglerTest {
     rig.passSeconds(20);
     workers.forEach(ScriptedWorker::finish);
     assertThat(rig.status(job).stages().getFirst().running()).isGreaterThanOrEqualTo(5);
-    assertThat(askedToYield()).isEmpty();
+    assertThat(askedToYieldOrCut()).isEmpty();
   }
 
   @Test
@@ -90,11 +107,11 @@ class StragglerTest {
     ScriptedWorker late = rig.dial(10, 2).getFirst();
     late.positionsPerBeat = 1;
     rig.passSeconds(47);
-    assertThat(askedToYield()).isEmpty();
+    assertThat(askedToYieldOrCut()).isEmpty();
 
     rig.passSeconds(2);
-    assertThat(askedToYield()).containsExactly(late);
-    late.commit(Commit.Kind.YIELDED, late.position);
+    assertThat(askedToYieldOrCut()).containsExactly(late);
+    late.cut(late.position);
     assertThat(rig.status(job).counts().splits()).isBetween(8L, 10L);
   }
 
@@ -107,7 +124,7 @@ class StragglerTest {
       large.passSeconds(1);
       cold.forEach(worker -> worker.positionsPerBeat = 1 + worker.token() % 2);
     }
-    assertThat(large.workers).noneMatch(worker -> worker.got(ToWorker.MessageCase.YIELD));
+    assertThat(large.workers).noneMatch(ScriptedWorker::askedToCut);
     assertThat(large.status(job).counts().splits()).isZero();
   }
 
@@ -117,7 +134,7 @@ class StragglerTest {
     ScriptedWorker slow = rig.dial(10, 10).getFirst();
     slow.positionsPerBeat = 1;
     rig.passSeconds(6);
-    assertThat(askedToYield()).containsExactly(slow);
+    assertThat(askedToYieldOrCut()).containsExactly(slow);
     slow.commit(Commit.Kind.YIELDED, 6);
     assertThat(slow.got(ToWorker.MessageCase.DISMISS)).isTrue();
   }
@@ -128,7 +145,7 @@ class StragglerTest {
     rig.dial(10, 0).forEach(worker -> worker.bytesPerBeat = 1000);
     rig.workers.getFirst().bytesPerBeat = 100;
     rig.passSeconds(6);
-    assertThat(askedToYield()).containsExactly(rig.workers.getFirst());
+    assertThat(askedToYieldOrCut()).containsExactly(rig.workers.getFirst());
   }
 
   @Test
@@ -139,7 +156,7 @@ class StragglerTest {
     rig.passSeconds(1);
     worker.bytesPerBeat = 50;
     rig.passSeconds(30);
-    assertThat(askedToYield()).isEmpty();
+    assertThat(askedToYieldOrCut()).isEmpty();
   }
 
   @Test
@@ -151,7 +168,7 @@ class StragglerTest {
       slow = rig.dial(1, 1).getFirst();
     }
     rig.passSeconds(6);
-    assertThat(askedToYield()).containsExactly(slow);
+    assertThat(askedToYieldOrCut()).containsExactly(slow);
   }
 
   @Test
@@ -162,7 +179,7 @@ class StragglerTest {
     workers.subList(0, 3).forEach(worker -> worker.positionsPerBeat = 10);
     workers.subList(3, 5).forEach(worker -> worker.positionsPerBeat = 1);
     rig.passSeconds(6);
-    assertThat(askedToYield()).isEmpty();
+    assertThat(askedToYieldOrCut()).isEmpty();
   }
 
   @Test
@@ -289,7 +306,7 @@ class StragglerTest {
     workers.getFirst().bytesPerBeat = 20;
     workers.stream().skip(1).forEach(ScriptedWorker::finish);
     rig.passSeconds(3);
-    assertThat(askedToYield()).isEmpty();
+    assertThat(askedToYieldOrCut()).isEmpty();
     assertThat(rig.dial(1, 1).getFirst().grant.getBackup()).isTrue();
   }
 

@@ -149,7 +149,12 @@ public final class AttemptChecks {
       task.fruitlessGrants = commit.getKind() == Commit.Kind.PERIODIC ? 1 : 0;
       task.fruitlessInStorm = !attempt.healthy;
     }
-    task.head = checkpoint.toBuilder().clearSegments().clearPlan().build();
+    task.head = checkpoint.toBuilder().clearSegments().clearPlan().clearCuts().build();
+    if (checkpoint.getCutsCount() > 0) {
+      cut(task, checkpoint.getCutsList());
+      world.reach(
+          commit.getKind() == Commit.Kind.PERIODIC ? Branch.CUT_UNDER_WAY : Branch.CUT_AND_STOPPED);
+    }
     if (checkpoint.getPlanCount() > 0) {
       Invariant.EXACT_OUTPUT.require(
           task.stage == task.job.stages.size() - 1, () -> task + " planned on top of another plan");
@@ -223,17 +228,21 @@ public final class AttemptChecks {
   void split(SplitTask split) {
     TaskAccount parent = accounts.task(split.getJob(), split.getStage(), split.getTask());
     Invariant.SAFE_RESUME.require(parent.holder == 0, () -> parent + " was split under a lease");
+    cut(parent, split.getCutsList());
+    world.reach(Branch.SPLIT);
+  }
+
+  private void cut(TaskAccount parent, List<Long> cuts) {
     long end = parent.end;
-    parent.end = split.getCuts(0);
+    parent.end = cuts.getFirst();
     long previous = parent.position();
-    for (int i = 0; i < split.getCutsCount(); i++) {
-      long cut = split.getCuts(i);
+    for (int i = 0; i < cuts.size(); i++) {
+      long cut = cuts.get(i);
       Invariant.SAFE_RESUME.require(
           previous < cut && cut < end, () -> parent + " was split outside its unread range");
-      parent.job.add(parent.stage, cut, i + 1 < split.getCutsCount() ? split.getCuts(i + 1) : end);
+      parent.job.add(parent.stage, cut, i + 1 < cuts.size() ? cuts.get(i + 1) : end);
       previous = cut;
     }
-    world.reach(Branch.SPLIT);
     world.reachIf(
         parent.job.merges.stream()
             .anyMatch(merge -> merge.source == parent.stage && !merge.isDone()),

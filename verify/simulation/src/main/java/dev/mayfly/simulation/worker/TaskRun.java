@@ -1,6 +1,7 @@
 package dev.mayfly.simulation.worker;
 
 import com.google.protobuf.ByteString;
+import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.Heartbeat;
@@ -14,6 +15,7 @@ import dev.mayfly.worker.lease.Saved;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,7 +32,7 @@ final class TaskRun {
   private final StorageClient storage;
   private final TaskData data;
   private final long token;
-  private final long end;
+  private long end;
   private final long throwsAt;
   private final long sticksAt;
   private final long blocksAt;
@@ -44,6 +46,7 @@ final class TaskRun {
   private long position;
   private long savedPosition;
   private long progress;
+  private List<Long> cutsAsked = List.of();
   private boolean saveAsked;
   private boolean stopAsked;
   private boolean stuck;
@@ -74,7 +77,8 @@ final class TaskRun {
     return (int) (place / data.code.stride());
   }
 
-  void requestSave(boolean last) {
+  void requestSave(boolean last, List<Long> cuts) {
+    cutsAsked = cuts.isEmpty() ? cutsAsked : cuts;
     saveAsked |= !last;
     stopAsked |= last;
   }
@@ -144,7 +148,12 @@ final class TaskRun {
     }
     if (saveAsked) {
       saveAsked = false;
-      save(Saved.Sequel.CONTINUES);
+      // Some job code can't narrow its range.
+      boolean stops = !cuts().isEmpty() && world.chance(0.3);
+      save(stops ? Saved.Sequel.STOPS : Saved.Sequel.CONTINUES);
+      if (stops) {
+        return;
+      }
     }
     next();
   }
@@ -153,14 +162,20 @@ final class TaskRun {
     worker.tell((keeper, _) -> keeper.progressed(token, phase, position, ++progress));
   }
 
+  private List<Long> cuts() {
+    return cutsAsked.stream().filter(cut -> position < cut && cut < end).toList();
+  }
+
   private void save(Saved.Sequel sequel) {
     TaskData.Snapshot snapshot = data.snapshot(position, sequel == Saved.Sequel.FINISHES);
-    worker.platform.checks.saved(token, savedPosition, snapshot.checkpoint());
+    Checkpoint checkpoint = snapshot.checkpoint().toBuilder().addAllCuts(cuts()).build();
+    end = checkpoint.getCutsCount() > 0 ? checkpoint.getCuts(0) : end;
+    worker.platform.checks.saved(token, savedPosition, checkpoint);
     savedPosition = position;
     Saved saved =
         new Saved(
             sequel,
-            snapshot.checkpoint(),
+            checkpoint,
             Usage.getDefaultInstance(),
             Duration.ofMillis(1),
             snapshot.objects().values().stream().mapToLong(ByteString::size).sum(),

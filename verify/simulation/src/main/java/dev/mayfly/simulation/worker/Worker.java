@@ -113,7 +113,7 @@ public final class Worker {
         checkAlone(grant);
         run = new TaskRun(this, grant);
       }
-      case Action.Save save -> Objects.requireNonNull(run).requestSave(save.last());
+      case Action.Save save -> Objects.requireNonNull(run).requestSave(save.last(), save.cuts());
       case Action.OpenAhead _ -> world.reach(Branch.NEXT_TASK_HINTED);
       case Action.Write _ -> Objects.requireNonNull(run).allowWrite();
       case Action.Stop _ -> Objects.requireNonNull(run).abandon();

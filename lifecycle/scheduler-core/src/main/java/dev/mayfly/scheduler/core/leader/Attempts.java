@@ -82,7 +82,7 @@ final class Attempts {
   }
 
   private SpeedProfile.Builder speedsFor(Job job) {
-    ClusterSpeeds speeds = ClusterSpeeds.DEFAULTS;
+    ClusterSpeeds speeds = context.settings.speeds();
     return SpeedProfile.newBuilder()
         .setLinkBytesPerSecond(speeds.linkBytesPerSecond())
         .setStoreBytesPerSecond(speeds.storeBytesPerSecond())

@@ -37,6 +37,9 @@ final class CheckpointChecks {
       return Optional.of(
           "a task finished at position %s, before its end at %s".formatted(position, task.end()));
     }
+    if (!task.takesCuts(position, checkpoint.getCutsList())) {
+      return Optional.of("a checkpoint cuts its task outside the unread range");
+    }
     if (commit.getKind() == Commit.Kind.UNRECOGNIZED) {
       return Optional.of("a checkpoint is of an unknown kind");
     }

@@ -89,6 +89,8 @@ final class LeaseRules {
     lease.savedAtMs = at;
     endings.endBackup(task, at);
     task.advance(commit.getCheckpoint(), commit.getKind());
+    task.cut(commit.getCheckpoint().getCutsList())
+        .forEach(child -> changes.accept(new Change.TaskAdded(child)));
     task.stage().count(commit.getUsage());
     task.job().count(Tally.CHECKPOINTS, task.finished ? 0 : 1);
     changes.accept(new Change.Checkpointed(lease, commit.getKind()));

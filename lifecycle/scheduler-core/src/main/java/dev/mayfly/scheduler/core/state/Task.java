@@ -182,9 +182,37 @@ public final class Task {
     return false;
   }
 
+  /** Whether its stage allows splits, and the cuts ascend strictly from a position to its end. */
+  boolean takesCuts(long from, List<Long> cuts) {
+    long previous = from;
+    for (long cut : cuts) {
+      if (stage.spec.getMinSplit() == 0 || cut <= previous || cut >= end) {
+        return false;
+      }
+      previous = cut;
+    }
+    return true;
+  }
+
+  /** Ends it at the first cut, and returns the tasks that start at each. */
+  List<Task> cut(List<Long> cuts) {
+    List<Task> children = new ArrayList<>();
+    for (int i = 0; i < cuts.size(); i++) {
+      long from = cuts.get(i);
+      long to = i + 1 < cuts.size() ? cuts.get(i + 1) : end;
+      children.add(stage.add(origin(), from, to, weightOf(to - from), payload()));
+    }
+    if (!cuts.isEmpty()) {
+      weight = weightOf(cuts.getFirst() - start());
+      end = cuts.getFirst();
+      job().count(Tally.SPLITS, cuts.size());
+    }
+    return children;
+  }
+
   void advance(Checkpoint checkpoint, Commit.Kind kind) {
     double before = weightLeft();
-    head = checkpoint.toBuilder().clearSegments().clearPlan().clearFindings().build();
+    head = checkpoint.toBuilder().clearSegments().clearPlan().clearFindings().clearCuts().build();
     segments.addAll(checkpoint.getSegmentsList());
     stage.countOutput(checkpoint.getSegmentsList(), 1);
     marks.removeIf(mark -> mark.getId().getToken() == checkpoint.getId().getToken());

@@ -4,7 +4,6 @@ import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.RollBack;
 import dev.mayfly.proto.SplitTask;
 import dev.mayfly.scheduler.api.JobState;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,36 +25,16 @@ final class TaskRules {
     this.merges = merges;
   }
 
-  /** Only a task that nobody holds is split, so a range never changes under an attempt. */
+  /** A task that is held is cut only by its holder's own checkpoint. */
   Verdict split(SplitTask split) {
     Task parent = state.task(split.getJob(), split.getStage(), split.getTask());
     if (parent == null
         || !parent.runnable()
-        || parent.stage().spec.getMinSplit() == 0
-        || split.getCutsCount() == 0) {
+        || split.getCutsCount() == 0
+        || !parent.takesCuts(parent.position(), split.getCutsList())) {
       return Verdict.REFUSED;
     }
-    List<Long> bounds = new ArrayList<>(split.getCutsList());
-    bounds.add(parent.end);
-    long previous = parent.position();
-    for (long bound : bounds) {
-      if (bound <= previous) {
-        return Verdict.REFUSED;
-      }
-      previous = bound;
-    }
-    for (int i = 0; i + 1 < bounds.size(); i++) {
-      long start = bounds.get(i);
-      long end = bounds.get(i + 1);
-      Task child =
-          parent
-              .stage()
-              .add(parent.origin(), start, end, parent.weightOf(end - start), parent.payload());
-      changes.accept(new Change.TaskAdded(child));
-    }
-    parent.weight = parent.weightOf(bounds.getFirst() - parent.start());
-    parent.end = bounds.getFirst();
-    parent.job().count(Tally.SPLITS, split.getCutsCount());
+    parent.cut(split.getCutsList()).forEach(child -> changes.accept(new Change.TaskAdded(child)));
     return Verdict.DONE;
   }
 

@@ -156,6 +156,7 @@ public final class AuditTrail implements AutoCloseable {
             .put("position", checkpoint.getPosition())
             .putArray("segments");
     checkpoint.getSegmentsList().forEach(segment -> segments.add(segment.getKey()));
+    checkpoint.getCutsList().forEach(cut -> line.withArrayProperty("cuts").add(cut));
     for (StageSpec stage : checkpoint.getPlanList()) {
       ObjectNode planned = line.withArrayProperty("plan").addObject();
       stage.getInputsList().forEach(planned.putArray("inputs")::add);

@@ -23,6 +23,7 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Task;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -330,11 +331,12 @@ public final class ExecutorProxy implements Executor {
     }
   }
 
-  /** Asks for a checkpoint, after which the task goes on. */
-  public void requestCheckpoint() {
+  /** Asks for a checkpoint that carries these cuts, after which the task goes on. */
+  public void requestCheckpoint(List<Long> cuts) {
     if (attempt != null && attempt.running()) {
       attempt.saved(context.nowMs());
-      send(ToWorker.newBuilder().setSaveNow(SaveNow.newBuilder().setToken(attempt.lease.token())));
+      SaveNow.Builder save = SaveNow.newBuilder().setToken(attempt.lease.token()).addAllCuts(cuts);
+      send(ToWorker.newBuilder().setSaveNow(save));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.executors.StageProgress;
 import java.util.Comparator;
+import java.util.List;
 
 /**
  * Asks for checkpoints that come closer together as a stage nears its end. Each passes rows on, so
@@ -42,7 +43,7 @@ final class Flushes {
         .filter(each -> each.headway.speed() > 0 && Math.min(left, ownSecondsLeft(each)) > gap / 3)
         .sorted(Comparator.comparingLong(LiveAttempt::savedAtMs))
         .limit(most)
-        .forEach(each -> executors.holder(each.lease).requestCheckpoint());
+        .forEach(each -> executors.holder(each.lease).requestCheckpoint(List.of()));
   }
 
   private double unsavedSeconds(LiveAttempt attempt) {

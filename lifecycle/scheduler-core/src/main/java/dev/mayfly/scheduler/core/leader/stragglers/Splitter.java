@@ -6,7 +6,6 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
-import dev.mayfly.scheduler.core.leader.executors.Recalls;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
@@ -15,34 +14,27 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * Has a stage's slots finish together. Just before the first of them would idle, it cuts from each
- * late task what lies beyond the even finish, into pieces that wait for the slots that end early.
+ * late task what lies beyond the even finish, into pieces that wait for the slots that end early. A
+ * running task is cut by its own next checkpoint, and goes on.
  */
 final class Splitter {
-  /**
-   * No piece is shorter than this many moves. The cuts are made as long before a slot comes free,
-   * so that the pieces are ready.
-   */
-  private static final double SHORTEST_PIECE = 1.5;
+  /** A shorter piece would not repay its start. */
+  private static final double SHORTEST_PIECE_SECONDS = 1.5;
 
   /** A task that would end less than this share later than the even finish is left alone. */
   private static final double MARGIN = 0.15;
 
   private final LeaderContext context;
   private final Executors executors;
-  private final Recalls recalls;
   private final Placement placement;
 
-  /** The cuts to make once each attempt has given its task back. */
-  private final Map<LiveAttempt, List<Long>> planned = new HashMap<>();
+  /** The cuts that each attempt has been asked for, and has yet to make or to pass. */
+  private final Map<LiveAttempt, List<Long>> asked = new HashMap<>();
 
-  private int promised;
-
-  Splitter(LeaderContext context, Executors executors, Recalls recalls, Placement placement) {
-    this.recalls = recalls;
+  Splitter(LeaderContext context, Executors executors, Placement placement) {
     this.context = context;
     this.executors = executors;
     this.placement = placement;
@@ -50,20 +42,26 @@ final class Splitter {
 
   /** Workers that splits in the making will need. */
   int promised() {
-    return promised;
+    return asked.values().stream().mapToInt(List::size).sum();
   }
 
   void review(Stage of, StageForecast stage) {
-    double move = stage.pace().moveSeconds();
-    double shortest = SHORTEST_PIECE * move;
+    // A request is not repeated, so one that was lost with a connection ends when it is too late.
+    asked
+        .entrySet()
+        .removeIf(
+            each ->
+                each.getKey().lease.task().end() <= each.getValue().getLast()
+                    || each.getKey().headway.position() > each.getValue().getFirst());
+    // The pieces exist only once a checkpoint is durable.
+    double notice = 1.5 * stage.pace().moveSeconds();
     double even = stage.evenSeconds();
     double[] left = stage.running().stream().mapToDouble(stage::secondsLeft).toArray();
     int vacant = stage.slots() - left.length;
     // While tasks wait beside vacant slots, workers are still starting, and speeds say little.
     boolean starting = vacant > 1 && !stage.waiting().isEmpty() && of.finishedCount() == 0;
     long soonFree =
-        (starting ? 0 : vacant)
-            + Arrays.stream(left).filter(seconds -> seconds <= shortest).count();
+        (starting ? 0 : vacant) + Arrays.stream(left).filter(seconds -> seconds <= notice).count();
     // While other jobs queue, the slots that come free are theirs.
     boolean keepsSlots = stage.spare() + stage.waiting().size() >= -left.length / 2;
     if (of.spec().getMinSplit() == 0
@@ -73,38 +71,49 @@ final class Splitter {
         || Double.isInfinite(even)) {
       return;
     }
-    double late = even + Math.max(shortest, MARGIN * even);
     // Pieces fill the time that early slots would idle, and are at most one for each other slot.
     double idle = vacant * even + Arrays.stream(left).map(each -> Math.max(0, even - each)).sum();
+    // While most slots only wait to write their last rows, a piece would wait as long.
+    boolean queued = 2 * Arrays.stream(left).filter(each -> each == 0).count() > stage.slots();
+    double shortest = Math.max(SHORTEST_PIECE_SECONDS, queued ? stage.pace().moveSeconds() : 0);
     double piece = Math.max(shortest, idle / Math.max(1, stage.slots() - 1));
-    double kept = Math.max(piece, even - move);
+    double kept = Math.max(piece, even);
+    double late = kept + Math.max(shortest / 2, MARGIN * even);
     for (Task task : stage.waiting()) {
       if (stage.secondsLeft(task) > late) {
         split(task, cuts(task, task.position(), stage.secondsLeft(task), kept, piece));
       }
     }
-    // A yield is dear, so it is only for a slot that nothing else would fill.
+    // A cut costs a checkpoint, so it is only for a slot that nothing else would fill.
     if (soonFree <= stage.waiting().size()) {
       return;
     }
     for (LiveAttempt attempt : stage.running()) {
       ExecutorProxy holder = executors.holder(attempt.lease);
+      Task task = attempt.lease.task();
       double seconds = stage.secondsLeft(attempt);
       if (seconds > late
           && holder.responsive()
+          && task.backup() == null
+          && attempt.working()
           && attempt.hasPaidItsWay()
           && attempt.headway.speed() > 0
           && attempt.headway.stillMs() == 0
-          && !planned.containsKey(attempt)) {
+          && !asked.containsKey(attempt)) {
+        // It has gone on since its last heartbeat.
+        long at = task.end() - positions(task, seconds * attempt.headway.speed());
         List<Long> cuts =
-            cuts(attempt.lease.task(), attempt.headway.position(), seconds, kept, piece);
+            cuts(task, Math.max(at, attempt.headway.position()), seconds, kept, piece);
         if (!cuts.isEmpty()) {
-          planned.put(attempt, cuts);
-          promised += cuts.size();
-          recalls.makeRoom(Stream.of(attempt));
+          asked.put(attempt, cuts);
+          holder.requestCheckpoint(cuts);
         }
       }
     }
+  }
+
+  private static long positions(Task task, double weight) {
+    return (long) (weight / task.weightOf(1));
   }
 
   /** Cuts a range that would take {@code seconds}: first after {@code kept}, and then evenly. */
@@ -122,14 +131,8 @@ final class Splitter {
             .toList());
   }
 
-  /** Carries out the split, if any, for which the attempt was asked to yield. */
   void attemptEnded(LiveAttempt attempt) {
-    List<Long> cuts = planned.remove(attempt);
-    if (cuts != null) {
-      promised -= cuts.size();
-      Task task = attempt.lease.task();
-      split(task, cuts.stream().filter(cut -> cut > task.position()).toList());
-    }
+    asked.remove(attempt);
   }
 
   private void split(Task task, List<Long> cuts) {

@@ -49,7 +49,7 @@ public final class Stragglers {
     this.recalls = recalls;
     this.placement = placement;
     this.policy = policy;
-    splitter = new Splitter(context, executors, recalls, placement);
+    splitter = new Splitter(context, executors, placement);
   }
 
   /** Workers that splits in the making will need. */
@@ -247,7 +247,7 @@ public final class Stragglers {
 
   /** A backup has become its task's lease, and may save from now on. */
   public void promoted(Lease lease) {
-    executors.holder(lease).requestCheckpoint();
+    executors.holder(lease).requestCheckpoint(List.of());
   }
 
   /**
@@ -271,7 +271,7 @@ public final class Stragglers {
       watch.pace().finished(attempt, context.nowMs());
       watch.bets().settle(task);
     } else if (ending != Ending.YIELDED && task.runnable()) {
-      // The task is about to be granted again, and then only a yield could split it.
+      // The task is about to be granted again, and its pieces could all start now.
       splitter.review(task.stage(), forecast(task.stage(), spare - 1));
     }
   }
