@@ -56,7 +56,7 @@ final class ModelledJob {
     this.shape = shape;
     this.trouble = trouble;
     random = new SplittableRandom(seed);
-    store = new ModelledStore(trouble, shape.slots);
+    store = new ModelledStore(agenda, trouble, shape.slots);
     core =
         new SchedulerCore(
             Settings.DEFAULTS.withSlots(shape.slots),
@@ -94,9 +94,9 @@ final class ModelledJob {
     // The victim is one of the last wave, since the stage waits for those.
     victimsRank = random.nextInt(Math.min(shape.slots, shape.stages.getLast().tasks()));
     tick();
-    Job job = Objects.requireNonNull(core.state().job(JOB));
+    Job job = job();
     while (job.state() == JobState.RUNNING
-        && !job.stages().getLast().finished()
+        && !(shape.nightly() ? job.stages().getFirst() : job.stages().getLast()).finished()
         && agenda.nowMs() < LONGEST_MS) {
       agenda.runNext();
     }
@@ -108,7 +108,11 @@ final class ModelledJob {
         (double) agenda.nowMs() / 1000,
         (double) billedMs / 1000,
         job.tally(Tally.GRANTS),
-        store.bytesWritten());
+        store.bytesWritten);
+  }
+
+  Job job() {
+    return Objects.requireNonNull(core.state().job(JOB));
   }
 
   private Instant now() {
@@ -117,6 +121,9 @@ final class ModelledJob {
 
   private void tick() {
     core.handle(new Event.Tick(), now());
+    if (Boolean.getBoolean("trace") && agenda.nowMs() % (agenda.nowMs() < 150_000 ? 10_000 : 2000) == 0) {
+      System.out.println(EarlyMergeComparison.describe(this));
+    }
     agenda.after(50, this::tick);
   }
 
@@ -133,7 +140,7 @@ final class ModelledJob {
           connections.get((int) connection - 1).send().accept(message);
       case Effect.Close(long connection) -> connections.get((int) connection - 1).close().run();
       case Effect.Invoke(long invocation, _) ->
-          agenda.after(random.nextLong(200, 500), () -> start(invocation));
+          agenda.after(random.nextLong(200, 500 + shape.slots), () -> start(invocation));
       default -> {}
     }
   }
@@ -149,9 +156,9 @@ final class ModelledJob {
           random.nextLong(1000L * shape.idealSeconds()),
           () -> worker.cutOff(random.nextLong(1000, 3000), true));
     }
-    double draw = random.nextDouble() / (trouble == Trouble.FAULTS_40 ? 0.4 : 0.05);
+    double draw = random.nextDouble() / trouble.faults();
     long outageMs = random.nextLong(5000, 60_000);
-    if ((trouble == Trouble.FAULTS_5 || trouble == Trouble.FAULTS_40) && draw < 0.7) {
+    if (draw < 0.7) {
       agenda.after(
           random.nextLong(1000L * shape.idealSeconds()),
           () -> {

@@ -2,44 +2,62 @@ package dev.mayfly.alternatives.stragglers;
 
 import java.util.random.RandomGenerator;
 
-/** A store whose writers share its bandwidth equally. */
+/** A store whose transfers share its bandwidth. */
 final class ModelledStore {
-  private static final double FULL_BYTES_PER_MS_AND_SLOT = 1600;
   private static final long SAFE_WRITE_MS = 5000;
+  private static final int ROUND_MS = 100;
 
-  private final double bytesPerMs;
+  /** One direction. Each round gives all transfers the same most, by those of the round before. */
+  private final class Lane {
+    private long round;
+    private double each = Double.POSITIVE_INFINITY;
+    private double taken;
+    private int transfers;
+
+    long take(long offered) {
+      if (agenda.nowMs() / ROUND_MS != round) {
+        round = agenda.nowMs() / ROUND_MS;
+        each = 1.3 * bytesPerRound / Math.max(1, transfers);
+        taken = 0;
+        transfers = 0;
+      }
+      double given = Math.min(Math.min((double) offered, each), bytesPerRound - taken);
+      transfers++;
+      taken += given;
+      return (long) given;
+    }
+  }
+
+  private final Agenda agenda;
+  private final double bytesPerRound;
   private final boolean failing;
-  private int writers;
-  private long bytesWritten;
+  private final Lane writes = new Lane();
+  private final Lane reads;
+  long bytesWritten;
+  long bytesRead;
+  long requests;
 
-  ModelledStore(Trouble trouble, int slots) {
+  ModelledStore(Agenda agenda, Trouble trouble, int slots) {
+    this.agenda = agenda;
     failing = trouble == Trouble.FAILING_STORE;
-    bytesPerMs =
-        failing || trouble == Trouble.FULL_STORE
-            ? FULL_BYTES_PER_MS_AND_SLOT * slots
-            : Double.POSITIVE_INFINITY;
+    bytesPerRound = trouble.storeBytesPerSecond() * slots * ROUND_MS / 1000;
+    reads = trouble == Trouble.FLEETS_SHARED_STORE ? writes : new Lane();
   }
 
-  void opened() {
-    writers++;
-  }
-
-  void closed() {
-    writers--;
-  }
-
-  /** Returns how many of the bytes that one writer offers over a time it takes. */
-  long take(long offered, long millis) {
-    long taken = (long) Math.min((double) offered, (double) millis * bytesPerMs / writers);
+  /** Returns how many it takes of the bytes that one writer offers in a round. */
+  long write(long offered) {
+    long taken = writes.take(offered);
     bytesWritten += taken;
     return taken;
   }
 
-  boolean loses(long writeMs, RandomGenerator random) {
-    return failing && writeMs > SAFE_WRITE_MS && random.nextInt(5) == 0;
+  long read(long wanted) {
+    long given = reads.take(wanted);
+    bytesRead += given;
+    return given;
   }
 
-  long bytesWritten() {
-    return bytesWritten;
+  boolean loses(long writeMs, RandomGenerator random) {
+    return failing && writeMs > SAFE_WRITE_MS && random.nextInt(5) == 0;
   }
 }

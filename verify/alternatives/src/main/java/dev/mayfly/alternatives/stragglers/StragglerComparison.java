@@ -21,12 +21,13 @@ public final class StragglerComparison {
     System.out.println(
         "Seconds added at the median (and p95), the change of the bill, attempts and bytes"
             + " written");
-    for (JobShape shape : named(JobShape.values(), arguments)) {
+    for (String name : named(JobShape.NAMED.keySet().toArray(String[]::new), arguments)) {
+      JobShape shape = JobShape.NAMED.get(name);
       List<ModelledJob.Result> calm = run(shape, Trouble.NONE, Rival.PRODUCT, seeds);
       System.out.printf(
           Locale.ROOT,
           "%n%s: ideal %d s, %.1f s with no trouble; %s%n",
-          shape,
+          name,
           shape.idealSeconds(),
           percentile(calm, ModelledJob.Result::seconds, 0.5),
           rivals);
@@ -39,9 +40,9 @@ public final class StragglerComparison {
     }
   }
 
-  private static <T extends Enum<T>> List<T> named(T[] all, String[] arguments) {
+  private static <T> List<T> named(T[] all, String[] arguments) {
     List<T> named =
-        Arrays.stream(all).filter(each -> List.of(arguments).contains(each.name())).toList();
+        Arrays.stream(all).filter(each -> List.of(arguments).contains(each.toString())).toList();
     return named.isEmpty() ? List.of(all) : named;
   }
 

@@ -32,7 +32,11 @@ enum Trouble {
   /** All writes share 1.6 MB/s for each slot, as in the run of 40 TB. */
   FULL_STORE,
   /** The same, and one in five of the writes that take over five seconds fails. */
-  FAILING_STORE;
+  FAILING_STORE,
+  /** {@link #FAULTS_5}, and a store that reads and writes 0.9 MB/s for each slot. */
+  FLEETS_STORE,
+  /** The same, where reads and writes share that rate. */
+  FLEETS_SHARED_STORE;
 
   /** When the fault of one worker strikes. */
   enum Moment {
@@ -56,5 +60,23 @@ enum Trouble {
   Trouble(Moment moment, Consumer<ModelledWorker> harm) {
     this.moment = moment;
     this.harm = harm;
+  }
+
+  /** For each slot. */
+  double storeBytesPerSecond() {
+    return switch (this) {
+      case FULL_STORE, FAILING_STORE -> 1.6e6;
+      case FLEETS_STORE, FLEETS_SHARED_STORE -> 0.9e6;
+      default -> Double.POSITIVE_INFINITY;
+    };
+  }
+
+  /** The share of invocations that go wrong. */
+  double faults() {
+    return switch (this) {
+      case FAULTS_5, FLEETS_STORE, FLEETS_SHARED_STORE -> 0.05;
+      case FAULTS_40 -> 0.4;
+      default -> 0;
+    };
   }
 }
