@@ -11,12 +11,19 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.LongStream;
 
 /**
- * Runs the nightly job's scan on the product's scheduler, and prints when its readers could have read it. {@code -Dunmerged=true} turns early merges off, {@code -Dstores} chooses among the troubles, and {@code -Dtrace=true} prints each run's course.
+ * Runs the nightly job's scan on the product's scheduler, and prints when its readers could have
+ * read it. {@code -Dunmerged=true} turns early merges off, {@code -Dstores} chooses among the
+ * troubles, and {@code -Dtrace=true} prints each run's course.
  */
 public final class EarlyMergeComparison {
   /** Bytes and requests are for each slot. */
   private record Run(
       double scanned, double read, double megabytes, double requests, double segments, long cuts) {}
+
+  /** Beyond so many reads, the planner adds a level of mergers, which takes about so long. */
+  private static final int DIRECT_READS = 3072;
+
+  private static final double LEVEL_SECONDS = 1.5;
 
   private static final String STORES = "FLEETS_STORE,FLEETS_SHARED_STORE,FAULTS_5";
 
@@ -70,7 +77,9 @@ public final class EarlyMergeComparison {
             bytes / Math.min(store.storeBytesPerSecond(), 40e6), (double) left.getCount() / 4400);
     return new Run(
         scanned,
-        scanned + reading,
+        scanned
+            + reading
+            + (left.getCount() * Math.min(slots, 64) > DIRECT_READS ? LEVEL_SECONDS : 0),
         ((double) (job.store.bytesWritten + job.store.bytesRead) / slots + bytes) / 1e6,
         (double) (job.store.requests + left.getCount()) / slots,
         (double) left.getCount(),

@@ -121,7 +121,8 @@ final class ModelledJob {
 
   private void tick() {
     core.handle(new Event.Tick(), now());
-    if (Boolean.getBoolean("trace") && agenda.nowMs() % (agenda.nowMs() < 150_000 ? 10_000 : 2000) == 0) {
+    if (Boolean.getBoolean("trace")
+        && agenda.nowMs() % (agenda.nowMs() < 150_000 ? 10_000 : 2000) == 0) {
       System.out.println(EarlyMergeComparison.describe(this));
     }
     agenda.after(50, this::tick);

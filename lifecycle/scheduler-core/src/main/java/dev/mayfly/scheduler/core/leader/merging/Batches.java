@@ -24,7 +24,7 @@ final class Batches {
   /** While there is time, a merge waits until it can read this many times its output. */
   private static final int PATIENT_GAIN = 16;
 
-  private static final int LEAST_SEGMENTS = 12;
+  private static final int LEAST_SEGMENTS = 20;
 
   private final List<ObjectRef> candidates;
   private final boolean shrinks;
@@ -59,6 +59,11 @@ final class Batches {
     return segments.stream().mapToLong(ObjectRef::getSize).sum();
   }
 
+  /** How many segments no batch has taken. */
+  int left() {
+    return candidates.size() - taken;
+  }
+
   long bytes() {
     return bytesOf(candidates);
   }
@@ -86,7 +91,7 @@ final class Batches {
       batch.add(segment);
     }
     double least = LEAST_GAIN * (double) outputBytes;
-    double wanted = Math.clamp(readable / 3, least, (double) PATIENT_GAIN * (double) outputBytes);
+    double wanted = Math.clamp(readable / 5, least, (double) PATIENT_GAIN * (double) outputBytes);
     boolean worthIt =
         shrinks
             ? (tooMany || readable >= least) && (room < 0 || (double) bytesOf(batch) >= wanted)

@@ -100,6 +100,10 @@ public final class Compaction {
     final int most;
 
     final double backlog;
+
+    /** The stage's readers take this many segments at once, or through one quick level. */
+    final int few;
+
     final boolean tooMany;
 
     Review(Merges merges) {
@@ -109,21 +113,22 @@ public final class Compaction {
       left = progress.secondsLeft();
       int slots = context.settings.slots();
       int byFleet = Math.max(slots / 4, slots - progress.holders().size());
-      most = (int) Math.max(1, Math.min(byFleet, 1.5 * storeRate / taskRate));
+      most = (int) Math.max(1, Math.min(byFleet, 2.5 * storeRate / taskRate));
       StageProgress merging = StageProgress.of(merges.stage(), executors);
       backlog =
           (double) batches.bytes()
               + Math.max(0, merges.stage().weight() - merges.stage().covered() - merging.unsaved());
       long segments =
           merges.free().size() + merges.open().stream().mapToLong(m -> m.inputs().size()).sum();
-      tooMany = segments * Math.min(slots, 64) > DIRECT_READS;
+      few = Math.max(DIRECT_READS / Math.min(slots, 64), slots / 6);
+      tooMany = segments > few;
     }
 
     void run(int spare) {
       // A checkpoint adds to the bytes, which is no help if the store can't read them in time.
-      boolean keepsUp = backlog <= storeRate * (left + 2);
+      boolean keepsUp = backlog <= storeRate * (left + 3);
       int perReview = (int) Math.min(writes.room(), speeds.writesPerSecond() / 8);
-      flushes.review(progress, Double.isFinite(storeRate), keepsUp ? perReview : 0);
+      flushes.review(progress, keepsUp ? perReview : 0);
       int wanted = Math.clamp((long) Math.ceil(backlog / taskRate / horizon()), 1, most);
       if (!dropLate()) {
         plan(2 * wanted);
@@ -147,7 +152,7 @@ public final class Compaction {
       for (int tasks = openTasks();
           tasks < wantedTasks && !(batches.onTrial() && open >= MOST_ON_TRIAL);
           open++) {
-        List<ObjectRef> batch = batches.next(readable, tooMany);
+        List<ObjectRef> batch = batches.next(readable, batches.left() + tasks > few);
         if (batch.isEmpty()) {
           return;
         }
@@ -178,10 +183,6 @@ public final class Compaction {
 
     /** The task that is furthest ahead gives up its slot, since it would idle at the end. */
     void makeRoom(int wanted, int spare) {
-      // Otherwise a merge gains less than a late task loses.
-      if (Double.isInfinite(storeRate) && left < 4 * LONGEST_PART_SECONDS) {
-        return;
-      }
       long coming =
           merges.stage().leases().size()
               + progress.holders().stream().filter(each -> !each.working()).count();
@@ -208,7 +209,7 @@ public final class Compaction {
           deadlines.computeIfAbsent(merges, _ -> context.nowMs() + (long) (1000 * patience));
       boolean overdue = context.nowMs() > deadline;
       for (Merge merge : merges.open()) {
-        if (overdue || (!tooMany && !merge.tasks().stream().allMatch(this::isHalfDone))) {
+        if (overdue || (!tooMany && !merge.tasks().stream().allMatch(this::isWellUnderWay))) {
           Task task = merge.tasks().getFirst();
           context.propose(
               LogRecord.newBuilder()
@@ -222,10 +223,10 @@ public final class Compaction {
       return overdue || !tooMany;
     }
 
-    boolean isHalfDone(Task task) {
+    boolean isWellUnderWay(Task task) {
       LiveAttempt attempt = task.lease() == null ? null : executors.holder(task.lease()).attempt();
       long position = attempt == null ? task.position() : attempt.headway.position();
-      return task.finished() || position - task.start() > task.end() - position;
+      return task.finished() || 3 * (position - task.start()) > task.end() - task.start();
     }
   }
 }

@@ -13,13 +13,8 @@ import java.util.List;
  * the last ones are small, and a worker that is lost has little that others must redo in time.
  */
 final class Flushes {
-  /** An attempt saves when its unsaved work is this many times the time left, or up to twice so. */
-  private static final double UNSAVED_PER_LEFT = 1.5;
-
-  /** A store that has not been full has nothing to gain from checkpoints closer than this. */
-  private static final double USUAL_GAP_SECONDS = 10;
-
-  private static final double LEAST_GAP_SECONDS = 4;
+  /** Closer checkpoints repeat so many keys that they fill the store, and the end comes later. */
+  private static final double LEAST_GAP_SECONDS = 6;
 
   private final LeaderContext context;
   private final Executors executors;
@@ -30,17 +25,16 @@ final class Flushes {
   }
 
   /** Asks at most {@code most} attempts, those with the most unsaved work first. */
-  void review(StageProgress progress, boolean storeIsFull, int most) {
+  void review(StageProgress progress, int most) {
     double left = progress.secondsLeft();
-    double gap =
-        storeIsFull || (progress.stage().noteBytes() == 0 && progress.stage().covered() > 0)
-            ? LEAST_GAP_SECONDS
-            : USUAL_GAP_SECONDS;
     progress.holders().stream()
         .filter(each -> each.working() && each.lease.task().backup() == null && isLight(each))
-        .filter(each -> unsavedSeconds(each) >= Math.max(gap, spread(each) * left))
+        .filter(each -> unsavedSeconds(each) >= Math.max(LEAST_GAP_SECONDS, spread(each) * left))
         // Its result would follow at once.
-        .filter(each -> each.headway.speed() > 0 && Math.min(left, ownSecondsLeft(each)) > gap / 3)
+        .filter(
+            each ->
+                each.headway.speed() > 0
+                    && Math.min(left, ownSecondsLeft(each)) > LEAST_GAP_SECONDS / 3)
         .sorted(Comparator.comparingLong(LiveAttempt::savedAtMs))
         .limit(most)
         .forEach(each -> executors.holder(each.lease).requestCheckpoint(List.of()));
@@ -54,9 +48,9 @@ final class Flushes {
     return attempt.headway.secondsLeft(attempt.headway.speed(), context.nowMs());
   }
 
-  /** Differs between attempts, which spreads their checkpoints out. */
+  /** An attempt saves when its unsaved work is one to two times the time left. */
   private static double spread(LiveAttempt attempt) {
-    return UNSAVED_PER_LEFT * (1 + (double) (attempt.lease.token() * 7 % 16) / 16);
+    return 1 + (double) (attempt.lease.token() * 7 % 16) / 16;
   }
 
   /** One that keeps objects has large state, such as a join that spills, and saves at its pace. */
