@@ -54,5 +54,9 @@ wait and the silent worker's slot. Three other seeds of that build, run at once 
 Most of the bill outside leases was workers whose dials were refused. They looked like workers whose schedulers were
 restarting, and waited out the whole cut with a finished result in hand. Frozen workers remain, and nothing can end those.
 
+These runs also had a worker that hears nothing at all give up after 10 s, not 15. That part was never measured alone.
+It made `FencingTest`'s worker end before its cut of 12 s did, and the test's cut was shortened to suit. That was
+the wrong way round, so the 15 s and the 12 s are both back. By arithmetic, it costs at most 5 s of one worker for each silent cut.
+
 The fold that can't be split loses about 8 s to each of three faults, mostly unsaved work, and 2 s to each hand-off. Counting
 only a tenth of a background upload as a checkpoint's cost, with that floor of a second, took it from 1.32 to 1.29.

@@ -65,6 +65,13 @@ class WriteAdmissionTest {
   }
 
   @Test
+  void aStoreThatAllButStopsKeepsAFewWriters() {
+    allAsk(1000);
+    assertThat(writersAfter(3, crowd -> 1_600_000_000L / crowd)).isBetween(100, 110);
+    assertThat(writersAfter(3, crowd -> 1_000_000L / crowd)).isEqualTo(3);
+  }
+
+  @Test
   void slowLinksAreNotTakenForAFullStore() {
     allAsk(500);
     assertThat(writersAfter(4, _ -> 2_000_000)).isEqualTo(500);

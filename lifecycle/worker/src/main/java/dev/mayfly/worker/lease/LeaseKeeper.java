@@ -34,9 +34,6 @@ public final class LeaseKeeper {
   /** An idle worker has nothing to lose, and is billed. */
   private static final Duration PATIENCE_WHEN_IDLE = Duration.ofSeconds(15);
 
-  /** At least this long for any sign of a member, which outlasts several dials of each. */
-  private static final Duration PATIENCE_WHEN_CUT_OFF = Duration.ofSeconds(10);
-
   /** How long an attempt has to stop, and a worker with no heap left has to say so. */
   private static final Duration GRACE = Duration.ofSeconds(5);
 
@@ -336,7 +333,7 @@ public final class LeaseKeeper {
     // probably cut off and only holds a slot, so it waits no longer than its work is worth.
     Duration worth =
         DurationMath.max(
-            DurationMath.max(PATIENCE_WHEN_CUT_OFF, link.leaseTerm()),
+            DurationMath.max(PATIENCE_WHEN_IDLE, link.leaseTerm()),
             lease.unsavedAt(link.downSince()));
     // Nor does one that has nothing left to do, whoever refuses it.
     Duration idle =

@@ -127,7 +127,7 @@ class DialTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 10", "40, 40", "200, 90"})
+  @CsvSource({"2, 15", "40, 40", "200, 90"})
   void whenCutOffItWaitsAsLongAsItsUnsavedWorkTook(int unsaved, int waits) {
     Rig rig = Rig.working(LIFE, 1);
     rig.pass(ofSeconds(unsaved));

@@ -85,9 +85,8 @@ class FencingTest {
     try (TestCluster cluster = TestCluster.start(folder)) {
       RunningJob job = cluster.submit(counting);
       counting.awaitHeld(1);
-      // Longer than its lease, and shorter than the 10 s after which it would end unheard.
       Injection cut =
-          Injection.any(FaultKind.CUT_SILENT).lasting(TestCluster.LEASE.multipliedBy(2));
+          Injection.any(FaultKind.CUT_SILENT).lasting(TestCluster.LEASE.multipliedBy(3));
       long zombie = cluster.strike(cut);
       counting.gates().close(0);
       counting.gates().open(counting.middle(0));
