@@ -3,8 +3,11 @@ package dev.mayfly.worker.lambda;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.FileInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -28,14 +31,17 @@ public final class Restart {
   // Read before any job's code can change them.
   private final String folder = System.getProperty("user.dir");
   private final boolean ownsScratch = Scratch.isOwn();
+  private final String inheritance = inheritance();
 
   /**
-   * Returns only if something of this JVM would outlive it: files, a child, or a working folder
-   * that native code has changed.
+   * Returns only if something of this JVM would outlive it: files, a child, or a working folder or
+   * setting of the process that a job has changed.
    */
   public void attempt() throws Throwable {
     if (!ownsScratch
         || Exit.mayHaveChildren()
+        || inheritance.isEmpty()
+        || !inheritance.equals(inheritance())
         || !Files.isSameFile(Path.of(folder), Path.of("/proc/self/cwd"))) {
       return;
     }
@@ -59,6 +65,24 @@ public final class Restart {
     // A host has the worker die with it, but only the first thread has that setting.
     int _ = (int) call.invokeExact(function("prctl"), (long) PR_SET_PDEATHSIG, (long) SIGKILL, 0L);
     int _ = (int) call.invokeExact(function("execve"), program, arguments, environment);
+  }
+
+  /** The settings that execve(2) hands on from this thread. Empty if the system does not tell. */
+  private static String inheritance() {
+    try (InputStream limits = new FileInputStream("/proc/self/limits");
+        InputStream status = new FileInputStream("/proc/thread-self/status")) {
+      StringBuilder kept = new StringBuilder(new String(limits.readAllBytes(), ISO_8859_1));
+      for (String line : new String(status.readAllBytes(), ISO_8859_1).split("\n", -1)) {
+        if (line.startsWith("Umask:")
+            || line.startsWith("SigIgn:")
+            || line.startsWith("Cpus_allowed:")) {
+          kept.append(line);
+        }
+      }
+      return kept.toString();
+    } catch (IOException unknown) {
+      return "";
+    }
   }
 
   private static MemorySegment function(String name) {

@@ -14,6 +14,7 @@ import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.TestJar;
+import dev.mayfly.system.jobs.ProcessSettingsTask;
 import dev.mayfly.system.jobs.UntidyTask;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,6 +83,30 @@ class IsolationTest {
       cluster.signalWorker(last.pid(0), "STOP");
       cluster.nodes().kill("host-1");
       Eventually.until("a restarted worker dies with its host", () -> !isRunning(after));
+    }
+  }
+
+  @Test
+  void aUmaskOrALimitThatAJobHasSetDoesNotReachTheJobThatWaits() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.workers(1))) {
+      cluster.nodes().stop("host-1");
+      List<String> outputs = List.of("a", "b", "c", "d");
+      List<String> ids = new ArrayList<>();
+      for (String output : outputs) {
+        var task = new ProcessSettingsTask(ids.size() < 2);
+        List<TaskGraph.Task> one = List.of(new TaskGraph.Task(0, 1));
+        ids.add(cluster.submit(Counting.oneStage(task, one, output)).id());
+      }
+      cluster.nodes().start("host-1");
+
+      List<List<String>> found = new ArrayList<>();
+      for (int job = 0; job < ids.size(); job++) {
+        cluster.client().await(ids.get(job));
+        List<String> lines = cluster.lines(outputs.get(job));
+        assertThat(lines.getLast()).as("after its change").isNotEqualTo(lines.getFirst());
+        found.add(lines);
+      }
+      assertThat(found).extracting(List::getFirst).containsOnly(found.getFirst().getFirst());
     }
   }
 
