@@ -4,6 +4,7 @@ import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.leader.Leader;
@@ -105,11 +106,14 @@ public final class SchedulerCore {
     }
   }
 
-  /** Why this build must not lead, if a job of another version has not ended. */
+  /**
+   * Why this build must not lead, if a job of another version still needs its plan. A sealed job
+   * does not, and no cancel could end it.
+   */
   public Optional<String> upgradeProblem() {
     List<String> jobs =
         state.activeJobs().stream()
-            .filter(job -> job.planFormat() != PLAN_FORMAT)
+            .filter(job -> job.planFormat() != PLAN_FORMAT && job.state() != JobState.PUBLISHING)
             .map(Job::id)
             .toList();
     if (jobs.isEmpty()) {
