@@ -129,8 +129,10 @@ class SqlTest {
           .contains("scan clicks/", "join", "cost DECIMAL(38,4)");
       Command.run(cluster.folder(), "sql", wrong, "--output", "wrong")
           .assertFailedWith("wrong.sql, line 2, column 3", "RANK without OVER");
-      Command.run(cluster.folder(), "sql", nightly).assertFailedWith("--output");
       assertThat(cluster.client().api().jobs()).isEmpty();
+      assertThat(Command.run(cluster.folder(), "sql", nightly).assertSucceeded().lines())
+          .containsExactlyInAnyOrder(
+              "account_id,day,clicks,bytes,cost", "1,1,2,15,7.5000", "2,0,1,7,8.7500");
 
       Command.run(cluster.folder(), "sql", nightly, "--output", "usage", "--format", "parquet")
           .assertSucceeded();
