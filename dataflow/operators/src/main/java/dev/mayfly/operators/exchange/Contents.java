@@ -14,6 +14,9 @@ import java.util.List;
  * look at thousands.
  */
 public record Contents(StoredObject object, ByteBuffer note) {
+  /** How the key of a segment ends if a {@link Diversion} wrote it. */
+  static final String DIVERTED = "diverted.rows";
+
   private static final int SKETCH = Long.BYTES;
   private static final int BUCKET_COUNT = SKETCH + GroupSketch.BYTES;
   private static final int FIRST_BUCKET = BUCKET_COUNT + Integer.BYTES;
@@ -26,8 +29,15 @@ public record Contents(StoredObject object, ByteBuffer note) {
   private static final int DROPPED_BITS = Float.PRECISION - 1 - ROW_BITS;
   private static final int ONE_ROW = Float.floatToIntBits(1) >> DROPPED_BITS;
 
-  /** The segments of one of a task's inputs. */
+  /** The segments that the sink of one of a task's inputs wrote. */
   public static List<Contents> of(TaskContext context, int input) {
+    List<Contents> all = withDiverted(context, input);
+    all.removeIf(Contents::isDiverted);
+    return all;
+  }
+
+  /** Those, and the ones that a {@link Diversion} wrote. */
+  public static List<Contents> withDiverted(TaskContext context, int input) {
     List<Contents> all = new ArrayList<>();
     for (Segment segment : context.input(input)) {
       all.add(new Contents(segment.object(), context.note(segment)));
@@ -54,6 +64,10 @@ public record Contents(StoredObject object, ByteBuffer note) {
       note.putInt(offset).put((byte) (rows - ONE_ROW));
     }
     return note.array();
+  }
+
+  public boolean isDiverted() {
+    return object.key().endsWith(DIVERTED);
   }
 
   /** What the rows take once they are decoded. */

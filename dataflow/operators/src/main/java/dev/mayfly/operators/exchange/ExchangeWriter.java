@@ -46,12 +46,13 @@ public final class ExchangeWriter implements Sink {
       implements Sink.Spec {
     @Override
     public Sink open(Setup setup) throws IOException {
-      return new ExchangeWriter(this, setup);
+      return new ExchangeWriter(this, setup, "rows");
     }
   }
 
   private final Spec spec;
   private final Setup setup;
+  private final String extension;
   private final Partitioner partitioner;
   private final Hasher hasher = new Hasher();
   private final Blocks codec = new Blocks();
@@ -63,7 +64,8 @@ public final class ExchangeWriter implements Sink {
 
   private @Nullable Rehearsal rehearsal;
 
-  private ExchangeWriter(Spec spec, Setup setup) throws IOException {
+  ExchangeWriter(Spec spec, Setup setup, String extension) throws IOException {
+    this.extension = extension;
     this.spec = spec;
     this.setup = setup;
     this.partitioner = new Partitioner(spec.types(), spec.keys(), spec.buckets());
@@ -139,7 +141,7 @@ public final class ExchangeWriter implements Sink {
         spec.sortKeys().length > 0 && bytes >= LEAST_COMPACTED_BYTES
             ? new Compactor(spec.types(), spec.sortKeys(), setup.memory() / 4)
             : null;
-    ObjectWriter out = setup.context().createSegment("rows");
+    ObjectWriter out = setup.context().createSegment(extension);
     int[] bucketBytes = new int[spec.buckets()];
     long offset = 0;
     for (int bucket = 0; bucket < bucketBytes.length; bucket++) {

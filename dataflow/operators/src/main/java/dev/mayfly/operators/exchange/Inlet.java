@@ -4,28 +4,46 @@ import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.operators.pipeline.Setup;
 import java.io.IOException;
 import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * An exchange that a task reads beside its source.
  *
- * @param input which of the stage's inputs it is
+ * @param from the first of the stage's inputs that hold it
+ * @param to the one after the last
+ * @param diverted whether it is what a {@link Diversion} wrote, and not the sink
  * @param broadcast whether the task reads all of it, or only what covers its {@link Share}
  */
-public record Inlet(int input, boolean broadcast) implements Serializable {
+public record Inlet(int from, int to, boolean diverted, boolean broadcast) implements Serializable {
   /** Fetches the task's rows. It may get others too, if this exchange has coarser buckets. */
-  public Fetcher fetch(Setup setup, Fetcher.Cursor from) throws IOException {
+  public Fetcher fetch(Setup setup, Fetcher.Cursor start) throws IOException {
     TaskContext context = setup.context();
-    return new Fetcher(setup, Read.of(Contents.of(context, input), buckets(context)), from);
+    return new Fetcher(setup, Read.of(segments(context), buckets(context)), start);
   }
 
   /** About the most rows that it may fetch. */
   public long mostRows(Setup setup) throws IOException {
     Buckets buckets = buckets(setup.context());
     long rows = 0;
-    for (Contents segment : Contents.of(setup.context(), input)) {
+    for (Contents segment : segments(setup.context())) {
       rows += segment.rowsOf(buckets);
     }
     return rows + rows / 7;
+  }
+
+  /** The same exchange, in a stage where its inputs come this much later. */
+  public Inlet movedBy(int places) {
+    return new Inlet(from + places, to + places, diverted, broadcast);
+  }
+
+  private List<Contents> segments(TaskContext context) {
+    List<Contents> segments = new ArrayList<>();
+    for (int input = from; input < to; input++) {
+      segments.addAll(Contents.withDiverted(context, input));
+    }
+    segments.removeIf(segment -> segment.isDiverted() != diverted);
+    return segments;
   }
 
   private Buckets buckets(TaskContext context) throws IOException {

@@ -39,6 +39,12 @@ public record JoinSpec(
     return heapBytes + Math.min(keyBytes, heapBytes) + JoinTable.BYTES_PER_ROW * rows;
   }
 
+  /** The same join, in a stage where its right side comes this much later among the inputs. */
+  public JoinSpec movedBy(int places) {
+    return new JoinSpec(
+        kind, left, right, nullSafe, condition, inlet.movedBy(places), reservedBytes);
+  }
+
   @Override
   public Operator open(Operator input, Setup setup) throws IOException {
     return new HashJoin(this, input, setup);

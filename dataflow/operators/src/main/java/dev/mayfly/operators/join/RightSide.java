@@ -94,7 +94,7 @@ final class RightSide implements Closeable {
     return spec.inlet().broadcast() && isFirstChunk()
         ? setup
             .context()
-            .shared("join " + spec.inlet().input() + " " + chunkBytes, AtomicReference::new)
+            .shared("join " + spec.inlet().from() + " " + chunkBytes, AtomicReference::new)
         : new AtomicReference<>();
   }
 

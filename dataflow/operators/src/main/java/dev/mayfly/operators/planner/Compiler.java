@@ -52,34 +52,30 @@ final class Compiler {
   }
 
   Flow compile(Plan plan) {
-    return compile(plan, List.of());
+    return compile(plan, Consumer.ANY);
   }
 
-  /** Compiles a plan whose consumer would be spared an exchange by these partitioning columns. */
-  private Flow compile(Plan plan, List<Integer> preferred) {
+  private Flow compile(Plan plan, Consumer consumer) {
     return switch (plan) {
       case Plan.Scan scan -> scans.apply(scan).rest();
       case Plan.Values values -> values(values);
       case Plan.Filter filter -> {
         Evaluator.check(filter.condition());
-        Flow flow = compile(filter.input(), preferred);
+        Flow flow = compile(filter.input(), consumer);
         yield flow.then(new Filter.Spec(filter.condition()), flow.types());
       }
       case Plan.Project project ->
-          compile(
-                  project.input(),
-                  Plans.plainColumns(preferred.stream().map(project.exprs()::get).toList()))
-              .project(project.exprs());
+          compile(project.input(), consumer.through(project.exprs())).project(project.exprs());
       case Plan.FlatMap map -> {
         requireSerializable(map.function());
-        yield compile(map.input())
+        yield compile(map.input(), consumer.preferring(List.of()))
             .then(
                 new FlatMap.Spec(map.function(), map.input().schema(), map.schema()),
                 map.schema().types())
             .partitionBy(List.of());
       }
-      case Plan.Join join -> joins.compile(join, this::compile);
-      case Plan.Aggregate aggregate -> aggregate(aggregate, preferred);
+      case Plan.Join join -> joins.compile(join, consumer, this::compile);
+      case Plan.Aggregate aggregate -> aggregate(aggregate, consumer.preferred());
       case Plan.UnionAll union -> union(union);
       case Plan.Sort sort -> sort.keepsTableOrder() ? firstRows.compile(sort, scans) : sort(sort);
       case Plan.Fold fold -> fold(fold);
@@ -106,18 +102,21 @@ final class Compiler {
   private Flow shared(Plan.Shared shared) {
     Exchanges.Sent rows = kept.get(shared);
     if (rows == null) {
-      rows = exchanges.sendAnywhere(compile(shared.input()).named("keep"), sizes.bytes(shared));
+      rows =
+          exchanges.sendAnywhere(
+              compile(shared.input(), Consumer.SENDS).named("keep"), sizes.bytes(shared));
       kept.put(shared, rows);
     }
     return exchanges
         .share(List.of(rows), sizes.sharers(sizes.bytes(shared)))
-        .named("reuse stage " + rows.stage());
+        .named("reuse stage " + rows.stages().getLast());
   }
 
   private Flow union(Plan.UnionAll union) {
     List<Exchanges.Sent> inputs =
         branches(union)
-            .map(input -> exchanges.sendAnywhere(compile(input), sizes.bytes(input)))
+            .map(
+                input -> exchanges.sendAnywhere(compile(input, Consumer.SENDS), sizes.bytes(input)))
             .toList();
     return exchanges.share(inputs, sizes.sharers(sizes.bytes(union))).named("union");
   }
@@ -133,7 +132,7 @@ final class Compiler {
     List<Expr> keys = aggregate.keys().stream().map(Plans::asKey).toList();
     List<Expr> inputs = new ArrayList<>(keys);
     aggregate.aggregations().forEach(each -> inputs.add(each.argument()));
-    Flow flow = compile(aggregate.input()).project(inputs);
+    Flow flow = compile(aggregate.input(), Consumer.SENDS).project(inputs);
     Grouping grouping =
         new Grouping(keys.stream().map(Expr::type).toList(), aggregate.aggregations(), false);
     List<Integer> keyColumns = IntStream.range(0, keys.size()).boxed().toList();
@@ -155,7 +154,7 @@ final class Compiler {
   }
 
   private Flow sort(Plan.Sort sort) {
-    Flow flow = compile(sort.input());
+    Flow flow = compile(sort.input(), Consumer.SENDS);
     List<Type> types = flow.types();
     long end = sort.end();
     if (flow.width() > 1) {
@@ -194,7 +193,7 @@ final class Compiler {
   private Flow sortedByKeys(Plan input, List<Integer> keys, List<SortKey> within) {
     List<Expr> columns = new ArrayList<>(Plans.identity(input.schema().types()));
     keys.stream().distinct().forEach(key -> columns.set(key, Plans.asKey(columns.get(key))));
-    Flow flow = compile(input, keys).project(columns);
+    Flow flow = compile(input, Consumer.SENDS.preferring(keys)).project(columns);
     if (!sizes.staysInOneTask(flow) && !flow.isGroupedBy(keys)) {
       flow =
           exchanges.shuffle(

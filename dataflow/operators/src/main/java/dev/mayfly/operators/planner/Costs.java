@@ -52,6 +52,11 @@ public record Costs(
         perByte, perRow, perResult, perRequest / share, latency, perStage, guessedBytes);
   }
 
+  /** What it takes one worker to read these rows into a table, or to write them. */
+  double intake(double bytes, double rows) {
+    return bytes * perByte + rows * perRow;
+  }
+
   /** The bytes that take a task as long as these bytes and their rows do. */
   long weight(long bytes, long rows) {
     return bytes + (long) ((double) rows * perRow / perByte);

@@ -5,10 +5,12 @@ import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.aggregate.PartialAggregation;
 import dev.mayfly.operators.exchange.Buckets;
+import dev.mayfly.operators.exchange.Diversion;
 import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.exchange.ExchangeWriter;
 import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.exchange.Share;
+import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.pipeline.Source;
@@ -18,7 +20,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,8 +53,24 @@ final class Exchanges {
    */
   record Shuffle(List<Integer> keys, long estimate, @Nullable Grouping grouping) {}
 
-  /** A closed stage's exchange. Its shuffle is the one that a merger would repeat. */
-  record Sent(int stage, int producers, List<Type> types, int buckets, Shuffle shuffle) {}
+  /**
+   * The exchange of one closed stage, or of the two that a forked flow became.
+   *
+   * @param diverted whether it is the rows that left the flow before its sink
+   * @param shuffle the one that a merger would repeat
+   */
+  record Sent(
+      List<Integer> stages,
+      boolean diverted,
+      int producers,
+      List<Type> types,
+      int buckets,
+      Shuffle shuffle) {
+    /** As a join's side, on the keys that it was sent by. */
+    JoinSpec.Side side() {
+      return new JoinSpec.Side(types, Plans.toArray(shuffle.keys()));
+    }
+  }
 
   /** How the tasks of a stage share out a measured exchange. */
   private record Reading(List<Buckets> ranges, int groups, int readsEach, String measure)
@@ -78,7 +98,7 @@ final class Exchanges {
   Flow shuffle(Flow flow, Shuffle shuffle, ToDoubleFunction<Measured> heldBytes) {
     boolean cheap = isCheap(flow, shuffle);
     Sent sent = sendByKeys(flow, shuffle, cheap);
-    return measures(!cheap) ? readMeasured(sent, heldBytes) : readGuessed(sent);
+    return measures(!cheap) ? readMeasured(sent, heldBytes, false) : readGuessed(sent);
   }
 
   /** Whether an exchange is so small that measuring it would take longer than it could save. */
@@ -91,16 +111,41 @@ final class Exchanges {
     return send(flow, shuffle, cheap || isSettled(shuffle) ? guessReaders(shuffle) : BUCKETS);
   }
 
-  /** The second half of {@link #shuffle}, once the first has run. */
-  Flow readMeasured(Sent sent, ToDoubleFunction<Measured> heldBytes) {
+  /** Takes the rows whose last column is false out of a flow, and drops that column. */
+  IntFunction<Sent> divert(Flow flow, List<Type> types, Shuffle shuffle) {
+    int buckets = isSettled(shuffle) ? guessReaders(shuffle) : BUCKETS;
+    int[] none = {};
+    flow.then(
+        new Diversion.Spec(
+            new ExchangeWriter.Spec(types, Plans.toArray(shuffle.keys()), buckets, none, none)),
+        types);
+    return stage -> new Sent(List.of(stage), true, flow.width(), types, buckets, shuffle);
+  }
+
+  /** Ends a flow with an exchange by all its columns, whose notes count the different rows. */
+  Sent sendCounting(Flow flow, int buckets) {
+    List<Integer> all = IntStream.range(0, flow.types().size()).boxed().toList();
+    int[] keys = Plans.toArray(all);
+    int stage =
+        stages.close(flow, new ExchangeWriter.Spec(flow.types(), keys, buckets, keys, new int[0]));
+    return new Sent(
+        List.of(stage), false, flow.width(), flow.types(), buckets, new Shuffle(all, 0, null));
+  }
+
+  /**
+   * The second half of {@link #shuffle}, once the first has run.
+   *
+   * @param probes whether the rows only pass a join on their way to another exchange
+   */
+  Flow readMeasured(Sent sent, ToDoubleFunction<Measured> heldBytes, boolean probes) {
     int tasks = isSettled(sent.shuffle()) ? guessReaders(sent.shuffle()) : 0;
     Function<Measured, Levels.Readers> readers =
-        size -> new Levels.Readers(tasks, false, heldBytes.applyAsDouble(size));
+        size -> new Levels.Readers(tasks, false, heldBytes.applyAsDouble(size), probes);
     Sent last = narrow(sent, readers);
     Reading reading =
         stages.decide(
             () -> {
-              Measured size = stages.measure(last.stage());
+              Measured size = stages.measure(last);
               return reading(last, levels.direct(load(last), readers.apply(size)));
             });
     return listed(last, reading, "read").partitionBy(sent.shuffle().keys());
@@ -108,8 +153,13 @@ final class Exchanges {
 
   /** The second half of {@link #shuffle}, sized from its estimate. */
   Flow readGuessed(Sent sent) {
+    return readEvenly(sent, guessReaders(sent.shuffle()));
+  }
+
+  /** Starts a flow of up to this many tasks, which each take as many buckets. */
+  Flow readEvenly(Sent sent, int readers) {
     List<TaskGraph.Task> tasks = new ArrayList<>();
-    int count = Math.min(guessReaders(sent.shuffle()), sent.buckets());
+    int count = Math.min(readers, sent.buckets());
     for (Buckets range : even(sent.buckets(), count)) {
       tasks.add(
           new TaskGraph.Task(0, ExchangeSource.SPAN, 0, new Share(range, List.of()).encode()));
@@ -137,13 +187,25 @@ final class Exchanges {
         share(List.of(side), sizes.sharers(estimate)).named("repartition"), keys, estimate);
   }
 
+  /** Rewrites a right side with no more than this many writers. */
+  Sent gatherSide(Sent side, int tasks) {
+    Flow flow = share(List.of(side), tasks).named("gather").unsplittable();
+    return sendSide(flow, side.shuffle().keys(), side.shuffle().estimate());
+  }
+
   /** Makes a right side an input of the flow. */
   Inlet inlet(Sent side, Flow flow, boolean broadcast) {
     Sent sent = side;
     if (measures(!isCheap(side.producers(), flow.width(), side.shuffle().estimate()))) {
-      sent = narrow(side, _ -> new Levels.Readers(flow.width(), broadcast, 0));
+      sent = narrow(side, _ -> new Levels.Readers(flow.width(), broadcast, 0, false));
     }
-    return new Inlet(flow.read(sent.stage()), broadcast);
+    return inletAsItIs(sent, flow, broadcast);
+  }
+
+  /** The same for a side that is known to have few enough segments. */
+  static Inlet inletAsItIs(Sent side, Flow flow, boolean broadcast) {
+    int first = flow.read(side.stages());
+    return new Inlet(first, first + side.stages().size(), side.diverted(), broadcast);
   }
 
   /** Ends a flow whose rows may go to any task. */
@@ -199,12 +261,19 @@ final class Exchanges {
             shuffle.keys(), shuffle.estimate(), grouping == null ? null : grouping.ofStates());
     boolean large =
         shuffle.estimate() > Math.min(costs.guessedBytes(), BYTES_WORTH_A_FLUSH * flow.width());
-    int stage =
-        stages.close(
-            flow,
-            sink(shuffle, writer),
-            large && flow.canBeSplit() ? merging(types, buckets, again, writer) : null);
-    return new Sent(stage, flow.width(), types, buckets, again);
+    Sink.Spec sink = sink(shuffle, writer);
+    TaskGraph.Stage merging = large ? merging(types, buckets, again, writer) : null;
+    if (!flow.isForked()) {
+      int stage = stages.close(flow, sink, flow.canBeSplit() ? merging : null);
+      return new Sent(List.of(stage), false, flow.width(), types, buckets, again);
+    }
+    // A merge could not tell the two kinds of segment apart.
+    int first = stages.close(flow, sink);
+    Flow rest = flow.rest(first);
+    int second = stages.close(rest, sink, rest.canBeSplit() ? merging : null);
+    stages.keepMeasuring(List.of(first));
+    return new Sent(
+        List.of(first, second), false, flow.width() + rest.width(), types, buckets, again);
   }
 
   private static Sink.Spec sink(Shuffle shuffle, Sink.Spec writer) {
@@ -242,17 +311,17 @@ final class Exchanges {
   }
 
   private Levels.Step nextStep(Sent sent, Function<Measured, Levels.Readers> readersOf) {
-    Levels.Readers readers = readersOf.apply(stages.measure(sent.stage()));
+    Levels.Readers readers = readersOf.apply(stages.measure(sent));
     boolean refines = !isSettled(sent.shuffle()) && !readers.broadcast();
     return levels.next(load(sent), readers, refines ? Buckets.MOST : sent.buckets());
   }
 
   private Levels.Load load(Sent sent) {
-    return stages.measure(sent.stage()).load(sent.buckets(), sent.shuffle().grouping() != null);
+    return stages.measure(sent).load(sent.buckets(), sent.shuffle().grouping() != null);
   }
 
   private Reading reading(Sent sent, Levels.Step step) {
-    Measured size = stages.measure(sent.stage());
+    Measured size = stages.measure(sent);
     List<Buckets> ranges =
         step.ranges() >= sent.buckets()
             ? even(sent.buckets(), sent.buckets())
@@ -275,17 +344,18 @@ final class Exchanges {
             new ExchangeSource.Spec(sent.types(), 0, false),
             sent.types(),
             reading.ranges().size() * reading.groups(),
-            () -> stages.measure(sent.stage()).tasks(reading.ranges(), reading.groups(), costs),
+            () -> stages.measure(sent).tasks(reading.ranges(), reading.groups(), costs),
             ExchangeSource.SPAN / reading.readsEach())
-        .consuming(sent.stage())
+        .consuming(sent.stages())
         .named(verb + " (" + reading.measure() + ")");
   }
 
   private Flow fromLists(List<Sent> inputs, List<TaskGraph.Task> tasks, long producers) {
     List<Type> types = inputs.getFirst().types();
-    Source.Spec source = new ExchangeSource.Spec(types, inputs.size(), !sizes.arePartitionsTuned());
+    List<Integer> read = inputs.stream().flatMap(input -> input.stages().stream()).toList();
+    Source.Spec source = new ExchangeSource.Spec(types, read.size(), !sizes.arePartitionsTuned());
     Flow flow = new Flow(source, types, tasks.size(), () -> tasks, ExchangeSource.SPAN / producers);
-    inputs.forEach(input -> flow.read(input.stage()));
+    flow.read(read);
     return flow;
   }
 }

@@ -68,7 +68,7 @@ final class FirstRows {
       // Splits would spread it over every idle slot.
       Exchanges.Sent sent = exchanges.sendAnywhere(wave.unsplittable(), sizes.bytes(sort));
       waves.add(sent);
-      found += stages.decide(() -> stages.measure(sent.stage()).rows());
+      found += stages.decide(() -> stages.measure(sent).rows());
     }
     if (waves.isEmpty() || found < sort.end()) {
       Flow rest = firstOfEach(sort, table.rest(), waves.size());

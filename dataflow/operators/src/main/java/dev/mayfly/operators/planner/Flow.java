@@ -5,6 +5,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.exchange.ExchangeSource;
 import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.pipeline.Sink;
@@ -12,13 +13,27 @@ import dev.mayfly.operators.pipeline.Source;
 import dev.mayfly.operators.row.Project;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A stage that is still being built: a source and operators, with no sink yet. */
 final class Flow {
   /** A task with this many even shares of an exchange has a hot key, and is cut if it may be. */
   private static final double HOT_SHARES = 1.25;
+
+  /**
+   * Where some rows left a flow, to be joined in a later stage.
+   *
+   * @param operators how many the flow had once its own rows were joined
+   * @param reservedBytes what that later join may set aside
+   * @param rest starts the flow of those rows, joined, given the number of the stage that they left
+   */
+  private record Fork(
+      int operators, int inputs, int steps, long reservedBytes, IntFunction<Flow> rest) {}
 
   private final Source.Spec source;
   private final int width;
@@ -30,6 +45,8 @@ final class Flow {
   private List<Type> types;
   private long minSplit;
   private double leastPart;
+  private @Nullable Fork fork;
+  private Scans.@Nullable Reading table;
 
   /** The columns whose hash, in this order, chose each row's task; empty if that is not known. */
   private List<Integer> partitionedBy = List.of();
@@ -69,7 +86,57 @@ final class Flow {
 
   /** The memory that its operators have set aside. */
   long reservedBytes() {
-    return operators.stream().mapToLong(Operator.Spec::reservedBytes).sum();
+    long own = reservedFrom(0);
+    return fork == null
+        ? own
+        : Math.max(own, fork.reservedBytes() + reservedFrom(fork.operators()));
+  }
+
+  private long reservedFrom(int operator) {
+    return operators.stream().skip(operator).mapToLong(Operator.Spec::reservedBytes).sum();
+  }
+
+  /** Notes that its source is all of this table. */
+  Flow scanning(Scans.Reading reading) {
+    table = reading;
+    return this;
+  }
+
+  /** The table that streams through it, unless some of those rows have left it. */
+  Optional<Scans.Reading> table() {
+    return Optional.ofNullable(fork == null && canBeSplit() ? table : null);
+  }
+
+  /** Does to the rows of another flow, which has no inputs, all that it does to its source's. */
+  Flow repeatOn(Flow other) {
+    return repeatOn(other, 0, 0, steps.size());
+  }
+
+  private Flow repeatOn(Flow other, int firstOperator, int firstInput, int firstStep) {
+    int places = other.inputs.size() - firstInput;
+    other.read(inputs.subList(firstInput, inputs.size()));
+    other.steps.addAll(steps.subList(firstStep, steps.size()));
+    for (Operator.Spec spec : operators.subList(firstOperator, operators.size())) {
+      other.operators.add(spec instanceof JoinSpec join ? join.movedBy(places) : spec);
+    }
+    other.types = types;
+    return other;
+  }
+
+  /** Notes that rows have left it, which must also get whatever it is given from now on. */
+  Flow forked(long reservedBytes, IntFunction<Flow> rest) {
+    fork = new Fork(operators.size(), inputs.size(), steps.size(), reservedBytes, rest);
+    return this;
+  }
+
+  boolean isForked() {
+    return fork != null;
+  }
+
+  /** Once it is this stage, the flow of the rows that left it, which needs the same sink. */
+  Flow rest(int stage) {
+    Fork at = Objects.requireNonNull(fork);
+    return repeatOn(at.rest().apply(stage), at.operators(), at.inputs(), at.steps());
   }
 
   List<Integer> partitionedBy() {
@@ -92,17 +159,15 @@ final class Flow {
     return this;
   }
 
-  /** Makes an earlier stage an input, and returns its number among the inputs. */
-  int read(int stage) {
-    inputs.add(stage);
-    return consuming(stage).inputs.size() - 1;
+  /** Makes earlier stages inputs, and returns the first one's number among the inputs. */
+  int read(List<Integer> stages) {
+    inputs.addAll(stages);
+    return consuming(stages).inputs.size() - stages.size();
   }
 
-  /**
-   * Notes a stage whose segments its payloads name. The planning stage between them orders them.
-   */
-  Flow consuming(int stage) {
-    consumed.add(stage);
+  /** Notes stages whose segments its payloads name. The planning stage between them orders them. */
+  Flow consuming(List<Integer> stages) {
+    consumed.addAll(stages);
     return this;
   }
 

@@ -11,6 +11,8 @@ import dev.mayfly.operators.pipeline.PipelineTask;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 
 /** Chooses between broadcasting a join's right side and partitioning both, and adds the join. */
@@ -36,21 +38,24 @@ final class Joins {
    */
   private static final double MEASURED_SHARES = 2.5;
 
-  /** Compiles a plan whose consumer would be spared an exchange by these partitioning columns. */
-  interface Inputs {
-    Flow compile(Plan plan, List<Integer> preferred);
-  }
-
   /** Whether to broadcast, and what the right side's table takes, or zero if that is not known. */
   private record Choice(boolean broadcast, long tableBytes) implements Serializable {}
 
   private final Stages stages;
   private final Exchanges exchanges;
+  private final HotKeys hotKeys;
   private final Sizes sizes;
   private final Costs costs;
   private final long taskMemory;
 
-  Joins(Stages stages, Exchanges exchanges, Sizes sizes, Costs costs, long taskMemory) {
+  Joins(
+      Stages stages,
+      Exchanges exchanges,
+      HotKeys hotKeys,
+      Sizes sizes,
+      Costs costs,
+      long taskMemory) {
+    this.hotKeys = hotKeys;
     this.stages = stages;
     this.exchanges = exchanges;
     this.sizes = sizes;
@@ -58,20 +63,26 @@ final class Joins {
     this.taskMemory = taskMemory;
   }
 
-  Flow compile(Plan.Join join, Inputs inputs) {
+  Flow compile(Plan.Join join, Consumer consumer, BiFunction<Plan, Consumer, Flow> inputs) {
     List<Expr> leftExprs = join.keys().stream().map(key -> Plans.asKey(key.left())).toList();
     List<Expr> rightExprs = join.keys().stream().map(key -> Plans.asKey(key.right())).toList();
     // The right goes first, so that the right sides of a chain of joins are measured together.
-    Flow right = inputs.compile(join.right(), List.of());
+    Flow right = inputs.apply(join.right(), Consumer.SENDS);
     List<Integer> rightKeys = right.addColumns(rightExprs);
     Exchanges.Sent sent = exchanges.sendSide(right, rightKeys, sizes.bytes(join.right()));
     Flow left =
-        inputs.compile(
-            join.left(), sizes.broadcasts(join) ? List.of() : Plans.plainColumns(leftExprs));
+        inputs.apply(
+            join.left(),
+            consumer.preferring(
+                sizes.broadcasts(join) ? List.of() : Plans.plainColumns(leftExprs)));
     List<Integer> leftKeys = left.addColumns(leftExprs);
+    HotKeys.Search search = hotKeys.search(join, left, leftKeys, consumer);
     Choice choice = choose(join, left, left.isGroupedBy(leftKeys), sent);
     if (!choice.broadcast() && !left.isGroupedBy(leftKeys)) {
-      return partitionBoth(join, left, leftKeys, sent, choice);
+      return search
+          .find(sent, choice.tableBytes())
+          .map(hot -> joinHotKeysHere(join, left, leftKeys, hot, choice))
+          .orElseGet(() -> partitionBoth(join, left, leftKeys, sent, choice, consumer.sends()));
     }
     if (!choice.broadcast() && !left.partitionedBy().equals(leftKeys)) {
       List<Integer> keys =
@@ -81,38 +92,75 @@ final class Joins {
     return probe(join, left, leftKeys, sent, rightKeys, choice);
   }
 
-  /** Once both sides of an inner join are measured, the table is built from the smaller. */
-  private Flow partitionBoth(
-      Plan.Join join, Flow flow, List<Integer> keys, Exchanges.Sent right, Choice choice) {
-    List<Integer> rightKeys = right.shuffle().keys();
+  /** Joins the rows with hot keys in their own flow, and only the others after an exchange. */
+  private Flow joinHotKeysHere(
+      Plan.Join join, Flow flow, List<Integer> keys, HotKeys.Found hot, Choice choice) {
+    List<Type> types = flow.types();
+    hot.mark(flow, keys);
+    IntFunction<Exchanges.Sent> cold = exchanges.divert(flow, types, byKeys(join, keys, choice));
+    Inlet inlet = Exchanges.inletAsItIs(hot.rows(), flow, true);
+    return addJoin(
+            join, flow.named("join hot keys"), keys, hot.right().side(), inlet, hot.rowsBytes())
+        .forked(
+            reserved(choice),
+            stage -> joinSent(join, cold.apply(stage), hot.right(), choice, true));
+  }
+
+  private Exchanges.Shuffle byKeys(Plan.Join join, List<Integer> keys, Choice choice) {
     // However small the left is, there must be tasks enough to hold the right.
-    long estimate = Math.max(sizes.bytes(join.left()), choice.tableBytes());
-    Exchanges.Shuffle shuffle = new Exchanges.Shuffle(keys, estimate, null);
-    boolean maySwap = join.kind() == Plan.JoinKind.INNER && choice.tableBytes() > 0;
+    return new Exchanges.Shuffle(
+        keys, Math.max(sizes.bytes(join.left()), choice.tableBytes()), null);
+  }
+
+  private static boolean maySwap(Plan.Join join, Choice choice) {
+    return join.kind() == Plan.JoinKind.INNER && choice.tableBytes() > 0;
+  }
+
+  private Flow partitionBoth(
+      Plan.Join join,
+      Flow flow,
+      List<Integer> keys,
+      Exchanges.Sent right,
+      Choice choice,
+      boolean sendsOn) {
+    List<Integer> rightKeys = right.shuffle().keys();
+    Exchanges.Shuffle shuffle = byKeys(join, keys, choice);
     boolean likelySwaps =
-        maySwap && choice.tableBytes() > TABLE_EXPANSION * sizes.bytes(join.left());
+        maySwap(join, choice) && choice.tableBytes() > TABLE_EXPANSION * sizes.bytes(join.left());
     boolean cheap = !likelySwaps && exchanges.isCheap(flow, shuffle);
     Exchanges.Sent left = exchanges.sendByKeys(flow, shuffle, cheap);
     if (!exchanges.measures(!cheap)) {
       return probe(join, exchanges.readGuessed(left), keys, right, rightKeys, choice);
     }
+    return joinSent(join, left, right, choice, sendsOn);
+  }
+
+  /** Once both sides of an inner join are measured, the table is built from the smaller. */
+  private Flow joinSent(
+      Plan.Join join, Exchanges.Sent left, Exchanges.Sent right, Choice choice, boolean sendsOn) {
+    List<Integer> keys = left.shuffle().keys();
     long leftBytes = stages.decide(() -> tableBytes(left));
-    if (!maySwap || leftBytes > choice.tableBytes() / WORTH_A_SWAP) {
-      return joinMeasured(join, left, leftBytes, right, choice.tableBytes());
+    if (!maySwap(join, choice) || leftBytes > choice.tableBytes() / WORTH_A_SWAP) {
+      return joinMeasured(join, left, leftBytes, right, choice.tableBytes(), sendsOn);
     }
     Plan.Join swapped = JoinRewrites.swap(join);
     List<Expr> columns = Plans.identity(swapped.schema().types());
     boolean keepsKeys = keys.stream().allMatch(key -> key < join.left().schema().size());
-    return joinMeasured(swapped, right, choice.tableBytes(), left, leftBytes)
+    return joinMeasured(swapped, right, choice.tableBytes(), left, leftBytes, sendsOn)
         .project(JoinRewrites.swappedColumns(join).stream().map(columns::get).toList())
         .partitionBy(keepsKeys ? keys : List.of());
   }
 
   private Flow joinMeasured(
-      Plan.Join join, Exchanges.Sent left, long leftBytes, Exchanges.Sent right, long rightBytes) {
+      Plan.Join join,
+      Exchanges.Sent left,
+      long leftBytes,
+      Exchanges.Sent right,
+      long rightBytes,
+      boolean sendsOn) {
     Flow flow =
         exchanges
-            .readMeasured(left, _ -> (double) rightBytes / MEASURED_SHARES)
+            .readMeasured(left, _ -> (double) rightBytes / MEASURED_SHARES, sendsOn)
             // Each piece builds the task's whole table again, and should probe as many rows.
             .splitsIntoAtLeast(Math.min(1, (double) rightBytes / (double) Math.max(1, leftBytes)));
     return probe(
@@ -125,11 +173,7 @@ final class Joins {
   }
 
   private long tableBytes(Exchanges.Sent side) {
-    Measured size = stages.measure(side.stage());
-    return JoinSpec.tableBytes(
-        new JoinSpec.Side(side.types(), Plans.toArray(side.shuffle().keys())),
-        size.rows(),
-        size.heapBytes());
+    return stages.measure(side).joinTableBytes(side.side());
   }
 
   private Choice choose(Plan.Join join, Flow left, boolean grouped, Exchanges.Sent right) {
@@ -145,7 +189,7 @@ final class Joins {
     }
     return stages.decide(
         () -> {
-          Measured size = stages.measure(right.stage());
+          Measured size = stages.measure(right);
           long tableBytes = tableBytes(right);
           boolean fits = left.reservedBytes() + tableBytes <= PipelineTask.mostReserved(taskMemory);
           boolean better = join.strategy() == Plan.JoinStrategy.AUTO && isQuicker(join, left, size);
@@ -155,14 +199,12 @@ final class Joins {
 
   /** Whether each worker would load the whole right side sooner than it would shuffle its left. */
   private boolean isQuicker(Plan.Join join, Flow left, Measured right) {
-    double loading =
-        (double) right.bytes() * costs.perByte() + (double) right.rows() * costs.perRow();
+    double loading = costs.intake((double) right.bytes(), (double) right.rows());
     double shuffling = SHUFFLED_BYTES * (double) sizes.bytes(join.left()) * costs.perByte();
     return loading
         <= (shuffling + loading) / Math.min(left.width(), sizes.slots()) + costs.perStage();
   }
 
-  /** Adds the join itself, and then drops the key columns that were computed for it. */
   private Flow probe(
       Plan.Join join,
       Flow flow,
@@ -171,8 +213,26 @@ final class Joins {
       List<Integer> rightKeys,
       Choice choice) {
     Inlet inlet = exchanges.inlet(sent, flow, choice.broadcast());
-    JoinSpec.Side left = new JoinSpec.Side(flow.types(), Plans.toArray(leftKeys));
+    flow.named(choice.broadcast() ? "broadcast join" : "partitioned join");
     JoinSpec.Side right = new JoinSpec.Side(sent.types(), Plans.toArray(rightKeys));
+    return addJoin(join, flow, leftKeys, right, inlet, reserved(choice));
+  }
+
+  private long reserved(Choice choice) {
+    return choice.broadcast()
+        ? choice.tableBytes()
+        : Math.min(choice.tableBytes(), taskMemory / RESERVED_PARTS);
+  }
+
+  /** Adds the join itself, and then drops the key columns that were computed for it. */
+  private static Flow addJoin(
+      Plan.Join join,
+      Flow flow,
+      List<Integer> leftKeys,
+      JoinSpec.Side right,
+      Inlet inlet,
+      long reservedBytes) {
+    JoinSpec.Side left = new JoinSpec.Side(flow.types(), Plans.toArray(leftKeys));
     int width = join.left().schema().size();
     IntUnaryOperator moved = index -> index < width ? index : index - width + left.types().size();
     Expr condition = Plans.renumber(join.condition(), moved);
@@ -183,8 +243,7 @@ final class Joins {
     }
     List<Type> types = new ArrayList<>(left.types());
     types.addAll(join.kind().yieldsRight() ? right.types() : List.of());
-    return flow.named(choice.broadcast() ? "broadcast join" : "partitioned join")
-        .then(
+    return flow.then(
             new JoinSpec(
                 join.kind(),
                 left,
@@ -192,9 +251,7 @@ final class Joins {
                 nullSafe,
                 condition.equals(Exprs.TRUE) ? null : condition,
                 inlet,
-                choice.broadcast()
-                    ? choice.tableBytes()
-                    : Math.min(choice.tableBytes(), taskMemory / RESERVED_PARTS)),
+                reservedBytes),
             types)
         .project(
             Plans.identity(join.schema().types()).stream()

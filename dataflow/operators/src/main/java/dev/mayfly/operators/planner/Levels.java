@@ -29,6 +29,12 @@ final class Levels {
   /** A smaller fleet may read as often as this many slots, since it can't strain the store. */
   private static final int LEAST_BUDGETED_SLOTS = 256;
 
+  /** Looking a row up takes this part of the time of putting it in a table. */
+  private static final double PROBING = 0.4;
+
+  /** A read of this size costs less than the workers' time to merge its bytes first. */
+  private static final double LARGE_READ_BYTES = 256 << 10;
+
   /** So that a merger's note and blocks are like those of a first level. */
   private static final int BUCKETS_PER_RANGE = 256;
 
@@ -57,8 +63,9 @@ final class Levels {
    * @param tasks their number if it is settled, or zero
    * @param broadcast whether each reads everything
    * @param heldBytes the memory that they will fill between them
+   * @param probe whether the rows only pass a join on their way to another exchange
    */
-  record Readers(int tasks, boolean broadcast, double heldBytes) {}
+  record Readers(int tasks, boolean broadcast, double heldBytes, boolean probe) {}
 
   /**
    * The next stage: a task for each of {@code ranges} times {@code groups}.
@@ -103,7 +110,10 @@ final class Levels {
       double reads = readers.broadcast() ? load.segments() * tasks : load.reads(tasks);
       int handlings = share * readers.heldBytes() > (double) memory ? SPILLING : 1;
       double work = handlings * intake(load) + load.groups() * costs.perResult();
-      double seconds = stage(tasks, share * work, reads);
+      double seconds =
+          readers.probe() && handlings == 1
+              ? probing(tasks, share, load, reads)
+              : stage(tasks, share * work, reads);
       if (best == null || seconds < best.seconds()) {
         best = new Step(tasks, 1, 0, seconds);
       }
@@ -123,7 +133,19 @@ final class Levels {
 
   /** What it takes one worker to read all of it, or to write it. */
   private double intake(Load load) {
-    return load.bytes() * costs.perByte() + load.rows() * costs.perRow();
+    return costs.intake(load.bytes(), load.rows());
+  }
+
+  /**
+   * Rows that stream past a table keep the link, the core and the requests going at once, so the
+   * slowest of them decides. A read that is large enough does not count against the budget.
+   */
+  private double probing(int tasks, double share, Load load, double reads) {
+    double link = load.bytes() * costs.perByte();
+    double core = load.rows() * costs.perRow() * PROBING;
+    double large = Math.min(reads, load.bytes() / LARGE_READ_BYTES);
+    double each = Math.max(share * Math.max(link, core), large * costs.perRequest());
+    return stage(tasks, each, reads - large);
   }
 
   private double stage(int tasks, double secondsEach, double reads) {

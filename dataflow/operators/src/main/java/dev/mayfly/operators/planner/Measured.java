@@ -8,6 +8,7 @@ import dev.mayfly.operators.exchange.GroupSketch;
 import dev.mayfly.operators.exchange.Read;
 import dev.mayfly.operators.exchange.Share;
 import dev.mayfly.operators.hash.KeyTable;
+import dev.mayfly.operators.join.JoinSpec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -41,8 +42,18 @@ final class Measured {
     return rows;
   }
 
+  /** The most that its rows take as a join's table. */
+  long joinTableBytes(JoinSpec.Side side) {
+    return JoinSpec.tableBytes(side, rows, heapBytes);
+  }
+
   long heapBytes() {
     return heapBytes;
+  }
+
+  /** Roughly how many different groups or keys its writers counted. */
+  double groups() {
+    return groups.estimate();
   }
 
   /** What a table of all its groups would take, if its rows are partial states. */

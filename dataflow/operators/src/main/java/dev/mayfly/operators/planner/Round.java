@@ -54,27 +54,34 @@ final class Round implements PlanningTask {
   @Override
   public List<TaskGraph.Stage> stages() {
     TaskContext task = Objects.requireNonNull(context);
-    Map<Integer, Measured> measured = new HashMap<>();
+    Map<Integer, List<Contents>> measured = new HashMap<>();
     for (int input = 0; input < inputs.length; input++) {
-      measured.put(inputs[input], new Measured(Contents.of(task, input)));
+      measured.put(inputs[input], Contents.withDiverted(task, input));
     }
     return run(measured, MOST_TASKS, task.memoryBudget(), () -> true);
   }
 
   private List<TaskGraph.Stage> run(
-      Map<Integer, Measured> measured, int mostTasks, long taskMemory, BooleanSupplier mayPause) {
+      Map<Integer, List<Contents>> measured,
+      int mostTasks,
+      long taskMemory,
+      BooleanSupplier mayPause) {
     Stages stages = new Stages(history, measured, mostTasks);
     Sizes sizes = new Sizes(job.scans(), job.tuning());
     // Only decisions that later rounds remember may depend on the load of the moment.
     Costs loaded = job.costs().sharing(context == null ? 1 : context.speeds().share());
     Levels levels = new Levels(loaded, sizes.slots(), taskMemory / OPERATOR_PARTS);
     Exchanges exchanges = new Exchanges(stages, sizes, job.costs(), levels, mayPause);
-    Joins joins = new Joins(stages, exchanges, sizes, job.costs(), taskMemory);
+    HotKeys hotKeys = new HotKeys(stages, exchanges, sizes, job.costs(), taskMemory);
+    Joins joins = new Joins(stages, exchanges, hotKeys, sizes, job.costs(), taskMemory);
     FirstRows firstRows = new FirstRows(stages, exchanges, sizes, job.costs());
     try {
       Flow flow =
           new Compiler(job.scans().inOrder(), sizes, exchanges, joins, firstRows)
               .compile(job.plan());
+      if (flow.isForked()) {
+        throw new IllegalStateException("The last stage lacks the rows that left its flow");
+      }
       stages.close(flow.named("write"), job.sink());
     } catch (Stages.Pause pause) {
       stages.handOver(unread -> new Round(job, history, unread));

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.planner;
 
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.InputFile;
@@ -10,6 +11,7 @@ import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.operators.table.BoundsFilter;
+import dev.mayfly.operators.table.Head;
 import dev.mayfly.operators.table.TableSource;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -47,27 +50,43 @@ final class Scans implements Serializable {
     private static final long serialVersionUID = 1;
 
     final int width;
+    final long weight;
     final ArrayList<TaskGraph.Task> unstarted;
 
     Use(List<TaskGraph.Task> tasks) {
       width = tasks.size();
+      weight = tasks.stream().mapToLong(TaskGraph.Task::weight).sum();
       unstarted = new ArrayList<>(tasks);
     }
 
     /** Takes about this weight from the first task, unless that would leave no task at all. */
     Optional<TaskGraph.Task> takeFirst(long weight) {
       TaskGraph.Task task = unstarted.getFirst();
-      double part = (double) weight / (double) Math.max(1, task.weight());
-      long length = Math.max(1, (long) (part * (double) (task.end() - task.start())));
-      if (length >= task.end() - task.start()) {
+      TaskGraph.Task front = frontOf(task, weight);
+      if (front.end() == task.end()) {
         return unstarted.size() == 1 ? Optional.empty() : Optional.of(unstarted.removeFirst());
       }
-      long cut = task.start() + length;
       unstarted.set(
           0,
           new TaskGraph.Task(
-              cut, task.end(), task.weight() - weight, task.payload(), task.uncut()));
-      return Optional.of(new TaskGraph.Task(task.start(), cut, weight, task.payload()));
+              front.end(), task.end(), task.weight() - weight, task.payload(), task.uncut()));
+      return Optional.of(front);
+    }
+
+    /** The fronts of this many of the tasks, evenly spread. It takes nothing from them. */
+    List<TaskGraph.Task> fronts(int count, long weightEach) {
+      return IntStream.range(0, count)
+          .mapToObj(index -> frontOf(unstarted.get(index * unstarted.size() / count), weightEach))
+          .toList();
+    }
+
+    private static TaskGraph.Task frontOf(TaskGraph.Task task, long weight) {
+      double part = (double) weight / (double) Math.max(1, task.weight());
+      long span = task.end() - task.start();
+      long length = Math.max(1, (long) (part * (double) span));
+      return length >= span
+          ? task
+          : new TaskGraph.Task(task.start(), task.start() + length, weight, task.payload());
     }
   }
 
@@ -85,7 +104,22 @@ final class Scans implements Serializable {
 
     /** Starts the last flow, which is usually the only one. */
     Flow rest() {
-      return flow(use.width, () -> start(use));
+      return flow(use.width, () -> start(use)).scanning(this);
+    }
+
+    long weight() {
+      return use.weight;
+    }
+
+    /** Starts a flow over a little of the table from each of many places, before its last flow. */
+    Flow sample(int places, long weightEach) {
+      // A compressed file can't be cut, so only a count of rows ends its task early.
+      long rows = Math.ceilDiv(weightEach, Sizes.BYTES_PER_VALUE * scan.table().size());
+      List<Type> types = scan.schema().types();
+      return flow(places, () -> use.fronts(places, weightEach))
+          .then(new Head.Spec(rows, 0, List.of()), Plans.concat(types, Head.PLACE))
+          .project(Plans.identity(types))
+          .unsplittable();
     }
 
     /** Whether far more than this weight is left, and a later round could start that. */

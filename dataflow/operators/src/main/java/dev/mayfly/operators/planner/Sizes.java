@@ -17,7 +17,7 @@ final class Sizes {
 
   private static final long MOST_BROADCAST_BYTES = 64 << 20;
   private static final long TRIVIAL_BYTES = 1 << 20;
-  private static final long BYTES_PER_VALUE = 10;
+  static final long BYTES_PER_VALUE = 10;
 
   private final Scans scans;
   private final Tuning tuning;

@@ -2,6 +2,7 @@ package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.exchange.Contents;
 import dev.mayfly.operators.pipeline.Sink;
 import java.io.Serializable;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ final class Stages {
   private static final int LAST_MERGING_STAGE = 32;
 
   private final History history;
-  private final Map<Integer, Measured> measured;
+  private final Map<Integer, List<Contents>> measured;
   private final int mostTasks;
   private final List<TaskGraph.Stage> planned = new ArrayList<>();
   private final Set<Integer> unread = new LinkedHashSet<>();
@@ -55,7 +56,7 @@ final class Stages {
   private int decided;
 
   /** Starts a round that knows the sizes of these stages, and may plan this many tasks. */
-  Stages(History history, Map<Integer, Measured> measured, int mostTasks) {
+  Stages(History history, Map<Integer, List<Contents>> measured, int mostTasks) {
     this.history = history;
     this.measured = measured;
     this.mostTasks = mostTasks;
@@ -100,13 +101,24 @@ final class Stages {
     return (T) history.decisions.get(decided++);
   }
 
-  /** What a stage wrote, which no closed stage reads yet. It pauses if that has still to run. */
-  Measured measure(int stage) {
-    Measured known = measured.get(stage);
-    if (known == null) {
-      throw new Pause();
+  /**
+   * What an exchange holds, which no closed stage reads yet. It pauses if that has still to run.
+   */
+  Measured measure(Exchanges.Sent sent) {
+    List<Contents> segments = new ArrayList<>();
+    for (int stage : sent.stages()) {
+      List<Contents> known = measured.get(stage);
+      if (known == null) {
+        throw new Pause();
+      }
+      known.stream().filter(each -> each.isDiverted() == sent.diverted()).forEach(segments::add);
     }
-    return known;
+    return new Measured(segments);
+  }
+
+  /** Lets later rounds measure these stages, although a closed one has read them. */
+  void keepMeasuring(List<Integer> stages) {
+    unread.addAll(stages);
   }
 
   /** After a pause, adds the stage that will plan the next round from all that is still unread. */
