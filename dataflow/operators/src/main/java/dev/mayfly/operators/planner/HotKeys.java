@@ -115,6 +115,7 @@ final class HotKeys {
                   && join.strategy() == Plan.JoinStrategy.AUTO
                   && left.table().isPresent()
                   && left.width() > 1
+                  && taskBytes() > placeBytes()
                   && sizes.bytes(join.left()) > sizes.bytes(join.right())
                   && shuffling > WORTH_A_SAMPLE * STAGES * costs.perStage());
     }
@@ -156,9 +157,12 @@ final class HotKeys {
       return Math.min(left.width(), MOST_PLACES);
     }
 
+    private long taskBytes() {
+      return left.table().orElseThrow().weight() / left.width();
+    }
+
     private long placeBytes() {
-      long taskBytes = left.table().orElseThrow().weight() / left.width();
-      return Math.clamp(taskBytes / SAMPLED_PARTS, LEAST_PLACE_BYTES, MOST_PLACE_BYTES);
+      return Math.clamp(taskBytes() / SAMPLED_PARTS, LEAST_PLACE_BYTES, MOST_PLACE_BYTES);
     }
 
     private long room() {
