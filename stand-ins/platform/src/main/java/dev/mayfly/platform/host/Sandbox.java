@@ -219,6 +219,9 @@ final class Sandbox {
       return;
     }
     if (!invocation.delivered) {
+      if (!process.exists()) {
+        return;
+      }
       invocation.delivered = true;
       used = true;
       invocation.report(new ToPlatform.Delivered());

@@ -8,6 +8,8 @@ import java.lang.invoke.MethodHandle;
 
 /** Linux signals, sent with kill(2). Every warm invocation needs two, which rules out forking. */
 enum Signal {
+  /** Only asks whether the process exists. */
+  NONE(0),
   KILL(9),
   CONTINUE(18),
   STOP(19);
@@ -24,14 +26,12 @@ enum Signal {
     this.number = number;
   }
 
-  /** Does nothing once the process has been reaped, since its id may then be another's. */
-  void sendTo(Process process) {
-    if (process.isAlive()) {
-      try {
-        int _ = (int) SEND.invokeExact((int) process.pid(), number);
-      } catch (Throwable e) {
-        throw new IllegalStateException("kill(2) can't be called", e);
-      }
+  /** Returns false, and does nothing, once the process has been reaped: its id may be another's. */
+  boolean sendTo(Process process) {
+    try {
+      return process.isAlive() && (int) SEND.invokeExact((int) process.pid(), number) == 0;
+    } catch (Throwable e) {
+      throw new IllegalStateException("kill(2) can't be called", e);
     }
   }
 }

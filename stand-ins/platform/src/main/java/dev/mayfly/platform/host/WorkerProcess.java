@@ -31,6 +31,11 @@ final class WorkerProcess {
     return process.pid();
   }
 
+  /** Turns false before {@link #watch} reports the end, which waits for the last output. */
+  boolean exists() {
+    return Signal.NONE.sendTo(process);
+  }
+
   void hold() {
     if (holds++ == 0) {
       Signal.STOP.sendTo(process);
