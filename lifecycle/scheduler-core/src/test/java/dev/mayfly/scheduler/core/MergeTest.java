@@ -128,6 +128,24 @@ class MergeTest {
   }
 
   @Test
+  void aMergeThatStallsLeavesItsJobAlone() {
+    List<String> expected = startAMerge();
+    ScriptedWorker merger = working(1).getFirst();
+    for (int minute = 0; minute < 20 && merger.working; minute++) {
+      rig.passSeconds(60);
+      merger.commitNothing(Commit.Kind.PERIODIC);
+    }
+    rig.passSeconds(5);
+    assertThat(rig.status(job).failure()).isNull();
+    assertThat(working(1)).as("it is given up, and not tried again").isEmpty();
+    while (!working(0).isEmpty()) {
+      expected.addAll(allCommit(Commit.Kind.FINISHED, MB));
+    }
+
+    assertThat(inputOf(working(2).getFirst())).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
   void aMergeThatHasHardlyBegunIsDroppedAtTheEnd() {
     List<String> expected = startAMerge();
     ScriptedWorker merger = working(1).getFirst();

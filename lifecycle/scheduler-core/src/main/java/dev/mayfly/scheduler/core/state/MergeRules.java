@@ -85,7 +85,7 @@ public final class MergeRules {
     if (merge == null || merge.state != SavedMerge.State.OPEN) {
       return Verdict.REFUSED;
     }
-    giveWay(merge, SavedMerge.State.DROPPED, at);
+    giveWay(merge, drop.getFailed() ? SavedMerge.State.FAILED : SavedMerge.State.DROPPED, at);
     return Verdict.DONE;
   }
 

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.context;
 
+import dev.mayfly.proto.DropMerge;
 import dev.mayfly.proto.FailJob;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ToWorker;
@@ -8,6 +9,7 @@ import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.Task;
 import java.time.Instant;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -73,6 +75,18 @@ public final class LeaderContext {
   public void failJob(Job job, String reason) {
     propose(
         LogRecord.newBuilder().setFail(FailJob.newBuilder().setJob(job.id()).setReason(reason)));
+  }
+
+  /** Gives up the merge that a task is a part of. */
+  public void dropMerge(Task task, boolean failed) {
+    propose(
+        LogRecord.newBuilder()
+            .setDropMerge(
+                DropMerge.newBuilder()
+                    .setJob(task.job().id())
+                    .setStage(task.stage().index())
+                    .setTask(task.index())
+                    .setFailed(failed)));
   }
 
   public void send(long connection, ToWorker.Builder message) {

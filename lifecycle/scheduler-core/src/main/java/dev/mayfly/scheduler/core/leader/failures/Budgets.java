@@ -116,7 +116,10 @@ public final class Budgets {
     return sameHost && hosts.several() ? charge / SAME_HOST_DISCOUNT : charge;
   }
 
-  /** Fails the job of a task that has had time enough, and whose checkpoints stay the same. */
+  /**
+   * Fails the job, or only the merge, of a task that has had time enough, and whose checkpoints
+   * stay the same.
+   */
   public void checkpointed(LiveAttempt attempt, boolean advanced) {
     Task task = attempt.lease.task();
     if (advanced || task.finished()) {
@@ -124,8 +127,12 @@ public final class Budgets {
       attempt.advancedAtMs = context.nowMs();
     }
     long stalledMs = wastedMs.getOrDefault(task, 0L) + context.since(attempt.advancedAtMs);
-    if (stalledMs > context.settings.workerLifetime().toMillis() * 3 / 2
-        && stalledMs > context.settings.stuckAfter().toMillis()) {
+    boolean stalled =
+        stalledMs > context.settings.workerLifetime().toMillis() * 3 / 2
+            && stalledMs > context.settings.stuckAfter().toMillis();
+    if (stalled && task.merge() != null) {
+      context.dropMerge(task, true);
+    } else if (stalled) {
       context.failJob(
           task.job(),
           "task %s of stage '%s' took steps for %s s at position %s without moving or changing its state"

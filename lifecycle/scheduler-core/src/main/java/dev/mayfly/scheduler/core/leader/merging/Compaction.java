@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.leader.merging;
 
-import dev.mayfly.proto.DropMerge;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PlanMerge;
@@ -210,14 +209,7 @@ public final class Compaction {
       boolean overdue = context.nowMs() > deadline;
       for (Merge merge : merges.open()) {
         if (overdue || (!tooMany && !merge.tasks().stream().allMatch(this::isWellUnderWay))) {
-          Task task = merge.tasks().getFirst();
-          context.propose(
-              LogRecord.newBuilder()
-                  .setDropMerge(
-                      DropMerge.newBuilder()
-                          .setJob(task.job().id())
-                          .setStage(task.stage().index())
-                          .setTask(task.index())));
+          context.dropMerge(merge.tasks().getFirst(), false);
         }
       }
       return overdue || !tooMany;
