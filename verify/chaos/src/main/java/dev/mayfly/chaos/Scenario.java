@@ -2,11 +2,13 @@ package dev.mayfly.chaos;
 
 import dev.mayfly.chaos.check.Checker;
 import dev.mayfly.chaos.faults.HistoryFaults;
+import dev.mayfly.chaos.faults.MergeFaults;
 import dev.mayfly.chaos.faults.RareEvents;
 import dev.mayfly.chaos.faults.Rig.Fault;
 import dev.mayfly.chaos.faults.SchedulerFaults;
 import dev.mayfly.chaos.faults.StorageFaults;
 import dev.mayfly.chaos.faults.WorkerFaults;
+import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.platform.profile.FaultKind;
 import java.io.IOException;
@@ -33,6 +35,7 @@ final class Scenario {
   enum Name {
     ZOMBIES,
     CUTOFFS,
+    MERGES,
     FAILOVER,
     DISKS,
     STORAGE,
@@ -68,6 +71,7 @@ final class Scenario {
     switch (name) {
       case ZOMBIES -> zombies();
       case CUTOFFS -> cutoffs();
+      case MERGES -> merges();
       case FAILOVER -> failover();
       case DISKS -> disks();
       case RESTORES -> restores();
@@ -128,6 +132,42 @@ final class Scenario {
     expect("commits: handoff", "tasks that spanned three workers", "splits", "jobs swept");
   }
 
+  /** Short lives bring frequent checkpoints, and a narrow link divides a merge into parts. */
+  private void merges() {
+    faultyWorkers(Duration.ofSeconds(6));
+    spec.faults("5%")
+        .schedulerOption("link-mbit", "40")
+        .schedulerOption("stuck-after", "8s")
+        .schedulerOption("snapshot-entries", "100");
+    longestTask = Duration.ofSeconds(24);
+    need("merges finished in parts", RareEvents.job(Work.Kind.WIDE_MERGE));
+    need("merges that failed", RareEvents.job(Work.Kind.FAILING_MERGE));
+    need("merges that stalled", RareEvents.job(Work.Kind.STALLING_MERGE));
+    need("finished merges lost", StorageFaults.damage(StorageFaults.Damage.MERGED_LOST));
+    need("merges finished across a failover", MergeFaults::killLeader);
+    need("backups of a merge", MergeFaults::freezeMergers);
+    for (String count : List.of("finished merges that lost an input", "open merges rolled back")) {
+      need(count, StorageFaults.damage(StorageFaults.Damage.ORIGINALS_LOST));
+    }
+    List<String> races =
+        List.of(
+            "merges of merges",
+            "splits during a merge",
+            "merges that finished their stage",
+            "merges dropped at their stage's end");
+    expected.addAll(races);
+    series.add(
+        races.stream()
+            .map(race -> RareEvents.until(race, RareEvents.job(Work.Kind.MERGE)))
+            .toList());
+  }
+
+  /** Adds a series that repeats a fault until the checker counts something. */
+  private void need(String count, Fault fault) {
+    series.add(List.of(RareEvents.until(count, fault)));
+    expect(count);
+  }
+
   private void failover() {
     workersSpared = true;
     series.add(
@@ -165,7 +205,9 @@ final class Scenario {
     longestTask = Duration.ofSeconds(16);
     breakStorage();
     for (StorageFaults.Damage damage : StorageFaults.Damage.values()) {
-      series.add(List.of(StorageFaults.damage(damage)));
+      if (damage.kind != Work.Kind.MERGE) {
+        series.add(List.of(StorageFaults.damage(damage)));
+      }
     }
     expect("roll-backs for .routed", "roll-backs for .csv", "roll-backs for .state");
     expect("unsealed output lost", "unsealed output corrupted", "plans dropped");

@@ -77,11 +77,15 @@ public final class Checker {
     return problems;
   }
 
+  static boolean deposes(Event.Fault fault) {
+    return fault.kind().equals(LEADER_KILLED) || fault.kind().equals(LEADER_PAUSED);
+  }
+
   /** Times each loss of the leader. The schedulers must share the history's clock. */
   public List<Failover> failovers() {
     List<Failover> failovers = new ArrayList<>();
     for (Event.Fault fault : history.all(Event.Fault.class)) {
-      if (fault.kind().equals(LEADER_KILLED) || fault.kind().equals(LEADER_PAUSED)) {
+      if (deposes(fault)) {
         Event.Span span = fault.span();
         Arrays.stream(commits)
             .filter(at -> at > span.answered())

@@ -17,6 +17,9 @@ final class JobModel {
   final List<List<Task>> stages = new ArrayList<>();
   final List<List<Integer>> inputs = new ArrayList<>();
 
+  /** The merges that are open or done, oldest first. */
+  final List<Merge> merges = new ArrayList<>();
+
   /** The ids of the checkpoints that counted. */
   final Set<String> committed = new HashSet<>();
 
@@ -43,6 +46,13 @@ final class JobModel {
     }
   }
 
+  /** A merge of some segments of the stage {@code source}, which was planned {@code at}. */
+  record Merge(int source, List<String> inputs, List<Task> tasks, long at) {
+    boolean done() {
+      return tasks.stream().allMatch(task -> task.finished);
+    }
+  }
+
   /** A task. It has a live lease while its token is not zero. */
   static final class Task {
     final long start;
@@ -54,6 +64,10 @@ final class JobModel {
     boolean finished;
     boolean planned;
     long token;
+
+    /** What its failures have cost since it last moved, in thousandths of its budget. */
+    long charge;
+
     String worker = "";
 
     /** The grant of the backup that runs beside its holder. */
@@ -96,6 +110,7 @@ final class JobModel {
   void dropAfter(int stage) {
     stages.subList(stage + 1, stages.size()).clear();
     inputs.subList(stage + 1, inputs.size()).clear();
+    merges.removeIf(merge -> merge.source() > stage);
   }
 
   @Nullable Task task(Line line) {
@@ -111,8 +126,16 @@ final class JobModel {
   }
 
   boolean inputsFinished(int stage) {
-    return inputs.get(stage).stream()
-        .allMatch(input -> stages.get(input).stream().allMatch(task -> task.finished));
+    return inputs.get(stage).stream().allMatch(this::isFinished);
+  }
+
+  boolean isFinished(int stage) {
+    return stages.get(stage).stream().allMatch(task -> task.finished)
+        && mergesOf(stage).allMatch(Merge::done);
+  }
+
+  Stream<Merge> mergesOf(int source) {
+    return merges.stream().filter(merge -> merge.source() == source);
   }
 
   void end(Phase how) {

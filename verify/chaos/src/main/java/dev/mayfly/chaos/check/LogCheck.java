@@ -5,6 +5,7 @@ import static dev.mayfly.chaos.check.Promise.DURABLE_JOBS;
 import static dev.mayfly.chaos.check.Promise.FENCING;
 import static java.util.stream.Collectors.toSet;
 
+import dev.mayfly.chaos.check.JobModel.Merge;
 import dev.mayfly.chaos.check.JobModel.Phase;
 import dev.mayfly.chaos.check.JobModel.Task;
 import dev.mayfly.chaos.history.Event;
@@ -22,6 +23,7 @@ import java.util.Set;
 final class LogCheck {
   private final Findings findings;
   private final TaskCheck tasks;
+  private final MergeCheck merges;
   private final Map<String, Event.Planned> plans = new HashMap<>();
   private final Set<String> damaged;
   private final Map<String, JobModel> jobs = new HashMap<>();
@@ -33,6 +35,7 @@ final class LogCheck {
     this.findings = findings;
     history.all(Event.Planned.class).forEach(plan -> plans.put(plan.key(), plan));
     tasks = new TaskCheck(history, findings);
+    merges = new MergeCheck(history, findings);
     damaged = history.all(Event.Damaged.class).stream().map(Event.Damaged::key).collect(toSet());
   }
 
@@ -50,6 +53,10 @@ final class LogCheck {
       JobModel job = jobs.get(line.job());
       if (job != null && line.json().has("task")) {
         tasks.apply(job, line);
+        Task task = job.task(line);
+        if (task != null && line.done()) {
+          merges.follow(job, task, line);
+        }
       } else if (job != null && line.done()) {
         apply(job, line);
       }
@@ -89,6 +96,7 @@ final class LogCheck {
           keys.remove(job.plan.key());
         }
       }
+      case "plan_merge" -> merges.plan(job, line);
       case "roll_back" -> rollBack(job, line);
       case "seal" -> seal(job, line);
       case "publish" -> {
@@ -123,6 +131,7 @@ final class LogCheck {
         line,
         lost);
     job.tasks().forEach(task -> task.backup = null);
+    List<Merge> done = job.merges.stream().filter(Merge::done).toList();
     Set<Integer> reopened = new HashSet<>();
     for (int stage = 0; stage < job.stages.size(); stage++) {
       boolean downstream = job.inputs.get(stage).stream().anyMatch(reopened::contains);
@@ -134,9 +143,14 @@ final class LogCheck {
           }
           task.reset();
           reopened.add(stage);
+          // The readers of a stage have read its merges.
+          if (job.mergesOf(stage - 1).findAny().isPresent()) {
+            reopened.add(stage - 1);
+          }
         }
       }
     }
+    merges.rolledBack(job, done);
     String first = lost.getFirst();
     findings.count("roll-backs");
     findings.count("roll-backs for ." + first.substring(first.lastIndexOf('.') + 1));

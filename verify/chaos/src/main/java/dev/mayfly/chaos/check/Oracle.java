@@ -16,7 +16,7 @@ final class Oracle {
   static Rows answer(Work work) {
     return Rows.of(
         switch (work.kind()) {
-          case SHUFFLE ->
+          case SHUFFLE, MERGE, WIDE_MERGE, FAILING_MERGE, STALLING_MERGE ->
               LongStream.range(0, work.totalRows()).mapToObj(i -> i + "," + work.value(i)).toList();
           case CHAIN -> chain(work);
           case LEDGER -> ledger(work);

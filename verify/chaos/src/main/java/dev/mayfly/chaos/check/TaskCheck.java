@@ -66,7 +66,8 @@ final class TaskCheck {
           findings.require(SAFE_RESUME, task.token == 0, "%s: the task is held", line);
           split(job, task, line);
         }
-        default -> endLease(task, line);
+        case "end_lease" -> endLease(task, line);
+        default -> {}
       }
     }
   }
@@ -173,6 +174,9 @@ final class TaskCheck {
     }
     job.committed.add(line.text("checkpoint"));
     task.backup = null;
+    if (line.number("position") > task.position || !line.texts("segments").isEmpty()) {
+      task.charge = 0;
+    }
     task.head = line.text("checkpoint");
     task.position = line.number("position");
     task.segments.addAll(line.texts("segments"));
@@ -206,6 +210,7 @@ final class TaskCheck {
     }
     findings.require(FENCING, holds(task, line), "%s: that lease was not live", line);
     task.token = 0;
+    task.charge += line.number("charge");
     if (backup != null) {
       hold(task, backup);
       findings.count("backups promoted");

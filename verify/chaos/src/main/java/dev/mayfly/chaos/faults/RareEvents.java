@@ -2,6 +2,7 @@ package dev.mayfly.chaos.faults;
 
 import dev.mayfly.chaos.check.Checker;
 import dev.mayfly.chaos.check.Trails;
+import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.profile.FaultKind;
 import java.io.IOException;
@@ -46,7 +47,13 @@ public final class RareEvents {
         });
   }
 
-  private static Rig.Fault until(String count, Rig.Fault oneTry) {
+  /** Runs a long job to its end, for what a job of its kind brings about by itself. */
+  public static Rig.Fault job(Work.Kind kind) {
+    return rig -> rig.cluster().client().await(rig.order(kind).id());
+  }
+
+  /** Repeats a fault until it has brought something about. */
+  public static Rig.Fault until(String count, Rig.Fault oneTry) {
     return rig -> {
       long deadline = rig.history().now() + PATIENCE.toMillis();
       while (rig.history().now() < deadline && !seen(count, rig)) {

@@ -2,7 +2,9 @@ package dev.mayfly.chaos.faults;
 
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.Recorder;
+import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.chaos.load.Crew;
+import dev.mayfly.chaos.load.Jobs;
 import dev.mayfly.chaos.load.Load;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.cluster.NodeStatus;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /**
@@ -89,6 +92,13 @@ public record Rig(
       }
       Thread.sleep(20);
     }
+  }
+
+  /** Has a long job submitted, for a fault to aim at. */
+  Jobs.Known order(Work.Kind kind) throws IOException, InterruptedException {
+    Future<Jobs.Known> job = load.order(kind, random.nextLong());
+    await("a job to be accepted", job::isDone);
+    return job.resultNow();
   }
 
   <T> T anyOf(List<T> choices) {

@@ -1,6 +1,7 @@
 package dev.mayfly.chaos.faults;
 
 import dev.mayfly.chaos.history.Event;
+import dev.mayfly.chaos.jobs.MergeJob;
 import dev.mayfly.chaos.jobs.ShuffleJob;
 import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.chaos.load.Jobs;
@@ -20,7 +21,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Future;
 
 /** Faults of storage nodes, and of single objects. */
 public final class StorageFaults {
@@ -48,12 +48,14 @@ public final class StorageFaults {
     INTERMEDIATE_LOST("intermediates lost", Work.Kind.SHUFFLE, ShuffleJob.INTERMEDIATE),
     INTERMEDIATE_CORRUPT("intermediates corrupted", Work.Kind.SHUFFLE, ShuffleJob.INTERMEDIATE),
     MEASURED_LOST("measured rows lost", Work.Kind.LEDGER, "rows"),
+    MERGED_LOST("merged segments lost", Work.Kind.MERGE, MergeJob.MERGED),
+    ORIGINALS_LOST("originals lost beside a merge", Work.Kind.MERGE, ShuffleJob.INTERMEDIATE),
     STATE_CORRUPT("checkpoints corrupted", Work.Kind.CHAIN, "state"),
     OUTPUT_LOST("unsealed output lost", Work.Kind.CHAIN, "csv"),
     OUTPUT_CORRUPT("unsealed output corrupted", Work.Kind.CHAIN, "csv");
 
     private final String label;
-    private final Work.Kind kind;
+    public final Work.Kind kind;
     private final String extension;
 
     Damage(String label, Work.Kind kind, String extension) {
@@ -85,9 +87,7 @@ public final class StorageFaults {
   public static Rig.Fault damage(Damage damage) {
     return rig -> {
       for (int tries = 0; tries < TRIES; tries++) {
-        Future<Jobs.Known> job = rig.load().order(damage.kind, rig.random().nextLong());
-        rig.await("a job to damage", job::isDone);
-        if (rollsBack(rig, job.resultNow(), damage)) {
+        if (rollsBack(rig, rig.order(damage.kind), damage)) {
           return;
         }
       }
@@ -112,7 +112,11 @@ public final class StorageFaults {
       // Stored state may never be committed, or be superseded before anyone reads it.
       long checkpoints = status.counts().checkpoints();
       boolean due =
-          damage == Damage.STATE_CORRUPT ? checkpoints > Math.max(0, damagedAt) : damagedAt < 0;
+          switch (damage) {
+            case STATE_CORRUPT -> checkpoints > Math.max(0, damagedAt);
+            case MERGED_LOST, ORIGINALS_LOST -> damagedAt < 0 && hasMerged(status);
+            default -> damagedAt < 0;
+          };
       if (due
           && !keys.isEmpty()
           && isFarFromSeal(client.api().status(job.id()), job.work(), damage)) {
@@ -121,6 +125,10 @@ public final class StorageFaults {
         rig.strike(damage.label, "job " + job.id(), () -> spoil(rig, keys, damage));
       }
     }
+  }
+
+  private static boolean hasMerged(JobStatus job) {
+    return job.stages().get(1).finished() > 0;
   }
 
   /** Output that is lost after the last check before the seal is beyond the promises. */
@@ -134,7 +142,8 @@ public final class StorageFaults {
     ObjectStore store = rig.cluster().client().store();
     keys.forEach(key -> rig.history().add(new Event.Damaged(rig.history().now(), key)));
     switch (damage) {
-      case INTERMEDIATE_LOST, MEASURED_LOST, OUTPUT_LOST -> store.delete(keys);
+      case INTERMEDIATE_LOST, MEASURED_LOST, MERGED_LOST, ORIGINALS_LOST, OUTPUT_LOST ->
+          store.delete(keys);
       case INTERMEDIATE_CORRUPT, STATE_CORRUPT, OUTPUT_CORRUPT ->
           Parallel.map(keys, Parallel.TRANSFERS, key -> flipBit(store, key));
     }

@@ -39,6 +39,15 @@ abstract class PacedTask implements ResumableTask {
   /** Applies one id, and returns its line of output. */
   abstract String apply(long id);
 
+  /** Whether a segment should end before the next checkpoint. */
+  boolean isFull(long segmentLines) {
+    return false;
+  }
+
+  void finish(TaskContext task, ObjectWriter full, long segmentLines) throws IOException {
+    full.finish(segmentLines);
+  }
+
   @Override
   public void restore(TaskContext given) throws IOException {
     context = given;
@@ -58,7 +67,7 @@ abstract class PacedTask implements ResumableTask {
       position++;
     }
     Thread.sleep(IDS_PER_STEP);
-    if (position == end) {
+    if (position == end || isFull(lines)) {
       finishSegment();
     }
     return position < end;
@@ -83,7 +92,7 @@ abstract class PacedTask implements ResumableTask {
 
   private void finishSegment() throws IOException {
     if (segment != null) {
-      segment.finish(lines);
+      finish(Objects.requireNonNull(context), segment, lines);
       segment = null;
       lines = 0;
     }

@@ -32,13 +32,24 @@ public final class ShuffleJob {
 
   /** The output is {@code id,value}. */
   public static TaskGraph plan(Work work) {
-    List<TaskGraph.Task> gatherers = Collections.nCopies(PARTITIONS, new TaskGraph.Task(0, 1));
     return new TaskGraph(
         List.of(
             new TaskGraph.Stage("route", new Route(work), List.of(), ranges(work), NARROWEST_SPLIT),
-            new TaskGraph.Stage("gather", new Gather(), List.of(0), gatherers, 0)),
+            gathering()),
         "csv",
         List.of());
+  }
+
+  /** The stage that reads the first one. */
+  static TaskGraph.Stage gathering() {
+    List<TaskGraph.Task> gatherers = Collections.nCopies(PARTITIONS, new TaskGraph.Task(0, 1));
+    return new TaskGraph.Stage("gather", new Gather(), List.of(0), gatherers, 0);
+  }
+
+  static List<String> rows(TaskContext task, Segment segment) throws IOException {
+    try (InputStream in = task.read(segment.object(), 0, segment.object().size())) {
+      return new String(in.readAllBytes(), UTF_8).lines().toList();
+    }
   }
 
   static List<TaskGraph.Task> ranges(Work work) {
@@ -47,7 +58,7 @@ public final class ShuffleJob {
         .toList();
   }
 
-  private static final class Route extends PacedTask {
+  static class Route extends PacedTask {
     private static final long serialVersionUID = 1;
     private final Work work;
 
@@ -91,11 +102,7 @@ public final class ShuffleJob {
 
     private static void copyOwnRows(TaskContext task, Segment segment) throws IOException {
       String mine = task.origin() + " ";
-      List<String> rows;
-      try (InputStream in = task.read(segment.object(), 0, segment.object().size())) {
-        rows =
-            new String(in.readAllBytes(), UTF_8).lines().filter(r -> r.startsWith(mine)).toList();
-      }
+      List<String> rows = rows(task, segment).stream().filter(r -> r.startsWith(mine)).toList();
       ObjectWriter out = task.createSegment("csv");
       for (String row : rows) {
         out.write((row.substring(mine.length()) + "\n").getBytes(UTF_8));

@@ -17,7 +17,11 @@ public record Work(Kind kind, long seed, List<Integer> rows) implements Serializ
   public enum Kind {
     SHUFFLE,
     CHAIN,
-    LEDGER
+    LEDGER,
+    MERGE,
+    WIDE_MERGE,
+    FAILING_MERGE,
+    STALLING_MERGE
   }
 
   public Work {

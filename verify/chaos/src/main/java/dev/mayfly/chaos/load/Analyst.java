@@ -7,6 +7,7 @@ import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.Event.Verb;
 import dev.mayfly.chaos.jobs.ChainJob;
 import dev.mayfly.chaos.jobs.LedgerJob;
+import dev.mayfly.chaos.jobs.MergeJob;
 import dev.mayfly.chaos.jobs.ShuffleJob;
 import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.client.MayflyClient;
@@ -34,6 +35,10 @@ final class Analyst implements Crew.Round {
   private static final Duration POLL = Duration.ofMillis(400);
   private static final int SHORT_TASK_MILLIS = 600;
 
+  /** The other kinds run only when a scenario orders them. */
+  private static final List<Work.Kind> KINDS =
+      List.of(Work.Kind.SHUFFLE, Work.Kind.CHAIN, Work.Kind.LEDGER, Work.Kind.MERGE);
+
   private final int number;
   private final MayflyClient client;
   private final Load.Shared shared;
@@ -52,10 +57,9 @@ final class Analyst implements Crew.Round {
 
   @Override
   public void run() throws IOException, InterruptedException {
-    Work.Kind[] kinds = Work.Kind.values();
     // A quarter of the analysts have only short tasks, so that commits never stop for long.
     boolean longTask = number % 4 != 3 && (round == 0 || random.nextBoolean());
-    run(draw(kinds[(number + round) % kinds.length], longTask), _ -> {});
+    run(draw(KINDS.get((number + round) % KINDS.size()), longTask), _ -> {});
   }
 
   /** Runs a first job, whose first task is as long as any. A ledger is planned at run time. */
@@ -120,6 +124,7 @@ final class Analyst implements Crew.Round {
     TaskGraph graph =
         switch (work.kind()) {
           case SHUFFLE -> ShuffleJob.plan(work);
+          case MERGE, WIDE_MERGE, FAILING_MERGE, STALLING_MERGE -> MergeJob.plan(work);
           case CHAIN -> ChainJob.plan(work);
           case LEDGER -> planLedger(shared.prefix() + "in/" + key + "/", work);
         };

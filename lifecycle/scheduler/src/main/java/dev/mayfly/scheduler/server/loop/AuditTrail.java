@@ -103,6 +103,7 @@ public final class AuditTrail implements AutoCloseable {
           describe(record.getEndLease().getLease(), line)
               .put("worker", record.getEndLease().getWorker())
               .put("ending", record.getEndLease().getEnding().name())
+              .put("charge", record.getEndLease().getCharge())
               .put("detail", record.getEndLease().getFailure().getMessage());
       case SPLIT -> {
         ArrayNode cuts =
@@ -123,7 +124,8 @@ public final class AuditTrail implements AutoCloseable {
       case DROP_MERGE ->
           line.put("job", record.getDropMerge().getJob())
               .put("stage", record.getDropMerge().getStage())
-              .put("task", record.getDropMerge().getTask());
+              .put("task", record.getDropMerge().getTask())
+              .put("failed", record.getDropMerge().getFailed());
       case ROLL_BACK -> {
         ArrayNode keys = line.put("job", record.getRollBack().getJob()).putArray("keys");
         record.getRollBack().getKeysList().forEach(keys::add);
