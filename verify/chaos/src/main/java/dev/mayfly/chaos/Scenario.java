@@ -51,7 +51,13 @@ final class Scenario {
 
   /** The counts that must be above zero. */
   final Set<String> expected =
-      new LinkedHashSet<>(List.of("jobs succeeded", "submits repeated", "appends confirmed"));
+      new LinkedHashSet<>(
+          List.of(
+              "jobs succeeded",
+              "submits repeated",
+              "appends confirmed",
+              "removals",
+              "puts queried"));
 
   /** Done to the cluster once it has come to rest, and its log has been read. */
   Fault finale = _ -> {};

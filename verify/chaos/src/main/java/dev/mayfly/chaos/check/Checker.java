@@ -2,6 +2,7 @@ package dev.mayfly.chaos.check;
 
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.History;
+import dev.mayfly.chaos.load.Uploader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,14 +30,8 @@ public final class Checker {
     Map<String, JobModel> jobs = new LogCheck(history, findings).replay(log);
     new ClientCheck(history, jobs, findings).run();
     new OutputCheck(history, jobs, findings).run();
-    for (Event.Stored stored : history.all(Event.Stored.class)) {
-      findings.require(
-          Promise.EXACT_OUTPUT,
-          stored.found().equals(stored.put()),
-          "a put of %s left %s",
-          stored.put(),
-          stored.found());
-    }
+    new OwnerCheck(history, findings).run();
+    checkPuts();
     history.all(Event.Fault.class).forEach(fault -> findings.count(fault.kind()));
     history.all(Event.Counted.class).forEach(told -> findings.count(told.what(), told.times()));
     history.all(Event.Waited.class).stream()
@@ -48,6 +43,25 @@ public final class Checker {
             .mapToLong(line -> line.number("at"))
             .sorted()
             .toArray();
+  }
+
+  private void checkPuts() {
+    for (Event.Stored stored : history.all(Event.Stored.class)) {
+      findings.require(
+          Promise.EXACT_OUTPUT,
+          stored.found().equals(stored.put()),
+          "a put of %s left %s",
+          stored.put(),
+          stored.found());
+    }
+    for (Event.Queried query : history.all(Event.Queried.class)) {
+      findings.require(
+          Promise.ALL_OR_NOTHING,
+          query.found().equals(Uploader.files(query.found().getOrDefault(Uploader.SAME, ""))),
+          "a query saw part of a put: %s",
+          query.found());
+      findings.count("puts queried");
+    }
   }
 
   /** Whether a run that is still going has done something that its check will count. */

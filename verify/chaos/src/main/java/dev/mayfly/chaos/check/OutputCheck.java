@@ -2,6 +2,7 @@ package dev.mayfly.chaos.check;
 
 import static dev.mayfly.chaos.check.Promise.ALL_OR_NOTHING;
 import static dev.mayfly.chaos.check.Promise.CLEAN_UP;
+import static dev.mayfly.chaos.check.Promise.DURABLE_JOBS;
 import static dev.mayfly.chaos.check.Promise.EXACT_OUTPUT;
 import static dev.mayfly.chaos.check.Promise.FENCING;
 import static dev.mayfly.chaos.check.Promise.SAFE_RESUME;
@@ -64,6 +65,7 @@ final class OutputCheck {
     successes.values().forEach(this::success);
     history.all(Left.class).forEach(this::leftovers);
     history.all(Event.Entries.class).forEach(this::appends);
+    history.all(Event.Undeleted.class).forEach(this::undeleted);
   }
 
   private void appends(Event.Entries last) {
@@ -79,10 +81,22 @@ final class OutputCheck {
     }
     findings.require(
         EXACT_OUTPUT, unexplained.isEmpty(), "refused or doubled appends: %s", unexplained);
+    for (Event.Retried retry : history.all(Event.Retried.class)) {
+      findings.require(
+          DURABLE_JOBS,
+          retry.answer().equals(retry.succeeded()),
+          "the append %s had succeeded, and its retry got %s",
+          retry.succeeded(),
+          retry.answer());
+      findings.count("appends retried");
+    }
+  }
+
+  private void undeleted(Event.Undeleted left) {
     // A write that storage delivers late can put back an object that was pruned.
     if (history.all(Event.Counted.class).stream()
         .noneMatch(told -> told.what().endsWith("lateWrite") && told.times() > 0)) {
-      findings.require(CLEAN_UP, last.unpruned().isEmpty(), "prunes left %s", last.unpruned());
+      findings.require(CLEAN_UP, left.keys().isEmpty(), "prunes left %s", left.keys());
     }
   }
 

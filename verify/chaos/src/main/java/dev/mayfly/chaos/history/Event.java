@@ -76,11 +76,36 @@ public sealed interface Event {
   /** The files of a folder that was put, and those found under its prefix a moment later. */
   record Stored(Span span, Map<String, String> put, Map<String, String> found) implements Event {}
 
+  /** The files that a query was given of the folder that is put again and again. */
+  record Queried(Span span, Map<String, String> found) implements Event {}
+
   /** A job that added an entry to the shared list has succeeded, after this many plans. */
   record Appended(String entry, int plans) implements Event {}
 
-  /** The shared list after the run, and what a last prune left of its older versions. */
-  record Entries(List<String> entries, List<String> unpruned) implements Event {}
+  /** The key of an append that had succeeded was retried, and got this job. */
+  record Retried(String succeeded, String answer) implements Event {}
+
+  /** The shared list after the run. */
+  record Entries(List<String> entries) implements Event {}
+
+  /** What a last prune or removal left of the versions that it was to delete. */
+  record Undeleted(List<String> keys) implements Event {}
+
+  /**
+   * The owner of a folder is about to publish these entries there, or with none to remove them.
+   *
+   * @param repeats whether it only retries the key whose result is there
+   */
+  record Changing(long at, List<String> entries, boolean repeats) implements Event {}
+
+  /** That change was confirmed. A removal has no manifest. */
+  record Changed(long at, @Nullable String manifest) implements Event {}
+
+  /** What a query found in the owner's output. */
+  record Found(Span span, List<String> entries) implements Event {}
+
+  /** Another analyst was not refused something in the owner's folder. */
+  record Trespassed(String deed, String path) implements Event {}
 
   /** What a job's folder held after the run. */
   record Left(Span span, String job, List<String> keys) implements Event {}

@@ -10,7 +10,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The events of one run, in the order in which they ended. */
 public record History(List<Event> events) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
   static final JsonMapper JSON = new JsonMapper();
 
   /** Reads what a {@link Recorder} wrote. */

@@ -39,6 +39,11 @@ public final class AppendJob {
   public static TaskGraph plan(Catalog catalog, String path, String entry) throws IOException {
     List<String> entries = new ArrayList<>(entries(catalog, path));
     entries.add(entry);
+    return writing(entries);
+  }
+
+  /** The output is these entries. */
+  public static TaskGraph writing(List<String> entries) {
     var task = new TaskGraph.Task(0, entries.size(), 0, new byte[0]);
     var stage = new TaskGraph.Stage("append", new Rewrite(entries), List.of(), List.of(task), 0);
     return new TaskGraph(List.of(stage), "csv", List.of());

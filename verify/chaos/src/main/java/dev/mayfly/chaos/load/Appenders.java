@@ -12,8 +12,6 @@ import dev.mayfly.client.files.Downloads;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.client.submit.Submission.Planning;
 import dev.mayfly.cluster.Installation;
-import dev.mayfly.manifest.Manifest;
-import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.io.IOException;
@@ -61,17 +59,32 @@ final class Appenders {
         };
     Path jar = Installation.find().jar("chaos");
     Submission submission =
-        new Submission("append", jar, planning, List.of(entry), path, true, entry);
+        new Submission("append", jar, planning, List.of(entry), path, true, entry)
+            .retrying(random.nextBoolean());
+    boolean cancels = submission.retry() && random.nextInt(3) == 0;
+    boolean cancelled = false;
     while (true) {
       try {
         plans.set(0);
-        JobStatus job = client.await(client.submit(submission).id());
+        String id = client.submit(submission).id();
+        if (cancels && !cancelled) {
+          cancelled = true;
+          cancel(id);
+        }
+        JobStatus job = client.await(id);
+        if (cancelled && job.state() == JobState.CANCELLED) {
+          history.add(new Event.Counted("retries after a cancel", 1));
+          continue;
+        }
         if (job.state() != JobState.SUCCEEDED) {
           throw new IllegalStateException(
               "append " + job.id() + " is " + job.state() + ": " + job.failure());
         }
         published.add(job.id());
         history.add(new Event.Appended(entry, plans.get()));
+        if (submission.retry()) {
+          retry(submission, id);
+        }
         return;
       } catch (RefusedException | BadInputException e) {
         // Another client holds the path, or kept overtaking this one.
@@ -80,6 +93,25 @@ final class Appenders {
       } catch (IOException unknown) {
         Thread.sleep(PAUSE);
       }
+    }
+  }
+
+  private void cancel(String job) throws IOException {
+    try {
+      client.api().cancel(job);
+    } catch (RefusedException sealed) {
+      history.add(new Event.Counted("cancels too late", 1));
+    }
+  }
+
+  /** A workflow that never heard of an append's success tries it again. */
+  private void retry(Submission submission, String first) {
+    try {
+      history.add(new Event.Retried(first, client.submit(submission).id()));
+    } catch (RefusedException e) {
+      history.add(new Event.Retried(first, "a refusal: " + e.getMessage()));
+    } catch (IOException | BadInputException e) {
+      history.add(new Event.Counted("retries cut short", 1));
     }
   }
 
@@ -96,24 +128,15 @@ final class Appenders {
 
   /** Once all have stopped, prunes to one version, and records that and what else is left. */
   void settle(Reader reader) throws IOException {
-    List<String> left = new ArrayList<>();
     if (!published.isEmpty()) {
       client.prune(path, 1);
-      Manifest newest = Downloads.newest(client.store(), path);
-      left.addAll(reader.keysUnder(Layout.ROOT + "pruning/" + path + "/"));
-      reader.keysUnder(path + "/").stream()
-          .filter(key -> !key.contains(newest.job()))
-          .forEach(left::add);
-      for (String job : published) {
-        if (!job.equals(newest.job()) && client.api().status(job).counts().grants() == 1) {
-          // Other attempts' files are the sweep's to delete, and it may not have come yet.
-          reader.keysUnder(Layout.jobFolder(job)).stream()
-              .filter(key -> key.endsWith(".csv"))
-              .forEach(left::add);
-        }
-      }
+      String newest = Downloads.newest(client.store(), path).job();
+      published.remove(newest);
+      List<String> left = new ArrayList<>(reader.unpruned(path, published, client.api()));
+      reader.keysUnder(path + "/").stream().filter(key -> !key.contains(newest)).forEach(left::add);
+      history.add(new Event.Undeleted(left));
     }
-    history.add(new Event.Entries(AppendJob.entries(client.catalog(), path), left));
+    history.add(new Event.Entries(AppendJob.entries(client.catalog(), path)));
   }
 
   private static void pause(Duration duration) throws IOException {

@@ -10,6 +10,7 @@ import dev.mayfly.client.Profile;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.SignedIn;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -42,6 +43,7 @@ public final class Load implements AutoCloseable {
   private final Crew analysts;
   private final Crew watchers;
   private final Appenders appenders;
+  private final Owner owner;
 
   /** What the threads of one run have in common. */
   record Shared(String run, Duration longestTask, Recorder history, Jobs jobs, Reader reader) {
@@ -82,6 +84,7 @@ public final class Load implements AutoCloseable {
     }
     Uploader uploader = new Uploader(clients.getFirst(), "chaos-puts/" + run + "/", history);
     watchers.repeat("uploader", uploader::putAndRead);
+    watchers.repeat("the uploader's reader", uploader::query);
     SplittableRandom own = random.split();
     watchers.repeat("witness", () -> askAnyMember(profiles.getFirst(), own));
     appenders = new Appenders(clients.getFirst(), shared.prefix() + "appended", history);
@@ -92,6 +95,18 @@ public final class Load implements AutoCloseable {
     for (int i = 0; i < PRUNERS; i++) {
       SplittableRandom each = random.split();
       watchers.repeat("pruner " + i, () -> appenders.prune(each));
+    }
+    owner = new Owner(clients.getFirst(), shared);
+    startOwner(random.split(), random.split());
+  }
+
+  private void startOwner(SplittableRandom own, SplittableRandom strangers) throws IOException {
+    analysts.repeat("owner", () -> owner.change(own));
+    MayflyClient other = clients.get(1 % clients.size());
+    watchers.repeat("the owner's reader", () -> owner.watch(other));
+    SignedIn user = other.api().me();
+    if (!user.admin() && !user.name().equals(clients.getFirst().api().me().name())) {
+      watchers.repeat("stranger", () -> owner.trespass(other, strangers));
     }
   }
 
@@ -152,6 +167,7 @@ public final class Load implements AutoCloseable {
     Parallel.map(jobs, Parallel.TRANSFERS, this::lastLook);
     readResults();
     appenders.settle(shared.reader());
+    owner.settle();
     history.add(new Event.Settled(history.now()));
   }
 

@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.Recorder;
 import dev.mayfly.chaos.history.Rows;
+import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.protocol.Hashes;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -48,6 +51,20 @@ final class Reader {
 
   List<String> keysUnder(String prefix) throws IOException {
     return store.list(prefix).stream().map(ObjectInfo::key).toList();
+  }
+
+  /** What remains of a prune at a path, and of the data of these jobs, which it was to delete. */
+  List<String> unpruned(String path, Collection<String> jobs, SchedulerApi api) throws IOException {
+    List<String> left = new ArrayList<>(keysUnder(Layout.ROOT + "pruning/" + path + "/"));
+    for (String job : jobs) {
+      // Other attempts' files are the sweep's to delete, and it may not have come yet.
+      if (api.status(job).counts().grants() == 1) {
+        keysUnder(Layout.jobFolder(job)).stream()
+            .filter(key -> key.endsWith(".csv"))
+            .forEach(left::add);
+      }
+    }
+    return left;
   }
 
   private Event read(String key) throws IOException {

@@ -2,12 +2,16 @@ package dev.mayfly.chaos.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.history.Recorder;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.files.Uploads;
 import dev.mayfly.storage.ObjectInfo;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,9 +19,14 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** Puts one folder again and again, with a file changed and one renamed, and reads it back. */
-final class Uploader {
+public final class Uploader {
+  /** The file that every put has. It holds the put's number. */
+  public static final String SAME = "same.csv";
+
   /** Less than the delay of a late write, so that one from an earlier put lands in the pause. */
   private static final Duration READ_AFTER = Duration.ofMillis(700);
+
+  private static final Duration QUERY_EVERY = Duration.ofMillis(150);
 
   private final MayflyClient client;
   private final String prefix;
@@ -33,9 +42,32 @@ final class Uploader {
     Files.delete(folder);
   }
 
+  /** The names and contents of one put's files. */
+  public static Map<String, String> files(String number) {
+    return Map.of(SAME, number, number + ".csv", number);
+  }
+
+  /** Reads the folder as a query would, which may be refused while it changes. Thread-safe. */
+  void query() throws InterruptedException {
+    Thread.sleep(QUERY_EVERY);
+    long sent = history.now();
+    Map<String, String> found = new TreeMap<>();
+    try {
+      Catalog catalog = client.catalog();
+      for (InputFile file : catalog.resolve(prefix)) {
+        try (InputStream in = catalog.read(file, 0, file.size())) {
+          found.put(file.key().substring(prefix.length()), new String(in.readAllBytes(), UTF_8));
+        }
+      }
+      history.add(new Event.Queried(history.since(sent), found));
+    } catch (IOException | BadInputException e) {
+      history.add(new Event.Counted("queries of a put refused", 1));
+    }
+  }
+
   void putAndRead() throws IOException, InterruptedException {
-    String text = "round " + ++round;
-    Map<String, String> put = Map.of("same.csv", text, round + ".csv", text);
+    String text = Integer.toString(++round);
+    Map<String, String> put = files(text);
     long sent = history.now();
     Files.createDirectory(folder);
     try {
