@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** When the leader asks for flushes and merges, and what the readers of a merged stage get. */
 class MergeTest {
-  private static final int WIDTH = 16;
+  private static final int WIDTH = 20;
   private static final long MB = 1_000_000;
 
   private Rig rig = new Rig(WIDTH);
@@ -214,7 +214,7 @@ class MergeTest {
         .allSatisfy(
             times -> {
               assertThat(times).hasSizeBetween(2, 4);
-              assertThat(times.getFirst()).isBetween(55L, 80L);
+              assertThat(times.getFirst()).isBetween(50L, 70L);
               assertThat(times.getLast()).isGreaterThan(85);
             });
     assertThat(flushes.stream().map(List::getFirst).distinct()).hasSizeGreaterThan(WIDTH / 2);
