@@ -77,7 +77,7 @@ public final class FullSizeBench implements Callable<Integer> {
     ClusterSpec.Builder spec =
         ClusterSpec.builder().workers(workers).lifetime(lifetime).seed(options.seed());
     Throttle throttle = store.throttle(workers, !options.namesCluster());
-    S3Limits limits = options.likeAws() ? new S3Limits(store.readShare(workers)) : null;
+    S3Limits limits = options.inputLimits(store.readShare(workers));
     try (FrontedBed own = new FrontedBed(options, store.tell(spec, workers), limits, throttle)) {
       measure(own.bed, fronts.isEmpty() ? List.of(own.front.uri()) : fronts, report);
     }

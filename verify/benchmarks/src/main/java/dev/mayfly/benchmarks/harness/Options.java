@@ -64,9 +64,9 @@ public final class Options {
     return ClusterSpec.AWS.equals(profile);
   }
 
-  /** The limits of a front that serves all of a run's input, if the profile has any. */
-  public @Nullable S3Limits inputLimits() {
-    return likeAws() ? new S3Limits(1, connectionMib) : null;
+  /** The limits of a front with this share of S3's request rates, if the profile has any. */
+  public @Nullable S3Limits inputLimits(double share) {
+    return likeAws() ? new S3Limits(share, connectionMib) : null;
   }
 
   /** Finishes a benchmark's specification with the user's profile. */

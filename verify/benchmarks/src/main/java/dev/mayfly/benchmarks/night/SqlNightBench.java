@@ -95,7 +95,7 @@ public final class SqlNightBench implements Callable<Integer> {
     Report report = options.newReport("sql-night");
     SqlNight plan = new SqlNight(options.seed(), analysts, slots, share * slots);
     ClusterSpec.Builder spec = ClusterSpec.builder().workers(slots).seed(options.seed());
-    S3Limits limits = options.likeAws() ? new S3Limits(1) : null;
+    S3Limits limits = options.inputLimits(1);
     try (FrontedBed fronted = new FrontedBed(options, spec, limits, Throttle.NONE);
         Analysts users = new Analysts(fronted.bed.local(), analysts)) {
       Testbed bed = fronted.bed;
