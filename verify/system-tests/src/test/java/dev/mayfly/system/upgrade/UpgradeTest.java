@@ -22,13 +22,14 @@ import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Opens what commit 1a8a18c wrote. {@code scripts/upgrade-fixture} makes and describes it. */
+/** Opens what earlier releases wrote. {@code scripts/upgrade-fixture} makes and describes it. */
 class UpgradeTest {
   private static final String EXAMPLES = "dev.mayfly.examples.";
 
@@ -40,10 +41,14 @@ class UpgradeTest {
   /** The last port of the block, which keeps other tests' clusters off it. */
   @AutoClose Ports.Claim claim;
 
-  @BeforeEach
-  void unpack() throws Exception {
+  static List<String> releases() {
+    return List.of("0.1.0", "0.2.0");
+  }
+
+  private void unpack(String release) throws Exception {
     Process tar = new ProcessBuilder("tar", "-xzf", "-", "-C", folder.toString()).start();
-    try (InputStream fixture = getClass().getResourceAsStream("/upgrade-from-0.1.0.tar.gz");
+    try (InputStream fixture =
+            getClass().getResourceAsStream("/upgrade-from-" + release + ".tar.gz");
         OutputStream in = tar.getOutputStream()) {
       fixture.transferTo(in);
     }
@@ -51,8 +56,10 @@ class UpgradeTest {
     moveToFreePorts();
   }
 
-  @Test
-  void resultsUsersAndHistoryAreWholeAndOldJarsRun() throws Exception {
+  @ParameterizedTest
+  @MethodSource("releases")
+  void resultsUsersAndHistoryAreWholeAndOldJarsRun(String release) throws Exception {
+    unpack(release);
     Path cluster = folder.resolve("finished");
     Command.run(cluster, UP).assertSucceeded();
     try {
@@ -89,7 +96,33 @@ class UpgradeTest {
   }
 
   @Test
-  void anUnfinishedJobStopsTheStartAndItsLogAndBucketStayAsTheyWere() throws Exception {
+  void badRecordsAndAFolderThatTwoAnalystsFilledCarryOver() throws Exception {
+    unpack("0.2.0");
+    Path cluster = folder.resolve("finished");
+    Command.run(cluster, UP).assertSucceeded();
+    try {
+      assertThat(digests(download("team/day=1"))).isEqualTo(digests(folder.resolve("got/damaged")));
+      Path query = folder.resolve("damaged.sql");
+      String job = ana("sql", query, "--output=team/day=1", "--key=damaged", "--detach").strip();
+      assertThat(ana("status", job)).contains("1 bad record");
+
+      ana("sql", query, "--output=team/day=3");
+      Command.run(folder.resolve("bo"), "sql", query, "--output=team/day=4").assertSucceeded();
+      assertThat(lines(download("team/day=4"))).isEqualTo(lines(folder.resolve("got/damaged")));
+
+      ana("rm", "team/day=1");
+      String sum = "CREATE EXTERNAL TABLE t LOCATION 'team'; SELECT sum(total) AS total FROM t";
+      assertThat(ana("sql", sum).lines()).containsExactly("total", String.valueOf(15 + 14 + 14));
+    } finally {
+      Command.run(cluster, "down").assertSucceeded();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("releases")
+  void anUnfinishedJobStopsTheStartAndItsLogAndBucketStayAsTheyWere(String release)
+      throws Exception {
+    unpack(release);
     Path cluster = folder.resolve("unfinished");
     Map<Path, String> log = digests(cluster.resolve("scheduler-1"));
     Map<Path, String> bucket = digests(cluster.resolve("storage-1"));
@@ -103,8 +136,10 @@ class UpgradeTest {
     assertThat(digests(cluster.resolve("storage-1"))).isNotEmpty().isEqualTo(bucket);
   }
 
-  @Test
-  void everyMemberOfTheOldApiIsStillThere() throws Exception {
+  @ParameterizedTest
+  @MethodSource("releases")
+  void everyMemberOfTheOldApiIsStillThere(String release) throws Exception {
+    unpack(release);
     String api =
         Path.of(Job.class.getProtectionDomain().getCodeSource().getLocation().toURI()) + "";
     var classes =
