@@ -78,7 +78,7 @@ of the shared machine, once for each case. So only their ratios mean anything.
 
 The warm and the long jobs are about an eighth faster than the release. The short job from no workers is
 still slower. The one-task job was level with it in one such pair, at a load of over 100 that makes the
-figure worth little. [The performance page](../docs/performance.md#against-earlier-versions) has the
+figure worth little. [The second release's figures](figures-of-the-second-release.md#against-earlier-versions) have the
 runs on a quiet machine.
 
 ## What did not help

@@ -1,0 +1,165 @@
+# The journal
+
+Each entry records one decision: the problem, the options with their numbers, and what went wrong on the way.
+An entry describes the code of its day. [docs/](../docs) describes today's, and
+[performance.md](../docs/performance.md) has today's figures. **Superseded** marks what a later decision replaced.
+
+## Runs
+
+| Entry | What was run |
+|---|---|
+| [baseline](baseline.md) | Commit `fca5422`, the first that ran the main job |
+| [figures-of-the-first-release](figures-of-the-first-release.md) | 0.1.0, with the only runs of Spark and Dask |
+| [separate-machines](separate-machines.md) | Partitions and power cuts on ten machines |
+| [thousand-machines](thousand-machines.md) | The paced job on 557 machines |
+| [real-size-runs](real-size-runs.md) | Real bytes on a fleet, and the 40 TB run that broke its store |
+| [figures-of-the-second-release](figures-of-the-second-release.md) | 0.2.0 on one machine, and against Trino and DuckDB |
+| [the-starting-point](the-starting-point.md) | 0.2.0 at 40 TB, where the work on 0.3.0 began |
+
+## The log and the schedulers
+
+| Entry | Decision |
+|---|---|
+| [vote-floor](vote-floor.md) | A restarted member asks the others how far its log must reach before it votes |
+| [log-transport](log-transport.md) | Ratis runs over a transport of our own |
+| [log-failover](log-failover.md) | The election timeout is long, and a closed connection starts an election at once |
+| [scheduler-loop](scheduler-loop.md) | One thread owns the core, and commits in groups with no timer |
+| [tasks-that-do-nothing](tasks-that-do-nothing.md) | The log's round trip limits empty tasks, and is left as it is |
+| [log-and-bucket](log-and-bucket.md) | Numbered markers show when the log or the bucket has gone back in time |
+| [replacing-a-member](replacing-a-member.md) | A scheduler at a new address gets a key of its own |
+| [declining-an-upgrade](declining-an-upgrade.md) | A new version reads the log without opening it, and declines while old jobs run |
+
+## Leases and failures
+
+| Entry | Decision |
+|---|---|
+| [leases-and-the-listening-clock](leases-and-the-listening-clock.md) | A lease ages only while the leader can listen |
+| [worker-identity](worker-identity.md) | A worker's id is the hash of its secret |
+| [failure-budgets](failure-budgets.md) | A task has one budget, charged by cause. The charge for storage is **superseded** by [whose-fault](whose-fault.md) |
+| [whose-fault](whose-fault.md) | Only a job's own failures can end it |
+| [findings](findings.md) | Facts that only the whole job can judge travel in checkpoints |
+
+## Scheduling
+
+| Entry | Decision |
+|---|---|
+| [sharing-slots](sharing-slots.md) | Analysts share evenly, and small jobs borrow a head start |
+| [the-price-of-stopping](the-price-of-stopping.md) | One class takes tasks away, by a price that the worker measures |
+| [slow-and-lost-workers](slow-and-lost-workers.md) | One estimate chooses between waiting, moving, a backup and giving up |
+| [stragglers-on-real-processes](stragglers-on-real-processes.md) | A move's cost includes the wait to write |
+| [a-race-that-nobody-wins](a-race-that-nobody-wins.md) | A backup ends when it falls behind as its holder did |
+| [the-end-of-a-stage](the-end-of-a-stage.md) | Rules for a stage's last tasks. **Superseded** by [slow-and-lost-workers](slow-and-lost-workers.md) |
+| [a-stalled-store](a-stalled-store.md) | Attempts that wait for storage are excused. Its rules for slow workers are **superseded** by the same |
+| [splits-only-between-attempts](splits-only-between-attempts.md) | A task yields in order to be split. **Superseded:** its own checkpoint now carries the cut |
+| [turns-to-write](turns-to-write.md) | The leader admits large writes, and learns how many the store takes |
+| [synchronous-invocations](synchronous-invocations.md) | Workers are invoked with `RequestResponse` |
+| [starting-a-fleet](starting-a-fleet.md) | Invocations go out without the SDK, from the reservation on |
+| [what-a-job-costs](what-a-job-costs.md) | Time outside leases is billed to a worker's next or last job |
+| [how-long-a-job-waited](how-long-a-job-waited.md) | A job's waits are logged by cause, with its bill |
+
+## The worker
+
+| Entry | Decision |
+|---|---|
+| [worker-start-up](worker-start-up.md) | A start-up cache makes the JVM cheap, and the optimising compiler stays |
+| [the-cold-worker](the-cold-worker.md) | A first task loads few classes from outside that cache |
+| [delivering-payloads](delivering-payloads.md) | Payloads come from storage, not over the control connection |
+| [the-storm-floor](the-storm-floor.md) | A storm is measured against a stub that only deals grants |
+| [when-to-checkpoint](when-to-checkpoint.md) | The interval is Young's, and shorter in a stage's last wave |
+| [saving-large-state](saving-large-state.md) | Large state saved whole and as changes, across real lifetimes |
+| [isolating-jobs](isolating-jobs.md) | A process that has run a job's own code runs no other job |
+| [reporting-a-full-heap](reporting-a-full-heap.md) | A reserve is taken once a third of the heap is in use |
+
+## Plans and exchanges
+
+| Entry | Decision |
+|---|---|
+| [planning-as-a-task](planning-as-a-task.md) | A task plans the later stages from measured sizes |
+| [one-task-for-each-slot](one-task-for-each-slot.md) | A scan has one long task for each slot. Saving a partial aggregate's table is **superseded** by [early-merges](early-merges.md) |
+| [smaller-partial-results](smaller-partial-results.md) | Buckets are sorted and packed. The early upload is **superseded** by [early-merges](early-merges.md) |
+| [early-merges](early-merges.md) | Checkpoints pass their rows on, and those are merged while the scan runs |
+| [exchange-requests](exchange-requests.md) | A reader takes its range of a segment with one request, through levels of mergers if need be |
+| [when-aggregating-early-does-not-pay](when-aggregating-early-does-not-pay.md) | Rows skip the early table where keys hardly repeat |
+| [grouping-below-the-join](grouping-below-the-join.md) | The large side is totalled before it is joined |
+| [join-order](join-order.md) | File sizes order the joins, and measured sizes may swap sides |
+| [counting-distinct-values](counting-distinct-values.md) | Distinct numbers are kept as lists or bitmaps |
+| [extracting-before-a-shuffle](extracting-before-a-shuffle.md) | Fields leave their text before an exchange, and failures travel as notes |
+| [computing-a-query-once](computing-a-query-once.md) | A repeated step is planned both ways |
+| [stopping-a-limit-early](stopping-a-limit-early.md) | A `LIMIT` with no order reads in growing waves |
+| [the-price-of-real-size](the-price-of-real-size.md) | What the work for 40 TB cost short jobs, and how it was won back |
+| [sub-second-queries](sub-second-queries.md) | Where a query of half a second spends its time |
+
+## SQL and operators
+
+| Entry | Decision |
+|---|---|
+| [sql-front-end](sql-front-end.md) | Calcite builds the algebra, and sees no value or type |
+| [checkpointing-operators](checkpointing-operators.md) | Operators are pulled a batch at a time, and keep large state in spools |
+| [exact-sums](exact-sums.md) | Sums do not depend on their order |
+| [aggregates-in-one-scan](aggregates-in-one-scan.md) | Distinct aggregates, percentiles and subtotals share a scan |
+| [window-functions](window-functions.md) | A partition lies on a tape that spills |
+| [quotients-and-patterns](quotients-and-patterns.md) | A quotient of decimals is a `DOUBLE`, and patterns follow RE2 |
+
+## Reading input
+
+| Entry | Decision |
+|---|---|
+| [file-readers](file-readers.md) | CSV and Parquet have scanners of our own |
+| [parsing-at-duckdbs-speed](parsing-at-duckdbs-speed.md), [parquet-at-duckdbs-speed](parquet-at-duckdbs-speed.md), [short-parquet-scans](short-parquet-scans.md) | Three rounds of making them as quick as DuckDB's |
+| [split-boundaries](split-boundaries.md) | A scan can be cut at any byte |
+| [resuming-gzip](resuming-gzip.md) | An inflater of our own stops and resumes anywhere |
+| [reading-ahead](reading-ahead.md) | One window reads ahead over all ranges, and late requests are sent again |
+| [reading-into-the-next-task](reading-into-the-next-task.md) | A hint lets a worker read for its next task |
+| [nested-values](nested-values.md) | Nested values are JSON text |
+| [hidden-files](hidden-files.md) | The catalog decides which files are data |
+| [misleading-files](misleading-files.md) | Input with two readings is refused, and an option chooses |
+| [what-stored-values-mean](what-stored-values-mean.md) | The same rule for VARIANT, old calendars and commit markers |
+
+## Storage
+
+| Entry | Decision |
+|---|---|
+| [s3-client](s3-client.md) | The client uses plain sockets |
+| [slow-but-moving](slow-but-moving.md) | A transfer that still moves is not sent again |
+| [deletes-on-minio](deletes-on-minio.md) | Deletes go only to a node that has just shown that it can write |
+| [listing-minio](listing-minio.md) | MinIO is listed with version 1 of the call, and the kind of store is a setting |
+| [bundled-store-layout](bundled-store-layout.md) | An object is a file named by its key's hash |
+
+## Outputs and submits
+
+| Entry | Decision |
+|---|---|
+| [damage-before-the-seal](damage-before-the-seal.md) | Committed ETags are compared with a listing before the seal |
+| [checking-published-input](checking-published-input.md) | A manifest has a checksum for each block |
+| [tables-and-outputs](tables-and-outputs.md) | An append names the version that it read, and files hide the outputs among them |
+| [owners-of-folders](owners-of-folders.md) | A folder of outputs has an owner, and a removal publishes a tombstone |
+| [manifest-pruning](manifest-pruning.md) | A prune puts a copy of each manifest aside first |
+| [putting-files](putting-files.md) | `put` uses multipart uploads, and names its keys before they appear |
+| [tries-of-one-submit](tries-of-one-submit.md) | A leader takes the tries of one key in turn |
+| [a-key-for-retried-tasks](a-key-for-retried-tasks.md) | With `--retry`, the log decides whether a key starts another job |
+
+## Clients and stand-ins
+
+| Entry | Decision |
+|---|---|
+| [command-start-up](command-start-up.md) | The command loads little, and has a start-up cache |
+| [leaving-a-paused-leader](leaving-a-paused-leader.md) | How a client tells a paused leader from a busy one |
+| [python-and-printed-results](python-and-printed-results.md) | The Python package calls the command |
+| [a-page-that-stays](a-page-that-stays.md) | The page outlives the scheduler that served it |
+| [local-cluster](local-cluster.md) | A cluster is a folder, with no supervisor |
+| [host-agents](host-agents.md) | A host has one link and one loop, and its workers die with it |
+
+## Checking and measuring
+
+| Entry | Decision |
+|---|---|
+| [simulator](simulator.md) | The real core runs in simulated time, against an oracle |
+| [chaos-checker](chaos-checker.md) | The promises are checked from outside, on real processes |
+| [promise-check](promise-check.md) | A second check of the promises, by a model that wrote none of the code |
+| [review-findings](review-findings.md) | What a reading of the code found |
+| [outside-world](outside-world.md) | The code, read against Lambda, S3 and Ratis |
+| [testing-with-gates](testing-with-gates.md) | Tests aim their faults with files and proxies |
+| [timing-faults](timing-faults.md) | Faults are dealt from a shuffled hand, and fire in mid-task |
+| [finding-a-free-port](finding-a-free-port.md) | A test holds its port with a socket that does not listen |
+| [input-at-full-size](input-at-full-size.md) | Each host serves a pool of rows whose keys it varies |
+| [comparing-with-peers](comparing-with-peers.md) | Peers read the same files, and their answers are checked |
