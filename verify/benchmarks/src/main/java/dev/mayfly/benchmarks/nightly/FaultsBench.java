@@ -5,6 +5,7 @@ import dev.mayfly.benchmarks.harness.Options;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.benchmarks.harness.Run;
 import dev.mayfly.benchmarks.harness.Testbed;
+import dev.mayfly.benchmarks.storm.PayloadStorm;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.examples.LongAggregation;
@@ -18,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -38,19 +38,28 @@ import picocli.CommandLine.Option;
             + " of up to 4 s.")
 public final class FaultsBench implements Callable<Integer> {
   private enum Shape {
-    WAVES,
-    FOLD
+    WAVES(24),
+    FOLD(1),
+    STORM(100);
+
+    /** The slots that its job can keep busy. */
+    final int slots;
+
+    Shape(int slots) {
+      this.slots = slots;
+    }
   }
 
   private interface Strike {
     void run() throws IOException, InterruptedException;
   }
 
-  private static final int SLOTS = 24;
   private static final int WAVES = 8;
   private static final Duration TASK_TIME = Duration.ofSeconds(10);
   private static final Duration FOLD_TIME = Duration.ofSeconds(100);
   private static final int FOLD_STATE_MB = 32;
+  private static final int STORM_WAVES = 3;
+  private static final int STORM_PAYLOAD_BYTES = 4 << 20;
 
   @Mixin private Options options;
 
@@ -58,17 +67,23 @@ public final class FaultsBench implements Callable<Integer> {
       names = "--shape",
       description =
           "waves (the default): the main job, with faults in 40%% of its attempts. fold: one task"
-              + " that can't be split, over lives of 30 s, which is killed, frozen and cut off.")
+              + " that can't be split, over lives of 30 s, which is killed, frozen and cut off."
+              + " storm: three waves of 100 tasks with 4 MB of payload each, whose only fault is"
+              + " the leader's death.")
   private Shape shape = Shape.WAVES;
+
+  @Option(names = "--timeline", description = "List every attempt and every worker's run.")
+  private boolean timeline;
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     options.requireTemporaryCluster();
     Path store = Files.createTempFile("mayfly-store-", ".json");
     Files.writeString(store, "{\"latency\": \"20ms\", \"jitter\": \"30ms\"}");
+    int slots = Math.max(shape.slots, Shape.WAVES.slots);
     ClusterSpec.Builder spec =
         ClusterSpec.builder()
-            .workers(SLOTS)
+            .workers(slots)
             .seed(options.seed())
             .storageProfile(store)
             .lifetime(shape == Shape.FOLD ? Duration.ofSeconds(30) : Duration.ofMinutes(10))
@@ -76,11 +91,11 @@ public final class FaultsBench implements Callable<Integer> {
             .platformOption("bandwidth-mbit", "625");
     try (Testbed bed = Testbed.open(options, spec)) {
       // Zombies count against the platform's limit, so it must be above the slots.
-      bed.platform().changeProfile(Map.of("workers", 2 * SLOTS, "relay", true));
-      if (shape == Shape.WAVES) {
-        waves(bed);
-      } else {
-        fold(bed);
+      bed.platform().changeProfile(Map.of("workers", 2 * slots, "relay", true));
+      switch (shape) {
+        case WAVES -> waves(bed);
+        case FOLD -> fold(bed);
+        case STORM -> storm(bed);
       }
     } finally {
       Files.delete(store);
@@ -90,7 +105,8 @@ public final class FaultsBench implements Callable<Integer> {
 
   private void waves(Testbed bed) throws IOException, InterruptedException, ExecutionException {
     PacedWorkload job =
-        PacedWorkload.generate(bed.client().store(), options.seed(), SLOTS * WAVES, TASK_TIME);
+        PacedWorkload.generate(
+            bed.client().store(), options.seed(), shape.slots * WAVES, TASK_TIME);
     bed.platform()
         .changeProfile(
             Map.of(
@@ -100,7 +116,7 @@ public final class FaultsBench implements Callable<Integer> {
                 "attempt",
                 "faultWindow",
                 TASK_TIME.toSeconds() + "s"));
-    double ideal = job.workSeconds() / SLOTS;
+    double ideal = job.workSeconds() / shape.slots;
     Run run = time(bed, job.submission(), ideal, outages(bed));
     bed.check(run.status().output(), job.data().answer());
     report(bed, run, ideal, job.workSeconds());
@@ -120,9 +136,22 @@ public final class FaultsBench implements Callable<Integer> {
     report(bed, run, job.workSeconds(), job.workSeconds());
   }
 
+  private void storm(Testbed bed) throws IOException, InterruptedException, ExecutionException {
+    PayloadStorm job =
+        new PayloadStorm(options.seed(), shape.slots * STORM_WAVES, STORM_PAYLOAD_BYTES, TASK_TIME);
+    double ideal = (double) TASK_TIME.toSeconds() * STORM_WAVES;
+    Run run = time(bed, job.submission(), ideal, List.of(deathOfLeader(bed)));
+    job.check(bed, run.status().output());
+    report(bed, run, ideal, ideal * shape.slots);
+  }
+
+  private static Strike deathOfLeader(Testbed bed) {
+    return () -> bed.local().kill(bed.local().leader());
+  }
+
   private static List<Strike> outages(Testbed bed) {
     return List.of(
-        () -> bed.local().kill(bed.local().leader()),
+        deathOfLeader(bed),
         () -> {
           bed.local().pause("storage-1");
           Thread.sleep(Duration.ofSeconds(3));
@@ -158,24 +187,16 @@ public final class FaultsBench implements Callable<Integer> {
     report.figure("time in leases against useful work", phases.leased() / work);
     report.figure("faults by kind", bed.platform().faults().byKind());
     report.figure("leases by ending", phases.endings());
-    report.figure(
-        "seconds until a slot's first task, mean",
-        phases.meanStart(shape == Shape.FOLD ? 1 : SLOTS));
+    report.figure("seconds until a slot's first task, mean", phases.meanStart(shape.slots));
     report.figure("seconds until each stage ended", phases.stageEnds());
     report.figure("counts", run.status().counts());
-    if (shape == Shape.FOLD) {
-      report.figure("attempts", attempts.stream().map(each -> brief(each, run)).toList());
+    report.figure("seconds until the job was submitted", run.secondsToSubmit());
+    report.figure("unsaved seconds in leases that were lost", phases.unsavedByEnding());
+    if (timeline) {
+      attempts.forEach(each -> Report.progress("%s", phases.describe(each)));
+      bed.platform().invocations().forEach(each -> Report.progress("%s", phases.describe(each)));
     }
     run.addHeadline(report);
     report.print();
-  }
-
-  private static String brief(Attempt attempt, Run run) {
-    return String.format(
-        Locale.ROOT,
-        "%.1f-%.1f s %s",
-        (double) (attempt.startedAt() - run.status().submittedAt()) / 1000,
-        (double) (attempt.endedAt() - run.status().submittedAt()) / 1000,
-        attempt.ending());
   }
 }

@@ -1,8 +1,10 @@
 package dev.mayfly.benchmarks.nightly;
 
+import dev.mayfly.platform.admin.InvocationView;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobStatus;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
@@ -55,6 +57,46 @@ record Phases(JobStatus job, List<Attempt> attempts) {
         .collect(
             Collectors.groupingBy(
                 each -> String.valueOf(each.ending()), TreeMap::new, Collectors.counting()));
+  }
+
+  /** For each way of losing a lease, the seconds from its last checkpoint to its end. */
+  Map<String, Long> unsavedByEnding() {
+    Map<String, Long> millis = new TreeMap<>();
+    for (Attempt each : attempts) {
+      long savedAt = each.checkpoints().isEmpty() ? each.startedAt() : each.checkpoints().getLast();
+      millis.merge(String.valueOf(each.ending()), each.endedAt() - savedAt, Long::sum);
+    }
+    millis.keySet().removeIf("finished"::equalsIgnoreCase);
+    millis.replaceAll((_, sum) -> sum / 1000);
+    millis.values().removeIf(seconds -> seconds == 0);
+    return millis;
+  }
+
+  String describe(Attempt attempt) {
+    return String.format(
+        Locale.ROOT,
+        "attempt %d of task %d.%d: %.1f-%.1f s %s, saved at %s",
+        attempt.token(),
+        attempt.stage(),
+        attempt.task(),
+        seconds(attempt.startedAt()),
+        seconds(attempt.endedAt()),
+        attempt.ending(),
+        attempt.checkpoints().stream().map(this::seconds).toList());
+  }
+
+  String describe(InvocationView run) {
+    var last = run.attempt();
+    return String.format(
+        Locale.ROOT,
+        "%s %s: invoked at %.1f s, ran %.1f-%.1f s, %s after attempt %s",
+        run.cold() ? "cold" : "warm",
+        run.origin(),
+        seconds(run.invokedAt()),
+        seconds(run.startedAt()),
+        seconds(run.endedAt()),
+        run.ending(),
+        last == null ? "none" : last.token());
   }
 
   private double seconds(long atMs) {

@@ -146,14 +146,10 @@ final class StormJob {
     if (status.state() != JobState.SUCCEEDED) {
       throw new IOException("the job ended as " + status.state() + ": " + status.failure());
     }
-    List<String> expected =
-        IntStream.range(0, tasks)
-            .mapToObj(task -> StormTask.answer(task, payload(task).checksum(), steps))
-            .sorted()
-            .toList();
-    if (!bed.lines(status.output()).stream().sorted().toList().equals(expected)) {
-      throw new IOException("the output of job " + id() + " is wrong");
-    }
+    StormTask.check(
+        bed.lines(status.output()),
+        IntStream.range(0, tasks).mapToObj(task -> payload(task).checksum()).toList(),
+        steps);
     return status;
   }
 }

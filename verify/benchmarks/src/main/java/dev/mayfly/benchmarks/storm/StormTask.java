@@ -8,7 +8,9 @@ import dev.mayfly.api.task.Snapshot;
 import dev.mayfly.api.task.TaskContext;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,19 @@ final class StormTask implements ResumableTask {
   private transient long position;
   private transient long steps;
 
-  /** The line that a task with this payload and range must write. */
-  static String answer(int task, long payloadChecksum, long steps) {
+  /** Fails unless the lines are those of one task for each of these payloads' checksums. */
+  static void check(List<String> lines, List<Long> checksums, long steps) throws IOException {
+    List<String> expected =
+        IntStream.range(0, checksums.size())
+            .mapToObj(task -> answer(task, checksums.get(task), steps))
+            .sorted()
+            .toList();
+    if (!lines.stream().sorted().toList().equals(expected)) {
+      throw new IOException("the storm's output is wrong");
+    }
+  }
+
+  private static String answer(int task, long payloadChecksum, long steps) {
     return task + "," + payloadChecksum + "," + steps;
   }
 
