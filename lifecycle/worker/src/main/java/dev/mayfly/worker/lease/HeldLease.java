@@ -9,8 +9,6 @@ import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.NextTask;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -29,10 +27,28 @@ final class HeldLease {
     WAITING,
     RESTORING,
     STEPPING,
+    /** It steps on, while a periodic checkpoint is made and committed. */
+    SAVING,
     /** The last checkpoint has been asked for. */
     RELEASING,
-    /** The message that ends the lease is in the outbox. */
-    CLOSING
+    /** The last checkpoint is in the outbox. */
+    RELEASED,
+    /** A failure is in the outbox, and the attempt has been told to stop if it had begun. */
+    FAILED;
+
+    boolean steps() {
+      return this == STEPPING || this == SAVING;
+    }
+
+    /** Whether the message that ends the lease is in the outbox. */
+    boolean closes() {
+      return this == RELEASED || this == FAILED;
+    }
+
+    /** Whether the attempt has begun, and has yet to be told to stop. */
+    boolean owesStop() {
+      return this != WAITING && this != FAILED;
+    }
   }
 
   final WriteTurn turn;
@@ -41,15 +57,11 @@ final class HeldLease {
   private final Lifetime lifetime;
   private final CheckpointPacer pacer;
   private final TimeAccount account;
-  private final LeaderLink link;
   private final Consumer<Action> actions;
   private final Duration grantedAt;
-
-  /** Only the first has been sent. Holds at most a periodic checkpoint and a closing message. */
-  private final Deque<FromWorker> outbox = new ArrayDeque<>(2);
+  private final Outbox outbox;
 
   private Stage stage = Stage.WAITING;
-  private boolean owesStop;
   private boolean retiring;
   private CheckpointId head;
   private int sequence;
@@ -58,13 +70,9 @@ final class HeldLease {
   private Duration saveAt = DurationMath.NEVER;
   private Duration askedAt = DurationMath.NEVER;
   private Duration closedAt = DurationMath.NEVER;
-  private boolean periodicUnderWay;
-  private boolean saveWanted;
-  private List<Long> cutsWanted = List.of();
-  private boolean savesPaused;
 
-  /** The outbox holds only a checkpoint that was under way at the pause, and has not been sent. */
-  private boolean withheld;
+  /** The cuts for the checkpoint that the leader has asked for, or null if it has not asked. */
+  private @Nullable List<Long> wanted;
 
   private Heartbeat.Phase phase = Heartbeat.Phase.FETCHING;
   private long position;
@@ -83,14 +91,13 @@ final class HeldLease {
       Duration now) {
     this.grant = grant;
     this.lifetime = lifetime;
-    this.link = link;
     this.actions = actions;
     pacer = new CheckpointPacer(grant, lifetime.cap(), random);
     turn = new WriteTurn(grant, link, actions);
     account = new TimeAccount(now);
     grantedAt = now;
     committedAt = now;
-    savesPaused = grant.getBackup();
+    outbox = new Outbox(link, grant.getBackup());
     checkAt = now.plus(CHECK_PERIOD);
     head = grant.getHead().getId();
     position = grant.hasHead() ? grant.getHead().getPosition() : grant.getStart();
@@ -111,7 +118,7 @@ final class HeldLease {
 
   /** Whether the attempt has started, and has neither failed nor made its last checkpoint. */
   boolean isUnderWay() {
-    return stage != Stage.WAITING && stage != Stage.CLOSING;
+    return stage != Stage.WAITING && !stage.closes();
   }
 
   /** How much work would have been lost with the lease at a time. */
@@ -121,7 +128,7 @@ final class HeldLease {
 
   /** When waiting to deliver its last word has taken as long as doing that work again would. */
   Duration outwaitedAt() {
-    return stage == Stage.CLOSING ? closedAt.plus(unsavedAt(closedAt)) : DurationMath.NEVER;
+    return stage.closes() ? closedAt.plus(unsavedAt(closedAt)) : DurationMath.NEVER;
   }
 
   Duration timeLeft(Duration now) {
@@ -130,7 +137,7 @@ final class HeldLease {
 
   private Duration handOffAt() {
     return lifetime.handOffAt(
-        stage == Stage.CLOSING ? Duration.ZERO : pacer.saveTime().plus(turn.backlog()));
+        stage.closes() ? Duration.ZERO : pacer.saveTime().plus(turn.backlog()));
   }
 
   /** Starts the attempt if it is waiting and worth starting. Returns whether it did. */
@@ -146,7 +153,6 @@ final class HeldLease {
       return false;
     }
     stage = Stage.RESTORING;
-    owesStop = true;
     actions.accept(new Action.Start(grant));
     return true;
   }
@@ -196,26 +202,25 @@ final class HeldLease {
   }
 
   void hinted(NextTask next) {
-    if (owesStop && !retiring) {
+    if (stage.owesStop() && !retiring) {
       actions.accept(new Action.OpenAhead(next));
     }
   }
 
   void saveNow(List<Long> cuts) {
-    cutsWanted = cuts.isEmpty() ? cutsWanted : cuts;
-    saveWanted = true;
+    wanted = cuts.isEmpty() && wanted != null ? wanted : cuts;
   }
 
   void pauseSaves(boolean paused, Duration now) {
-    savesPaused = paused;
-    if (withheld && !paused) {
-      withheld = false;
-      resend(now);
+    if (paused) {
+      outbox.pause();
+    } else {
+      outbox.open(timeLeft(now));
     }
   }
 
   void giveBack(Duration now) {
-    if (stage == Stage.STEPPING) {
+    if (stage.steps()) {
       release(now);
     } else if (stage.compareTo(Stage.STEPPING) < 0) {
       fail(failure(Failure.Cause.RETURNED, "asked to yield before the first step"), now);
@@ -223,7 +228,7 @@ final class HeldLease {
   }
 
   void saved(Saved saved, Duration now) {
-    if (stage == Stage.CLOSING) {
+    if (stage.closes()) {
       return;
     }
     Commit.Kind kind =
@@ -233,8 +238,8 @@ final class HeldLease {
           case FINISHES -> Commit.Kind.FINISHED;
         };
     if (kind != Commit.Kind.PERIODIC) {
-      stage = Stage.CLOSING;
-    } else if (stage == Stage.STEPPING) {
+      stage = Stage.RELEASED;
+    } else if (stage.steps()) {
       account.saved(now);
       saveAt = pacer.measured(saved, askedAt, now);
     }
@@ -252,9 +257,9 @@ final class HeldLease {
 
   /** Ends the attempt without a checkpoint, unless it has already ended. */
   void fail(Failure failure, Duration now) {
-    if (stage != Stage.CLOSING) {
-      stage = Stage.CLOSING;
+    if (!stage.closes()) {
       stop(Action.How.FAILED);
+      stage = Stage.FAILED;
       enqueue(FromWorker.newBuilder().setFailure(failure.toBuilder().setLease(ref())).build(), now);
     }
   }
@@ -271,15 +276,13 @@ final class HeldLease {
 
   /** Takes the answer to a checkpoint. Returns how the lease ended, if this ended it. */
   Optional<Action.How> committed(CheckpointId id, Duration now) {
-    FromWorker sent = outbox.peek();
-    if (sent == null || !sent.hasCommit() || !sent.getCommit().getCheckpoint().getId().equals(id)) {
+    Optional<Commit.Kind> kind = outbox.answered(id, timeLeft(now));
+    if (kind.isEmpty()) {
       return Optional.empty();
     }
-    outbox.remove();
     committedAt = now;
-    periodicUnderWay = false;
-    resend(now);
-    return switch (sent.getCommit().getKind()) {
+    stage = stage == Stage.SAVING ? Stage.STEPPING : stage;
+    return switch (kind.get()) {
       case PERIODIC, UNRECOGNIZED -> Optional.empty();
       case FINISHED -> Optional.of(Action.How.FINISHED);
       case HANDOFF -> Optional.of(Action.How.HANDED_OFF);
@@ -289,29 +292,17 @@ final class HeldLease {
 
   /** Sends the unanswered message, if there is one, with the time that is left now. */
   void resend(Duration now) {
-    FromWorker first = outbox.peek();
-    if (first == null || withheld) {
-      return;
-    }
-    long left = timeLeft(now).toMillis();
-    FromWorker.Builder message = FromWorker.newBuilder();
-    if (first.hasCommit()) {
-      message.setCommit(first.getCommit().toBuilder().setTimeLeftMs(left));
-    } else {
-      message.setFailure(first.getFailure().toBuilder().setTimeLeftMs(left));
-    }
-    link.send(message.build());
+    outbox.send(timeLeft(now));
   }
 
   void stop(Action.How how) {
-    if (owesStop) {
-      owesStop = false;
+    if (stage.owesStop()) {
       actions.accept(new Action.Stop(token(), how));
     }
   }
 
   void tick(Duration now) {
-    if (stage == Stage.CLOSING) {
+    if (stage.closes()) {
       return;
     }
     if (!retiring && DurationMath.reached(now, handOffAt())) {
@@ -325,8 +316,7 @@ final class HeldLease {
               + circumstances(),
           now);
     } else if (DurationMath.reached(now, periodicAt())) {
-      periodicUnderWay = true;
-      saveWanted = false;
+      stage = Stage.SAVING;
       askToSave(false, now);
     } else if (stage == Stage.RESTORING && DurationMath.reached(now, checkAt)) {
       checkAt = now.plus(CHECK_PERIOD);
@@ -338,7 +328,7 @@ final class HeldLease {
   }
 
   Duration nextTick() {
-    if (stage == Stage.CLOSING) {
+    if (stage.closes()) {
       return DurationMath.NEVER;
     }
     Duration next =
@@ -347,10 +337,10 @@ final class HeldLease {
   }
 
   private Duration periodicAt() {
-    if (stage != Stage.STEPPING || periodicUnderWay || savesPaused) {
+    if (stage != Stage.STEPPING || outbox.isPaused()) {
       return DurationMath.NEVER;
     }
-    if (saveWanted) {
+    if (wanted != null) {
       return Duration.ZERO;
     }
     // One that would still be uploading at the hand-off would only slow that down.
@@ -372,7 +362,7 @@ final class HeldLease {
       String problem =
           "restoring took " + DurationMath.describe(restoring) + " and left no time to work; ";
       runOutOfTime(problem + circumstances(), now);
-    } else if (stage == Stage.STEPPING) {
+    } else if (stage.steps()) {
       release(now);
     } else {
       retire(Failure.Cause.RETURNED, "the worker's life ended before the first step", now);
@@ -400,18 +390,13 @@ final class HeldLease {
   private void askToSave(boolean last, Duration now) {
     askedAt = now;
     account.askedToSave();
-    actions.accept(new Action.Save(token(), last, cutsWanted));
-    cutsWanted = List.of();
+    actions.accept(new Action.Save(token(), last, wanted == null ? List.of() : wanted));
+    wanted = null;
   }
 
   private void enqueue(FromWorker message, Duration now) {
-    outbox.add(message);
     closedAt = now;
-    boolean unsent = withheld || outbox.size() == 1;
-    withheld = savesPaused && stage != Stage.CLOSING;
-    if (unsent) {
-      resend(now);
-    }
+    outbox.add(message, timeLeft(now));
   }
 
   private Failure failure(Failure.Cause cause, String message) {
