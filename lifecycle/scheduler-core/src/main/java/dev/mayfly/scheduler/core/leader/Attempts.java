@@ -4,114 +4,184 @@ import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.CommitCheckpoint;
 import dev.mayfly.proto.Committed;
 import dev.mayfly.proto.Ending;
-import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.GrantLease;
-import dev.mayfly.proto.SpeedProfile;
+import dev.mayfly.proto.Heartbeat;
+import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.ToWorker;
-import dev.mayfly.scheduler.api.ClusterSpeeds;
+import dev.mayfly.proto.Writing;
+import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.executors.Recalls;
+import dev.mayfly.scheduler.core.leader.failures.Budgets;
+import dev.mayfly.scheduler.core.leader.merging.Compaction;
+import dev.mayfly.scheduler.core.leader.placement.Placement;
+import dev.mayfly.scheduler.core.leader.placement.StageOpener;
+import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
+import dev.mayfly.scheduler.core.leader.sharing.Shares;
+import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
+import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
+import dev.mayfly.scheduler.core.leader.stragglers.Stragglers;
 import dev.mayfly.scheduler.core.state.Change;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
-import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import dev.mayfly.scheduler.core.state.Verdict;
+import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 
-/** Follows the log's decisions about leases, and tells the workers concerned. */
+/** Watches running attempts, follows the log's decisions about them, and tells their workers. */
 final class Attempts {
-  private final LeaderContext context;
-  private final Workforce workforce;
+  /** Time to end the present task, and still be worth another. */
+  private static final Duration LEAST_LIFE_FOR_A_HINT = Duration.ofSeconds(3);
 
-  Attempts(LeaderContext context, Workforce workforce) {
+  private final LeaderContext context;
+  private final Executors executors;
+  private final Workforce workforce;
+  private final Placement placement;
+  private final Budgets budgets;
+  private final FairQueue queue;
+  private final WriteAdmission writes;
+  private final Grants grants;
+  private final Recalls recalls;
+  private final Stragglers stragglers;
+  private final Compaction compaction;
+
+  Attempts(
+      LeaderContext context,
+      Executors executors,
+      Workforce workforce,
+      FairQueue queue,
+      StageOpener stages,
+      Placement placement,
+      Budgets budgets,
+      StragglerPolicy policy) {
     this.context = context;
+    this.executors = executors;
     this.workforce = workforce;
+    this.queue = queue;
+    this.placement = placement;
+    this.budgets = budgets;
+    writes = new WriteAdmission(context);
+    grants = new Grants(context, stages, queue, writes);
+    recalls = new Recalls(context, executors);
+    stragglers = new Stragglers(context, executors, recalls, placement, policy);
+    compaction = new Compaction(context, executors, recalls, writes);
+  }
+
+  /** Takes slots from the jobs that hold more than their share. */
+  void tick() {
+    writes.tick();
+    int capacity = workforce.capacity();
+    recalls.reclaim(Shares.rebalance(queue, capacity), queue.urgent(), capacity);
+  }
+
+  /** Helps the stages that are held up, and merges what they have passed on. */
+  void review() {
+    stragglers.review(workforce.spare());
+    compaction.review(workforce.spare());
+  }
+
+  /** How many tasks the cuts that have been asked for will make. */
+  int coming() {
+    return stragglers.promised();
+  }
+
+  /** Sends a grant and the requests that followed it again. */
+  void remind(ExecutorProxy proxy, LiveAttempt attempt) {
+    grants.send(proxy, attempt);
+    proxy.repeatRequests();
+  }
+
+  void heard(LiveAttempt attempt, Heartbeat heartbeat) {
+    attempt.observe(
+        heartbeat,
+        context.nowMs(),
+        stragglers.usualPace(attempt.lease.task().stage()),
+        writes.holdsUp(attempt));
+  }
+
+  void writing(ExecutorProxy proxy, Writing writing) {
+    LiveAttempt attempt = proxy.attempt(writing.getToken());
+    if (attempt != null) {
+      writes.told(proxy, attempt, writing);
+    }
+  }
+
+  void hint(ExecutorProxy proxy, long token) {
+    LiveAttempt attempt = proxy.attempt(token);
+    if (attempt == null
+        || !attempt.working()
+        || !proxy.hasTimeForTask()
+        || proxy.timeLeft().compareTo(LEAST_LIFE_FOR_A_HINT) < 0) {
+      return;
+    }
+    Task next = placement.hint(proxy, attempt.lease.task().stage());
+    if (next != null) {
+      context.count(Metric.HINTS, "sent");
+      proxy.send(
+          ToWorker.newBuilder()
+              .setNextTask(
+                  NextTask.newBuilder()
+                      .setToken(token)
+                      .setPayload(next.payload())
+                      .setOrigin(next.origin())
+                      .setStart(next.start())
+                      .setEnd(next.end())));
+    }
+  }
+
+  /** A result frees the worker at once, so that its next grant shares the result's log write. */
+  void commit(ExecutorProxy proxy, Commit commit) {
+    LiveAttempt attempt = proxy.attempt(commit.getLease().getToken());
+    if (attempt != null && attempt.lease.isBackup() && attempt.running()) {
+      recalls.overtake(attempt.lease);
+    }
+    proxy.commit(commit);
+    proxy.reportTimeLeft(commit.getTimeLeftMs());
+    if (commit.getKind() == Commit.Kind.HANDOFF) {
+      proxy.enter(ExecutorProxy.State.RETIRING);
+    }
   }
 
   /** Also for a lease inherited from another leader, which so gets a full term. */
   void granted(Lease lease) {
-    ExecutorProxy proxy = workforce.executors.holder(lease);
-    sendGrant(proxy, proxy.begin(lease));
+    ExecutorProxy proxy = executors.holder(lease);
+    grants.send(proxy, proxy.begin(lease));
     workforce.update(proxy);
     if (lease.isBackup()) {
       backupChanged(lease.task());
     }
   }
 
+  /** A backup has become its task's lease, and may save from now on. */
   void promoted(Lease lease) {
     backupChanged(lease.task());
-    workforce.stragglers.promoted(lease);
+    executors.holder(lease).requestCheckpoint(List.of());
   }
 
   private void backupChanged(Task task) {
     Lease holder = task.lease();
     if (holder != null) {
-      workforce.executors.holder(holder).repeatRequests();
+      executors.holder(holder).repeatRequests();
     }
-  }
-
-  void sendGrant(ExecutorProxy proxy, LiveAttempt attempt) {
-    if (!proxy.connected()) {
-      return;
-    }
-
-    Task task = attempt.lease.task();
-    Grant.Builder grant =
-        Grant.newBuilder()
-            .setLease(attempt.lease.ref())
-            .setJar(task.job().spec().getJar())
-            .setCode(task.stage().spec().getCode())
-            .setPayload(task.payload())
-            .addAllInputs(workforce.stages.inputsOf(task))
-            .setOrigin(task.origin())
-            .setStart(task.start())
-            .setEnd(task.end())
-            .setIntermediate(!task.stage().equals(task.job().stages().getLast()))
-            .setBackup(attempt.lease.isBackup())
-            .setHasSlack(hasSlack(task))
-            .setFastestBytesPerSecond(workforce.writes.fastestBytesPerSecond())
-            .setSpeeds(speedsFor(task.job()))
-            .setWhole(!task.canBeCut())
-            .setMeanTimeToLossMs(workforce.budgets.meanTimeToLossMs());
-    if (task.head() != null) {
-      grant.setHead(task.head());
-    }
-    proxy.sendGrant(grant);
-  }
-
-  private SpeedProfile.Builder speedsFor(Job job) {
-    ClusterSpeeds speeds = context.settings.speeds();
-    return SpeedProfile.newBuilder()
-        .setLinkBytesPerSecond(speeds.linkBytesPerSecond())
-        .setStoreBytesPerSecond(speeds.storeBytesPerSecond())
-        .setReadsPerSecond(speeds.readsPerSecond())
-        .setWritesPerSecond(speeds.writesPerSecond())
-        .setLatencyMs(speeds.latencyMs())
-        .setShare(workforce.queue.shareOfCluster(job));
-  }
-
-  private boolean hasSlack(Task task) {
-    Stage stage = task.stage();
-    return task.merge() != null
-        || (stage.merges() != null && task.canBeCut())
-        || stage.taskCount() - stage.finishedCount() - stage.leases().size()
-            >= context.settings.slots();
   }
 
   void grantDecided(GrantLease grant) {
-    ExecutorProxy proxy = workforce.executors.byWorker(grant.getWorker());
+    ExecutorProxy proxy = executors.byWorker(grant.getWorker());
     Task task = proxy == null ? null : proxy.launched(grant);
     if (proxy != null && task != null) {
-      workforce.placement.settle(task);
+      placement.settle(task);
       workforce.update(proxy);
     }
   }
 
   /** Answers a commit. Runs before the changes that the commit made are followed. */
   void commitDecided(CommitCheckpoint record, Verdict verdict) {
-    ExecutorProxy proxy = workforce.executors.byWorker(record.getWorker());
+    ExecutorProxy proxy = executors.byWorker(record.getWorker());
     if (proxy == null) {
       return;
     }
@@ -133,7 +203,7 @@ final class Attempts {
           proxy.tellLeaseLost(token, "the lease had ended, so the checkpoint was refused");
       case REFUSED -> {
         if (attempt != null) {
-          workforce.budgets.judged(
+          budgets.judged(
               proxy, Ending.INVALID, Objects.requireNonNull(verdict.refusal()).message());
         }
       }
@@ -141,18 +211,16 @@ final class Attempts {
   }
 
   void checkpointed(Lease lease) {
-    workforce.hosts.succeeded(lease);
-    workforce.setbacks.progressed(lease.task());
-    LiveAttempt attempt = workforce.executors.holder(lease).attempt();
+    LiveAttempt attempt = executors.holder(lease).attempt();
     if (attempt != null) {
       attempt.saved(context.nowMs());
-      workforce.budgets.checkpointed(attempt, lease.task().stalled().isZero());
+      budgets.checkpointed(attempt, lease.task().stalled().isZero());
     }
   }
 
   void ended(Change.LeaseEnded end) {
     Lease lease = end.lease();
-    ExecutorProxy proxy = workforce.executors.holder(lease);
+    ExecutorProxy proxy = executors.holder(lease);
     LiveAttempt attempt = proxy.attempt();
     proxy.end();
     if (lease.isBackup()) {
@@ -160,20 +228,16 @@ final class Attempts {
     }
     switch (end.ending()) {
       case FINISHED, HANDED_OFF, YIELDED -> proxy.released(lease.token());
-      case EXPIRED, DISCONNECTED, DIED, STUCK, OVERTAKEN -> {
-        workforce.budgets.workerLost();
-        proxy.tellLeaseLost(lease.token(), end.detail());
-      }
       default -> proxy.tellLeaseLost(lease.token(), end.detail());
     }
 
     if (end.ending() == Ending.EXPIRED || !proxy.responsive()) {
       // Its connection may look open, but a task sent down it would wait for another lease.
-      workforce.executors.hangUp(proxy);
+      executors.hangUp(proxy);
     }
     // A worker that has to interrupt a job's own code ends its process.
     boolean interrupted = proxy.dedicatedTo() != null && !proxy.hasReleased(lease.token());
-    boolean crawled = attempt != null && workforce.stragglers.crawled(attempt);
+    boolean crawled = attempt != null && stragglers.crawled(attempt);
     if (interrupted
         || crawled
         || end.ending() == Ending.STUCK
@@ -182,13 +246,18 @@ final class Attempts {
     }
     workforce.update(proxy);
     if (attempt != null) {
-      workforce.writes.ended(attempt);
-      workforce.budgets.ended(attempt, end.ending());
-      workforce.stragglers.attemptEnded(attempt, end.ending(), workforce.spare());
+      writes.ended(attempt);
+      budgets.ended(attempt, end.ending());
+      stragglers.attemptEnded(attempt, end.ending(), workforce.spare());
     }
-    workforce.placement.requeue(lease.task());
+    placement.requeue(lease.task());
     if (end.ending() == Ending.FINISHED) {
-      workforce.compaction.taskFinished(lease.task().stage());
+      compaction.taskFinished(lease.task().stage());
     }
+  }
+
+  void jobEnded(Job job) {
+    stragglers.jobEnded(job);
+    budgets.jobEnded(job);
   }
 }

@@ -13,6 +13,15 @@ import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.Executors;
+import dev.mayfly.scheduler.core.leader.failures.Budgets;
+import dev.mayfly.scheduler.core.leader.failures.Expiry;
+import dev.mayfly.scheduler.core.leader.failures.Setbacks;
+import dev.mayfly.scheduler.core.leader.fleet.Fleet;
+import dev.mayfly.scheduler.core.leader.placement.Hosts;
+import dev.mayfly.scheduler.core.leader.placement.Placement;
+import dev.mayfly.scheduler.core.leader.placement.StageOpener;
+import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy;
 import dev.mayfly.scheduler.core.report.Reports;
 import dev.mayfly.scheduler.core.report.Timeline;
@@ -31,8 +40,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One leadership: routes events and applied records to the parts that act on them. */
 public final class Leader {
+  /** How often stages, waits and limits are looked at. On 3,000 workers it costs under 3 cents. */
+  private static final long REVIEW_MS = 250;
+
   private final LeaderContext context;
   private final Chores chores;
+  private final Executors executors;
+  private final FairQueue queue;
+  private final StageOpener stages;
+  private final Placement placement;
+  private final Setbacks setbacks;
+  private final Fleet fleet;
   private final Workforce workforce;
   private final Attempts attempts;
   private final Recovery recovery;
@@ -46,6 +64,7 @@ public final class Leader {
   private final LimitWatch limits;
   private final Waits waits;
   private final Outlook outlook;
+  private long reviewedAtMs;
 
   /** Takes over from the applied state, which must hold everything that earlier leaders logged. */
   public Leader(
@@ -61,13 +80,26 @@ public final class Leader {
     billing = new Billing(context);
     limits = new LimitWatch(context);
     chores = new Chores(context);
-    workforce = new Workforce(context, chores, policy);
-    outlook = new Outlook(context, workforce, chores);
-    waits = new Waits(context, chores);
-    attempts = new Attempts(context, workforce);
-    recovery = new Recovery(context, workforce.stages, chores);
+    executors = new Executors(context);
+    queue = new FairQueue(context);
+    stages = new StageOpener(queue, chores);
+    Hosts hosts = new Hosts(context);
+    placement = new Placement(context, queue, stages, hosts);
+    setbacks = new Setbacks(context, placement, hosts);
+    Budgets budgets = new Budgets(context, hosts, setbacks);
+    Expiry expiry = new Expiry(context, budgets);
+    fleet = new Fleet(context);
+    workforce = new Workforce(context, executors, queue, placement, expiry, fleet);
+    outlook = new Outlook(context, executors, queue, fleet, setbacks, chores);
+    waits = new Waits(context);
+    attempts =
+        new Attempts(context, executors, workforce, queue, stages, placement, budgets, policy);
+    recovery = new Recovery(context, stages, chores);
     vouching = new Vouching(context, chores, cluster);
-    reception = new Reception(context, workforce, attempts, recovery, vouching, timeline);
+    reception =
+        new Reception(
+            context, executors, workforce, fleet, expiry, budgets, attempts, recovery, vouching,
+            timeline);
     Adoption adoption = new Adoption(context, chores);
     inquiries = new Inquiries(context, vouching, adoption);
     publisher = new Publisher(context, chores, recovery, vouching, adoption);
@@ -85,7 +117,7 @@ public final class Leader {
 
   private void expect(Job reserved, int workers) {
     billing.expect(reserved);
-    workforce.fleet.expect(workers - workforce.placement.idle());
+    fleet.expect(workers - placement.idle());
   }
 
   private void emitted(Effect effect) {
@@ -119,7 +151,7 @@ public final class Leader {
   /** Work is wasted during a loss, since accepting it ends every unfinished job. */
   private void dispatch() {
     if (vouching.loss() == null) {
-      workforce.dispatch();
+      workforce.dispatch(attempts.coming());
     }
   }
 
@@ -127,11 +159,19 @@ public final class Leader {
     context.tick();
     chores.tick();
     vouching.tick();
-    workforce.tick();
+    setbacks.tick();
+    workforce.tick(attempts.coming());
+    queue.tick();
+    attempts.tick();
     janitor.tick();
     billing.tick();
-    waits.tick(outlook);
-    limits.tick(outlook);
+    long sinceReviewMs = context.since(reviewedAtMs);
+    if (sinceReviewMs >= REVIEW_MS) {
+      reviewedAtMs = context.nowMs();
+      attempts.review();
+      waits.count(outlook, sinceReviewMs);
+      limits.review(outlook);
+    }
   }
 
   /** Acts on a record that has just been applied, whoever proposed it. */
@@ -176,18 +216,21 @@ public final class Leader {
       case Change.Promoted(Lease lease) -> attempts.promoted(lease);
       case Change.Checkpointed checkpoint -> attempts.checkpointed(checkpoint.lease());
       case Change.LeaseEnded end -> attempts.ended(end);
-      case Change.TaskAdded(Task task) -> workforce.placement.requeue(task);
+      case Change.TaskAdded(Task task) -> placement.requeue(task);
       case Change.StageFinished(Stage stage) -> {
-        workforce.stages.advance(stage.job());
+        stages.advance(stage.job());
         publisher.advance(stage.job());
       }
-      case Change.RolledBack(Job job, List<Stage> stages) -> {
-        workforce.stages.reopen(job, stages);
+      case Change.RolledBack(Job job, List<Stage> changed) -> {
+        stages.reopen(job, changed);
         recovery.audit(job);
       }
       case Change.Sealed(Job job) -> publisher.advance(job);
       case Change.JobEnded(Job job) -> {
-        workforce.jobEnded(job);
+        stages.reopen(job, job.stages());
+        queue.close(job);
+        placement.jobEnded(job);
+        attempts.jobEnded(job);
         recovery.jobEnded(job);
         publisher.jobEnded(job);
         context.emit(new Effect.JobEnded(job.id()));
@@ -196,15 +239,15 @@ public final class Leader {
   }
 
   private void begin(Job job) {
-    workforce.queue.open(job);
-    workforce.stages.advance(job);
+    queue.open(job);
+    stages.advance(job);
     publisher.advance(job);
   }
 
   private void splitDecided(SplitTask split) {
     Task task = context.state.task(split.getJob(), split.getStage(), split.getTask());
     if (task != null) {
-      workforce.placement.settle(task);
+      placement.settle(task);
     }
   }
 
@@ -219,11 +262,10 @@ public final class Leader {
   }
 
   public List<WorkerStatus> workers() {
-    return workforce.executors.all().stream().map(ExecutorProxy::status).toList();
+    return executors.all().stream().map(ExecutorProxy::status).toList();
   }
 
   public ClusterStatus cluster() {
-    return workforce.fleet.status(
-        workforce.executors.connected(), workforce.queue, chores.outage().orElse(null));
+    return fleet.status(executors.connected(), queue, chores.outage().orElse(null));
   }
 }

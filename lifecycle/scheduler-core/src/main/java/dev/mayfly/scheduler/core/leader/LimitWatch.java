@@ -10,23 +10,9 @@ import dev.mayfly.scheduler.core.state.Stage;
 import java.math.BigDecimal;
 
 /** Fails a running job that has passed its deadline, its cost limit or its room in the log. */
-final class LimitWatch {
-  /** On 3,000 workers, a job spends under three cents in this time. */
-  private static final long ROUND_MS = 250;
-
-  private final LeaderContext context;
-  private long roundAtMs;
-
-  LimitWatch(LeaderContext context) {
-    this.context = context;
-  }
-
+record LimitWatch(LeaderContext context) {
   /** Takes the view that says why a job waits, which is often why it is late. */
-  void tick(LiveView view) {
-    if (context.since(roundAtMs) < ROUND_MS) {
-      return;
-    }
-    roundAtMs = context.nowMs();
+  void review(LiveView view) {
     for (Job job : context.state.activeJobs()) {
       if (job.state() != JobState.RUNNING) {
         continue;

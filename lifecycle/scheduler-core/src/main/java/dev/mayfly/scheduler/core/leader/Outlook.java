@@ -3,29 +3,31 @@ package dev.mayfly.scheduler.core.leader;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.StageProgress;
+import dev.mayfly.scheduler.core.leader.failures.Setbacks;
+import dev.mayfly.scheduler.core.leader.fleet.Fleet;
+import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import dev.mayfly.scheduler.core.leader.sharing.JobQueue;
 import dev.mayfly.scheduler.core.report.LiveView;
+import dev.mayfly.scheduler.core.report.LiveView.Wait;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader can add to a job's status: live progress, and why the job waits. */
-final class Outlook implements LiveView {
-  private final LeaderContext context;
-  private final Workforce workforce;
-  private final Chores chores;
-
-  Outlook(LeaderContext context, Workforce workforce, Chores chores) {
-    this.context = context;
-    this.workforce = workforce;
-    this.chores = chores;
-  }
-
+record Outlook(
+    LeaderContext context,
+    Executors executors,
+    FairQueue queues,
+    Fleet fleet,
+    Setbacks setbacks,
+    Chores chores)
+    implements LiveView {
   @Override
   public Progress progress(Stage stage) {
-    StageProgress progress = StageProgress.of(stage, workforce.executors);
+    StageProgress progress = StageProgress.of(stage, executors);
     return new Progress(progress.unsaved(), progress.speed());
   }
 
@@ -34,15 +36,14 @@ final class Outlook implements LiveView {
     if (job.state() == JobState.RESERVED) {
       return new Wait("its client to upload and submit it", null);
     }
-    JobQueue queue = workforce.queue.of(job);
+    JobQueue queue = queues.of(job);
     if (queue == null) {
       return null;
     }
     boolean idle = queue.held == 0;
     Optional<String> outage = chores.outage();
     Optional<String> storage =
-        workforce
-            .setbacks
+        setbacks
             .storageProblem(job)
             .or(() -> idle && queue.waiting() == 0 ? chores.problem(job) : Optional.empty())
             .or(() -> outage);
@@ -54,15 +55,14 @@ final class Outlook implements LiveView {
   }
 
   private @Nullable Wait waitForWorkers(boolean idle) {
-    if (idle && workforce.fleet.problem() != null) {
-      return new Wait("workers: " + workforce.fleet.problem(), Stall.WORKERS);
+    if (idle && fleet.problem() != null) {
+      return new Wait("workers: " + fleet.problem(), Stall.WORKERS);
     }
     int slots = context.settings.slots();
-    if (workforce.queue.held() >= slots) {
+    if (queues.held() >= slots) {
       return idle ? new Wait("a slot: all " + slots + " are in use", Stall.SLOT) : null;
     }
-    return workforce
-        .fleet
+    return fleet
         .brokenFunction()
         .map(broken -> new Wait("workers: " + broken, idle ? Stall.WORKERS : null))
         .orElse(idle ? new Wait("workers to start", Stall.WORKERS) : null);

@@ -1,16 +1,13 @@
 package dev.mayfly.scheduler.core.leader;
 
-import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Dismiss;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Heartbeat;
 import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.LeaseRef;
-import dev.mayfly.proto.NextTask;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Welcome;
-import dev.mayfly.proto.Writing;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
@@ -19,39 +16,24 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.failures.Budgets;
+import dev.mayfly.scheduler.core.leader.failures.Expiry;
+import dev.mayfly.scheduler.core.leader.fleet.Fleet;
 import dev.mayfly.scheduler.core.report.Timeline;
 import dev.mayfly.scheduler.core.state.Task;
-import java.time.Duration;
 
 /** Takes in what workers and the platform say. Nothing here decides whether a commit counts. */
-final class Reception {
-  /** Time to end the present task, and still be worth another. */
-  private static final Duration LEAST_LIFE_FOR_A_HINT = Duration.ofSeconds(3);
-
-  private final LeaderContext context;
-  private final Workforce workforce;
-  private final Executors executors;
-  private final Attempts attempts;
-  private final Recovery recovery;
-  private final Vouching vouching;
-  private final Timeline timeline;
-
-  Reception(
-      LeaderContext context,
-      Workforce workforce,
-      Attempts attempts,
-      Recovery recovery,
-      Vouching vouching,
-      Timeline timeline) {
-    this.context = context;
-    this.workforce = workforce;
-    this.executors = workforce.executors;
-    this.attempts = attempts;
-    this.recovery = recovery;
-    this.vouching = vouching;
-    this.timeline = timeline;
-  }
-
+record Reception(
+    LeaderContext context,
+    Executors executors,
+    Workforce workforce,
+    Fleet fleet,
+    Expiry expiry,
+    Budgets budgets,
+    Attempts attempts,
+    Recovery recovery,
+    Vouching vouching,
+    Timeline timeline) {
   void dialled(Event.Dialled dial) {
     Hello hello = dial.hello();
     if (hello.getLease().getToken() > context.state.lastToken()) {
@@ -68,17 +50,17 @@ final class Reception {
     ExecutorProxy proxy = executors.obtain(dial.worker(), hello.getHost(), hello.getMemoryMb());
     // It is dialling, so a reported end was that of another run of its invocation.
     proxy.reportEnd(null);
-    workforce.expiry.endIfOverdue(proxy);
-    workforce.expiry.forget(proxy);
+    expiry.endIfOverdue(proxy);
+    expiry.forget(proxy);
     executors.attach(proxy, dial.connection(), dial.invocation());
     proxy.heard();
     proxy.reportTimeLeft(hello.getTimeLeftMs());
     if (!hello.getDedicatedTo().isEmpty()) {
       proxy.dedicateTo(hello.getDedicatedTo());
     }
-    workforce.hosts.seen(proxy.host());
+    budgets.seen(proxy.host());
     if (!known) {
-      workforce.fleet.dialled(dial.invocation());
+      fleet.dialled(dial.invocation());
     }
     proxy.send(
         ToWorker.newBuilder()
@@ -119,9 +101,10 @@ final class Reception {
     }
 
     if (attempt.lease.token() != claimed) {
-      attempts.sendGrant(proxy, attempt);
+      attempts.remind(proxy, attempt);
+    } else {
+      proxy.repeatRequests();
     }
-    proxy.repeatRequests();
   }
 
   private boolean endedByHolder(LeaseRef claim) {
@@ -134,14 +117,14 @@ final class Reception {
     if (proxy == null) {
       return;
     }
-    workforce.expiry.endIfOverdue(proxy);
+    expiry.endIfOverdue(proxy);
     proxy.heard();
     switch (message.getMessageCase()) {
       case HEARTBEAT -> heartbeat(proxy, message.getHeartbeat());
-      case COMMIT -> commit(proxy, message.getCommit());
+      case COMMIT -> attempts.commit(proxy, message.getCommit());
       case FAILURE -> failure(proxy, message.getFailure());
-      case WRITING -> writing(proxy, message.getWriting());
-      case WANT_NEXT -> hint(proxy, message.getWantNext().getToken());
+      case WRITING -> attempts.writing(proxy, message.getWriting());
+      case WANT_NEXT -> attempts.hint(proxy, message.getWantNext().getToken());
       case GOODBYE -> proxy.enter(ExecutorProxy.State.GONE);
       case HELLO, MESSAGE_NOT_SET -> executors.hangUp(proxy);
     }
@@ -153,63 +136,15 @@ final class Reception {
     LiveAttempt attempt = proxy.attempt();
     long token = heartbeat.getToken();
     if (attempt != null && attempt.lease.token() == token) {
-      attempt.observe(
-          heartbeat,
-          context.nowMs(),
-          workforce.stragglers.usualPace(attempt.lease.task().stage()),
-          workforce.writes.holdsUp(attempt));
+      attempts.heard(attempt, heartbeat);
       return;
     }
     if (!proxy.hasReleased(token)) {
       fenced(token, "heartbeat");
       proxy.tellLeaseLost(token, "the lease has ended");
     }
-    if (attempt != null && attempt.state() == LiveAttempt.State.WORKING && proxy.grantIsOverdue()) {
-      attempts.sendGrant(proxy, attempt);
-      proxy.repeatRequests();
-    }
-  }
-
-  private void writing(ExecutorProxy proxy, Writing writing) {
-    LiveAttempt attempt = proxy.attempt(writing.getToken());
-    if (attempt != null) {
-      workforce.writes.told(proxy, attempt, writing);
-    }
-  }
-
-  private void hint(ExecutorProxy proxy, long token) {
-    LiveAttempt attempt = proxy.attempt(token);
-    if (attempt == null
-        || attempt.state() != LiveAttempt.State.WORKING
-        || !proxy.hasTimeForTask()
-        || proxy.timeLeft().compareTo(LEAST_LIFE_FOR_A_HINT) < 0) {
-      return;
-    }
-    Task next = workforce.placement.hint(proxy, attempt.lease.task().stage());
-    if (next != null) {
-      context.count(Metric.HINTS, "sent");
-      proxy.send(
-          ToWorker.newBuilder()
-              .setNextTask(
-                  NextTask.newBuilder()
-                      .setToken(token)
-                      .setPayload(next.payload())
-                      .setOrigin(next.origin())
-                      .setStart(next.start())
-                      .setEnd(next.end())));
-    }
-  }
-
-  /** A result frees the worker at once, so that its next grant shares the result's log write. */
-  private void commit(ExecutorProxy proxy, Commit commit) {
-    LiveAttempt attempt = proxy.attempt(commit.getLease().getToken());
-    if (attempt != null && attempt.lease.isBackup() && attempt.running()) {
-      workforce.recalls.overtake(attempt.lease);
-    }
-    proxy.commit(commit);
-    proxy.reportTimeLeft(commit.getTimeLeftMs());
-    if (commit.getKind() == Commit.Kind.HANDOFF) {
-      proxy.enter(ExecutorProxy.State.RETIRING);
+    if (attempt != null && attempt.working() && proxy.grantIsOverdue()) {
+      attempts.remind(proxy, attempt);
     }
   }
 
@@ -247,7 +182,7 @@ final class Reception {
     if (failure.getCause() == Failure.Cause.LOST_OBJECT) {
       recovery.reported(attempt.lease, failure.getLostKey());
     }
-    workforce.budgets.reported(
+    budgets.reported(
         proxy,
         attempt,
         failure.toBuilder()
@@ -272,21 +207,21 @@ final class Reception {
     }
     executors.detach(proxy);
     if (proxy.engaged() && proxy.state() != ExecutorProxy.State.GONE) {
-      workforce.expiry.reset(proxy);
-      workforce.expiry.endIfOverdue(proxy);
+      expiry.reset(proxy);
+      expiry.endIfOverdue(proxy);
     }
     workforce.update(proxy);
   }
 
   void invocationEnded(Event.InvocationEnded end) {
-    workforce.fleet.ended(end);
+    fleet.ended(end);
     if (end.result() != Event.InvocationResult.DIED
         && end.result() != Event.InvocationResult.RETURNED) {
       return;
     }
     for (ExecutorProxy proxy : executors.byInvocation(end.invocation())) {
       proxy.reportEnd(cut(end.detail()));
-      workforce.expiry.endIfOverdue(proxy);
+      expiry.endIfOverdue(proxy);
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.Marker;
 import dev.mayfly.proto.Vouch;
 import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
@@ -25,7 +26,10 @@ import org.jspecify.annotations.Nullable;
  * one marker are under way, and all who ask meanwhile share the next.
  */
 final class Vouching {
-  /** How often a loss is looked at again, since the right disk may have been put back. */
+  /**
+   * How often a loss is looked at again, since the right disk may have been put back. So is the
+   * bucket while jobs run, since workers try it for minutes before they report an outage.
+   */
   private static final long LOOK_AGAIN_MS = 5000;
 
   /** Old markers are deleted this many at a time. */
@@ -131,7 +135,10 @@ final class Vouching {
   }
 
   void tick() {
-    if (loss != null && !looking && context.since(listedAtMs) >= LOOK_AGAIN_MS) {
+    if (loss == null
+        && context.state.activeJobs().stream().allMatch(job -> job.state() == JobState.RESERVED)) {
+      listedAtMs = context.nowMs();
+    } else if (!looking && context.since(listedAtMs) >= LOOK_AGAIN_MS) {
       look(() -> {});
     }
   }

@@ -2,9 +2,6 @@ package dev.mayfly.scheduler.core.leader;
 
 import dev.mayfly.proto.BillJob;
 import dev.mayfly.proto.LogRecord;
-import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.scheduler.core.Effect;
-import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.report.LiveView;
 import dev.mayfly.scheduler.core.report.LiveView.Wait;
@@ -14,33 +11,19 @@ import java.util.Map;
 
 /** Counts how long each job stands still, and for what, and has the log keep the totals. */
 final class Waits {
-  private static final long SAMPLE_EVERY_MS = 250;
-
   /** How far a waiting job's totals lag, and how much of them a change of leader can lose. */
   private static final long LOG_EVERY_MS = 2000;
 
-  /** Workers try storage for minutes before they report it, so the leader asks it too. */
-  private static final long PROBE_EVERY_MS = 5000;
-
   private final LeaderContext context;
-  private final Chores chores;
   private Map<Job, BillJob.Builder> unlogged = new LinkedHashMap<>();
-  private long sampledAtMs;
   private long loggedAtMs;
-  private long probedAtMs;
-  private boolean probing;
 
-  Waits(LeaderContext context, Chores chores) {
+  Waits(LeaderContext context) {
     this.context = context;
-    this.chores = chores;
   }
 
-  void tick(LiveView view) {
-    long millis = context.since(sampledAtMs);
-    if (millis < SAMPLE_EVERY_MS) {
-      return;
-    }
-    sampledAtMs = context.nowMs();
+  /** Takes the waits that the view shows to have lasted so long. */
+  void count(LiveView view, long millis) {
     Map<Job, BillJob.Builder> waiting = new LinkedHashMap<>();
     for (Job job : context.state.activeJobs()) {
       Wait wait = view.waitOf(job);
@@ -57,7 +40,6 @@ final class Waits {
       loggedAtMs = context.nowMs();
       log();
     }
-    probe();
   }
 
   private static BillJob.Builder add(BillJob.Builder bill, LiveView.Stall stall, long millis) {
@@ -71,15 +53,5 @@ final class Waits {
   private void log() {
     unlogged.values().forEach(bill -> context.propose(LogRecord.newBuilder().setBill(bill)));
     unlogged.clear();
-  }
-
-  private void probe() {
-    if (probing
-        || context.state.activeJobs().stream().allMatch(job -> job.state() == JobState.RESERVED)) {
-      probedAtMs = context.nowMs();
-    } else if (context.since(probedAtMs) >= PROBE_EVERY_MS) {
-      probing = true;
-      chores.runForAll(new Effect.ListMarkers(null), _ -> probing = false);
-    }
   }
 }

@@ -61,10 +61,10 @@ public final class ExecutorProxy implements Executor {
   private @Nullable String dedicatedTo;
 
   /** The invocation that brought it, or zero if it has not dialled this leader. */
-  public long invocation;
+  long invocation;
 
   /** Another run of its invocation has dialled in too. */
-  public boolean duplicated;
+  boolean duplicated;
 
   /** The platform has reported the end of a run of its invocation, in these words. */
   private @Nullable String reportedEnd;
@@ -188,6 +188,14 @@ public final class ExecutorProxy implements Executor {
   /** How long until it must hand off. */
   public Duration timeLeft() {
     return Duration.ofMillis(Math.max(0, retiresAtMs - context.nowMs()));
+  }
+
+  /** Whether it will soon give a task back, which will then need another worker. */
+  public boolean handsOffWithin(Duration time) {
+    return attempt != null
+        && worksFor() != null
+        && responsive()
+        && (state == State.RETIRING || timeLeft().compareTo(time) < 0);
   }
 
   public boolean hasTimeForTask() {

@@ -17,12 +17,6 @@ import java.util.Map;
  * what may be the job's own fault costs anything, and progress restores the whole budget.
  */
 public final class Budgets {
-  private static final int ONE_TRY = 1000;
-  private static final int TWO_TRIES = 500;
-  private static final int THREE_TRIES = 334;
-  private static final int FOUR_TRIES = 250;
-  private static final int TWENTY_TRIES = 50;
-
   /** Not nothing, since a job's own tasks can be what overloads the host, for good. */
   private static final int STARVED_LOSS = 4;
 
@@ -32,9 +26,6 @@ public final class Budgets {
   /** Failing again on the same host says less about a task than failing on another does. */
   private static final int SAME_HOST_DISCOUNT = 4;
 
-  /** Until losses are seen, assume that a worker lasts this long. */
-  private static final long ASSUMED_TIME_TO_LOSS_MS = 3_600_000;
-
   private final LeaderContext context;
   private final Hosts hosts;
   private final Setbacks setbacks;
@@ -42,13 +33,15 @@ public final class Budgets {
   /** For each task, the whole lives that it has spent since a checkpoint last advanced it. */
   private final Map<Task, Long> wastedMs = new HashMap<>();
 
-  private long workedMs;
-  private long losses;
-
   public Budgets(LeaderContext context, Hosts hosts, Setbacks setbacks) {
     this.context = context;
     this.setbacks = setbacks;
     this.hosts = hosts;
+  }
+
+  /** A worker has dialled in from this host, which may be blamed from now on. */
+  public void seen(String host) {
+    hosts.seen(host);
   }
 
   /** Ends an attempt whose worker reported a failure. */
@@ -58,22 +51,27 @@ public final class Budgets {
         switch (failure.getCause()) {
           case RETURNED -> 0;
           // An old bucket may have come and gone unseen. The second try begins after a look.
-          case BAD_INPUT -> failure.getInputGone() ? TWO_TRIES : ONE_TRY;
+          case BAD_INPUT -> failure.getInputGone() ? tries(2) : tries(1);
           case OUT_OF_TIME ->
               attempt.hadFreshWorker
-                  ? THREE_TRIES * (1000 - Math.clamp(failure.getExcusedPermille(), 0, 1000)) / 1000
+                  ? tries(3) * (1000 - Math.clamp(failure.getExcusedPermille(), 0, 1000)) / 1000
                   : 0;
-          case LOST_OBJECT -> TWENTY_TRIES;
-          case OUT_OF_MEMORY -> blame(lease, THREE_TRIES);
-          case JOB_CODE, UNRECOGNIZED -> pausing(lease, failure, blame(lease, THREE_TRIES));
+          case LOST_OBJECT -> tries(20);
+          case OUT_OF_MEMORY -> blame(lease, tries(3));
+          case JOB_CODE, UNRECOGNIZED -> pausing(lease, failure, blame(lease, tries(3)));
           case STORAGE -> pausing(lease, failure, blame(lease, 0));
           // The second try shows whether only one host lacks the right.
-          case INPUT_DENIED -> pausing(lease, failure, blame(lease, TWO_TRIES));
+          case INPUT_DENIED -> pausing(lease, failure, blame(lease, tries(2)));
         };
     proxy.revoke(
         failure.getCause() == Failure.Cause.RETURNED ? Ending.RETURNED : Ending.FAILED,
         failure,
         charge);
+  }
+
+  /** The charge that uses up a whole budget in so many tries. */
+  private static int tries(int count) {
+    return Math.ceilDiv(1000, count);
   }
 
   private int pausing(Lease lease, Failure failure, int charge) {
@@ -89,10 +87,10 @@ public final class Budgets {
     }
     int charge =
         switch (ending) {
-          case INVALID -> THREE_TRIES;
-          case STUCK -> FOUR_TRIES;
+          case INVALID -> tries(3);
+          case STUCK -> tries(4);
           // A task can kill its worker, and only a long run of losses shows that it does.
-          default -> isHostsDoing(proxy, attempt, ending) ? STARVED_LOSS : TWENTY_TRIES;
+          default -> isHostsDoing(proxy, attempt, ending) ? STARVED_LOSS : tries(20);
         };
 
     proxy.revoke(
@@ -122,6 +120,8 @@ public final class Budgets {
    */
   public void checkpointed(LiveAttempt attempt, boolean advanced) {
     Task task = attempt.lease.task();
+    hosts.succeeded(attempt.lease);
+    setbacks.progressed(task);
     if (advanced || task.finished()) {
       wastedMs.remove(task);
       attempt.advancedAtMs = context.nowMs();
@@ -151,19 +151,8 @@ public final class Budgets {
   }
 
   public void jobEnded(Job job) {
+    setbacks.jobEnded(job);
+    hosts.jobEnded(job);
     wastedMs.keySet().removeIf(task -> task.job().equals(job));
-  }
-
-  public void worked(long millis) {
-    workedMs += millis;
-  }
-
-  public void workerLost() {
-    losses++;
-  }
-
-  /** Workers weigh the cost of a checkpoint against this. */
-  public long meanTimeToLossMs() {
-    return (workedMs + ASSUMED_TIME_TO_LOSS_MS) / (losses + 1);
   }
 }

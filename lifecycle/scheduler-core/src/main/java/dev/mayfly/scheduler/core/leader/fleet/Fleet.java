@@ -63,10 +63,6 @@ public final class Fleet {
     functions = new Functions(context);
   }
 
-  int starting() {
-    return starting.size();
-  }
-
   /** How long before a worker's hand-off its successor is invoked. */
   public Duration leadTime() {
     return Duration.ofMillis(

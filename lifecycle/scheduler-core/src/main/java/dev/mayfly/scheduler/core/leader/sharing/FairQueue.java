@@ -37,6 +37,7 @@ public final class FairQueue {
   private final Set<Analyst> waitingAnalysts = new LinkedHashSet<>();
   private int waiting;
   private int held;
+  private long tickedAtMs;
 
   public FairQueue(LeaderContext context) {
     this.context = context;
@@ -44,7 +45,16 @@ public final class FairQueue {
   }
 
   public void tick() {
-    headStarts.tick(analysts);
+    long elapsedMs = context.since(tickedAtMs);
+    tickedAtMs = context.nowMs();
+    jobs.values().forEach(job -> job.usedMs += job.held * elapsedMs);
+    headStarts.tick(analysts, elapsedMs);
+  }
+
+  /** The slot time that a running job has had. */
+  public long usedMs(Job job) {
+    JobQueue queue = jobs.get(job);
+    return queue == null ? 0 : queue.usedMs;
   }
 
   /** Whether a task with a head start has no worker. */
@@ -83,7 +93,9 @@ public final class FairQueue {
   }
 
   public void open(Job job) {
-    JobQueue queue = new JobQueue(job, analysts.computeIfAbsent(job.analyst(), _ -> new Analyst()));
+    JobQueue queue =
+        new JobQueue(
+            job, analysts.computeIfAbsent(job.analyst(), _ -> new Analyst()), context.wallMs());
     queue.analyst.jobs.add(queue);
     jobs.put(job, queue);
     headStarts.offer(queue);

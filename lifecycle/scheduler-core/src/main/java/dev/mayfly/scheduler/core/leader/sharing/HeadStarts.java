@@ -3,13 +3,12 @@ package dev.mayfly.scheduler.core.leader.sharing;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
-import dev.mayfly.scheduler.core.state.Stage;
-import dev.mayfly.scheduler.core.state.Tally;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Lets a job that may be small go before all others, until it has shown that it is not.
@@ -30,13 +29,11 @@ final class HeadStarts {
   /** Slot time. No more than a second of the whole cluster, so that none waits long for another. */
   private final long allowanceMs;
 
-  /** In order of arrival, with the slot time that each has used. */
-  private final Map<JobQueue, Long> usedMs = new LinkedHashMap<>();
+  /** The jobs that have a head start, in order of arrival. */
+  private final Set<JobQueue> ahead = new LinkedHashSet<>();
 
   /** The slot time that each analyst has yet to pay back. It outlasts the analyst's jobs. */
   private final Map<String, Double> owedMs = new HashMap<>();
-
-  private long tickedAtMs;
 
   HeadStarts(LeaderContext context) {
     this.context = context;
@@ -49,7 +46,7 @@ final class HeadStarts {
    * its own. So few tasks go before many, and no job is passed by those that come much later.
    */
   Optional<JobQueue> firstWaiting() {
-    return usedMs.keySet().stream()
+    return ahead.stream()
         .filter(queue -> queue.waiting() > 0 && queue.held < slots(queue))
         .min(
             Comparator.comparingLong(
@@ -61,48 +58,32 @@ final class HeadStarts {
    * and another when it is given back, so it takes no more than it could keep for a task's time.
    */
   int slots(JobQueue queue) {
-    Long used = usedMs.get(queue);
-    if (used == null || queue.outranked()) {
+    if (!ahead.contains(queue) || queue.outranked()) {
       return 0;
     }
     return OwnCode.isIn(queue.job.spec().getJar())
-        ? (int) Math.max(queue.held, Math.ceilDiv(spareMs(queue.job, used), TASK_MS))
+        ? (int) Math.max(queue.held, Math.ceilDiv(spareMs(queue), TASK_MS))
         : Integer.MAX_VALUE;
   }
 
   void offer(JobQueue queue) {
     String analyst = queue.job.analyst();
-    // A job that an earlier leader started may have been running for long.
-    long used =
-        queue.job.tally(Tally.WORKER_MILLIS)
-            + queue.job.stages().stream()
-                .flatMap(Stage::attempts)
-                .mapToLong(lease -> Math.max(0, context.wallMs() - lease.grantedAtMs()))
-                .sum();
-    if (fits(queue.job, used) && owedMs.getOrDefault(analyst, 0.0) <= (AT_ONCE - 1) * allowanceMs) {
+    if (spareMs(queue) > 0 && owedMs.getOrDefault(analyst, 0.0) <= (AT_ONCE - 1) * allowanceMs) {
       owedMs.merge(analyst, (double) allowanceMs, Double::sum);
-      usedMs.put(queue, used);
+      ahead.add(queue);
     }
   }
 
   /** Gives back what the job has not used. */
   void end(JobQueue queue) {
-    Long used = usedMs.remove(queue);
-    if (used != null) {
-      owedMs.merge(queue.job.analyst(), (double) (used - allowanceMs), Double::sum);
+    if (ahead.remove(queue)) {
+      owedMs.merge(queue.job.analyst(), (double) (queue.usedMs - allowanceMs), Double::sum);
     }
   }
 
   /** Counts the time since the last tick, given the analysts who have jobs. */
-  void tick(Map<String, FairQueue.Analyst> analysts) {
-    long elapsedMs = context.since(tickedAtMs);
-    tickedAtMs = context.nowMs();
-    usedMs.replaceAll((queue, used) -> used + queue.held * elapsedMs);
-    usedMs.entrySet().stream()
-        .filter(entry -> !fits(entry.getKey().job, entry.getValue()))
-        .map(Map.Entry::getKey)
-        .toList()
-        .forEach(this::end);
+  void tick(Map<String, FairQueue.Analyst> analysts, long elapsedMs) {
+    ahead.stream().filter(queue -> spareMs(queue) <= 0).toList().forEach(this::end);
     double modest =
         PART_OF_EVEN_SHARE * context.settings.slots() / Math.max(analysts.size(), owedMs.size());
     owedMs.replaceAll(
@@ -113,12 +94,8 @@ final class HeadStarts {
     owedMs.values().removeIf(owed -> owed <= 0);
   }
 
-  private boolean fits(Job job, long used) {
-    return spareMs(job, used) > 0;
-  }
-
-  private long spareMs(Job job, long used) {
-    return allowanceMs - used - unfinished(job) * TASK_MS;
+  private long spareMs(JobQueue queue) {
+    return allowanceMs - queue.usedMs - unfinished(queue.job) * TASK_MS;
   }
 
   private static long unfinished(Job job) {

@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.leader.sharing;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.Tally;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -40,6 +41,9 @@ public final class JobQueue {
   public final FairQueue.Analyst analyst;
   public int held;
 
+  /** The slot time that the job has had, under this leader and earlier ones. */
+  long usedMs;
+
   /** The most workers that it may keep to itself while others wait. */
   public int share = Integer.MAX_VALUE;
 
@@ -50,9 +54,15 @@ public final class JobQueue {
 
   private final Set<Task> queued = new HashSet<>();
 
-  JobQueue(Job job, FairQueue.Analyst analyst) {
+  JobQueue(Job job, FairQueue.Analyst analyst, long wallMs) {
     this.job = job;
     this.analyst = analyst;
+    usedMs =
+        job.tally(Tally.WORKER_MILLIS)
+            + job.stages().stream()
+                .flatMap(Stage::attempts)
+                .mapToLong(lease -> Math.max(0, wallMs - lease.grantedAtMs()))
+                .sum();
   }
 
   int priority() {

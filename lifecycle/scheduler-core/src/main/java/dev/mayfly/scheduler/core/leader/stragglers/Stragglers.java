@@ -245,11 +245,6 @@ public final class Stragglers {
     }
   }
 
-  /** A backup has become its task's lease, and may save from now on. */
-  public void promoted(Lease lease) {
-    executors.holder(lease).requestCheckpoint(List.of());
-  }
-
   /**
    * Whether an attempt that has ended was crawling. Such a worker is the last to finish, and would
    * be the first to get a task of the next stage. Early in a stage, too little is known to say.

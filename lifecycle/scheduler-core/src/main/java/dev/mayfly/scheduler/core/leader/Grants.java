@@ -1,0 +1,75 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.SpeedProfile;
+import dev.mayfly.scheduler.api.ClusterSpeeds;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.placement.StageOpener;
+import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
+import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Stage;
+import dev.mayfly.scheduler.core.state.Tally;
+import dev.mayfly.scheduler.core.state.Task;
+
+/** Tells a worker its task, and what it needs to know of the cluster to pace itself. */
+record Grants(LeaderContext context, StageOpener stages, FairQueue queue, WriteAdmission writes) {
+  /** Until a job has lost a worker, assume that one lasts this long. */
+  private static final long ASSUMED_TIME_TO_LOSS_MS = 3_600_000;
+
+  void send(ExecutorProxy proxy, LiveAttempt attempt) {
+    if (!proxy.connected()) {
+      return;
+    }
+
+    Task task = attempt.lease.task();
+    Grant.Builder grant =
+        Grant.newBuilder()
+            .setLease(attempt.lease.ref())
+            .setJar(task.job().spec().getJar())
+            .setCode(task.stage().spec().getCode())
+            .setPayload(task.payload())
+            .addAllInputs(stages.inputsOf(task))
+            .setOrigin(task.origin())
+            .setStart(task.start())
+            .setEnd(task.end())
+            .setIntermediate(!task.stage().equals(task.job().stages().getLast()))
+            .setBackup(attempt.lease.isBackup())
+            .setHasSlack(hasSlack(task))
+            .setFastestBytesPerSecond(writes.fastestBytesPerSecond())
+            .setSpeeds(speedsFor(task.job()))
+            .setWhole(!task.canBeCut())
+            .setMeanTimeToLossMs(meanTimeToLossMs(task.job()));
+    if (task.head() != null) {
+      grant.setHead(task.head());
+    }
+    proxy.sendGrant(grant);
+  }
+
+  private SpeedProfile.Builder speedsFor(Job job) {
+    ClusterSpeeds speeds = context.settings.speeds();
+    return SpeedProfile.newBuilder()
+        .setLinkBytesPerSecond(speeds.linkBytesPerSecond())
+        .setStoreBytesPerSecond(speeds.storeBytesPerSecond())
+        .setReadsPerSecond(speeds.readsPerSecond())
+        .setWritesPerSecond(speeds.writesPerSecond())
+        .setLatencyMs(speeds.latencyMs())
+        .setShare(queue.shareOfCluster(job));
+  }
+
+  private boolean hasSlack(Task task) {
+    Stage stage = task.stage();
+    return task.merge() != null
+        || (stage.merges() != null && task.canBeCut())
+        || stage.taskCount() - stage.finishedCount() - stage.leases().size()
+            >= context.settings.slots();
+  }
+
+  /** One loss says little, but after several the assumption counts for next to nothing. */
+  private long meanTimeToLossMs(Job job) {
+    long lives = job.tally(Tally.LOST) + 1;
+    return (queue.usedMs(job) + ASSUMED_TIME_TO_LOSS_MS / (lives * lives)) / lives;
+  }
+}
