@@ -84,14 +84,13 @@ final class Prefetcher implements AutoCloseable {
     }
     Opener opener = ready.removeFirst();
     opened++;
-    queue.setEarly(false);
     lookAhead();
     return opener.open();
   }
 
-  /** Starts the first reads, for a task that has yet to be granted. */
-  void startEarly() {
-    queue.setEarly(true);
+  /** Reads on while the scan is saved, or before its task is granted. */
+  void expectPause() {
+    queue.expectPause();
     try {
       lookAhead();
     } catch (RuntimeException e) {

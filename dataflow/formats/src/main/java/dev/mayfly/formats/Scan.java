@@ -209,9 +209,11 @@ public final class Scan implements Closeable {
     return Duration.ofNanos(System.nanoTime() - markedAtNanos);
   }
 
-  /** Starts a bounded first part of the reads, for a task that has yet to be granted. */
-  public void startEarly() {
-    readers.startEarly();
+  /** Reads ahead while no batch is asked for: during a save, or before the task is granted. */
+  public void expectPause() {
+    if (!overshoots) {
+      readers.expectPause();
+    }
   }
 
   /** Whether it is time to ask for the next task's input, if the link is not to idle. */

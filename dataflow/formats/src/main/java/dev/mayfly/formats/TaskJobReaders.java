@@ -47,7 +47,7 @@ public final class TaskJobReaders implements TableReader.Factory {
           name,
           next -> {
             Scan scan = format.open(next, null);
-            scan.startEarly();
+            scan.expectPause();
             return scan;
           });
     }

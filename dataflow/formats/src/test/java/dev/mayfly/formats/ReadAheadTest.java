@@ -167,7 +167,7 @@ class ReadAheadTest {
     byte[] payload = table.files().whole().payload();
     Scan scan = table.format().open(source, payload, start, table.size(), null);
     assertThat(scan.isNearlyFetched()).isFalse();
-    scan.startEarly();
+    scan.expectPause();
     asked.acquire(expected);
     assertThat(MemoryTable.drain(scan).equals(table.rows(start, table.size()))).isTrue();
     assertThat(scan.isNearlyFetched()).isTrue();
@@ -175,14 +175,17 @@ class ReadAheadTest {
   }
 
   @Test
-  void anEarlyQueueFetchesOnlyItsNarrowWindow() throws Exception {
-    try (ReadAhead queue = new ReadAhead(this::read, Speeds.CLOUD.bytesPerRead(1), 64 * MB)) {
-      queue.setEarly(true);
+  void aPausedReaderGetsFiveWindowsAndThenItsUsualOne() throws Exception {
+    try (ReadAhead queue = new ReadAhead(this::read, Speeds.CLOUD.bytesPerRead(1), MB)) {
+      queue.expectPause();
       InputStream in = queue.stream(file, new Range(0, bytes.length), false);
-      assertThat(in.readNBytes(MB)).hasSize(MB);
-      arrivals.acquire(17 * MB);
+      arrivals.acquire(5 * MB);
       assertThat(queue.isNearlyFetched()).isFalse();
-      assertThat(fetched.get()).isEqualTo(17 * MB);
+      assertThat(fetched.get()).isEqualTo(5 * MB);
+
+      assertThat(in.readNBytes(17 * MB)).hasSize(17 * MB);
+      arrivals.acquire(13 * MB);
+      assertThat(fetched.get()).isEqualTo(18 * MB);
     }
   }
 

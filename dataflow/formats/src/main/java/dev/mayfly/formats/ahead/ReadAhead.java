@@ -43,8 +43,11 @@ public final class ReadAhead implements AutoCloseable {
 
   private static final long LEAST_LEAD = 2 << 20;
 
-  /** The window of a scan that may never be read. It spans the last write and commit of a task. */
-  private static final long EARLY_WINDOW = 16 << 20;
+  /** Three seconds of a function's link, which spans a checkpoint or a task's last write. */
+  private static final long LARGEST_EXTRA = 256 << 20;
+
+  /** The extra room lasts until the reader has taken this many times as much. */
+  private static final int TAKEN_PER_EXTRA = 4;
 
   /**
    * What a function's link carries while a new request waits for its first byte, and a bit more.
@@ -84,7 +87,12 @@ public final class ReadAhead implements AutoCloseable {
   private long delivered;
   private double owedOutOfTurn;
   private int running;
-  private boolean early;
+
+  /** Room beyond the window, for what arrives while the reader is away. */
+  private long extra;
+
+  private boolean away;
+  private long deliveredAtLastWait;
   private boolean closed;
 
   /** With a window that suits this process's heap. See {@link #bytesPerRequest}. */
@@ -112,14 +120,22 @@ public final class ReadAhead implements AutoCloseable {
     return gaps.bytesPerRequest;
   }
 
-  /** Says whether the reader's task has yet to be granted. Until then, the window is narrow. */
-  public synchronized void setEarly(boolean early) {
-    this.early = early;
-    grantMore();
+  /**
+   * Keeps the link busy while the reader saves or waits for its grant, as far as free memory
+   * allows. A reader that has not had to wait lately could not catch up, and gets no more room.
+   */
+  public synchronized void expectPause() {
+    if (delivered - deliveredAtLastWait < window) {
+      Runtime heap = Runtime.getRuntime();
+      long free = heap.maxMemory() - heap.totalMemory() + heap.freeMemory();
+      extra = Math.max(extra, Math.min(LARGEST_EXTRA, Math.min(4 * window, free / 4)));
+      away = true;
+      grantMore();
+    }
   }
 
   private long limit() {
-    return early ? Math.min(window, EARLY_WINDOW) : window;
+    return window + extra;
   }
 
   /** Whether so little is still to arrive that the link would idle before a new request's bytes. */
@@ -197,7 +213,7 @@ public final class ReadAhead implements AutoCloseable {
       } else if (held >= limit()
           || inFlight >= MOST_IN_FLIGHT
           || (!part.request.started && running >= MOST_REQUESTS)
-          || (!early && part.leadsBy(Math.max(LEAST_LEAD, delivered / PAST_PER_LEAD)))) {
+          || part.leadsBy(extra + Math.max(LEAST_LEAD, delivered / PAST_PER_LEAD))) {
         return;
       } else {
         boolean behind = part.request.flows && part.request.unfilled.size() >= BEHIND_SLICES;
@@ -257,6 +273,7 @@ public final class ReadAhead implements AutoCloseable {
         grant(part.request);
       } else {
         part.awaited = true;
+        deliveredAtLastWait = delivered;
         pause();
         part.awaited = false;
       }
@@ -266,9 +283,11 @@ public final class ReadAhead implements AutoCloseable {
   /** For the reader: frees the part's first slice, which it has taken whole. */
   synchronized void release(Part part) {
     Slice slice = part.slices.removeFirst();
+    extra = away ? Math.min(extra, held) : Math.max(0, extra - slice.length / TAKEN_PER_EXTRA);
+    away = false;
     held -= charge(slice);
     delivered += slice.length;
-    if (slice.bytes.length == SLICE_BYTES) {
+    if (slice.bytes.length == SLICE_BYTES && (long) spareBuffers.size() * SLICE_BYTES < window) {
       spareBuffers.addLast(slice.bytes);
     }
     grantMore();

@@ -45,7 +45,7 @@ public final class TableSource implements Source {
 
   @Override
   public void startEarly() {
-    scan.startEarly();
+    scan.expectPause();
   }
 
   @Override
@@ -70,6 +70,9 @@ public final class TableSource implements Source {
 
   @Override
   public void save(StateWriter out) throws IOException {
+    if (!out.isLast()) {
+      scan.expectPause();
+    }
     scan.save(out);
   }
 
