@@ -68,7 +68,7 @@ final class Compiler {
           compile(project.input(), consumer.through(project.exprs())).project(project.exprs());
       case Plan.FlatMap map -> {
         requireSerializable(map.function());
-        yield compile(map.input(), consumer.preferring(List.of()))
+        yield compile(map.input(), consumer.withoutColumns())
             .then(
                 new FlatMap.Spec(map.function(), map.input().schema(), map.schema()),
                 map.schema().types())
@@ -132,7 +132,7 @@ final class Compiler {
     List<Expr> keys = aggregate.keys().stream().map(Plans::asKey).toList();
     List<Expr> inputs = new ArrayList<>(keys);
     aggregate.aggregations().forEach(each -> inputs.add(each.argument()));
-    Flow flow = compile(aggregate.input(), Consumer.SENDS).project(inputs);
+    Flow flow = compile(aggregate.input(), Consumer.groupingBy(keys)).project(inputs);
     Grouping grouping =
         new Grouping(keys.stream().map(Expr::type).toList(), aggregate.aggregations(), false);
     List<Integer> keyColumns = IntStream.range(0, keys.size()).boxed().toList();

@@ -2,24 +2,53 @@ package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.plan.Expr;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What is known of the step that takes a flow's rows.
  *
- * @param preferred the partitioning columns that would spare it an exchange
+ * @param preferred the partitioning columns that would spare it an exchange of rows
+ * @param grouped columns of which any would spare it, or a step after it, some exchange
  * @param sends whether it is sure to end a flow of several tasks with an exchange, if that is not
  *     partitioned
  */
-record Consumer(List<Integer> preferred, boolean sends) {
-  static final Consumer ANY = new Consumer(List.of(), false);
-  static final Consumer SENDS = new Consumer(List.of(), true);
+record Consumer(List<Integer> preferred, List<Integer> grouped, boolean sends) {
+  static final Consumer ANY = new Consumer(List.of(), List.of(), false);
+  static final Consumer SENDS = new Consumer(List.of(), List.of(), true);
+
+  static Consumer groupingBy(List<Expr> keys) {
+    return new Consumer(List.of(), columnsAmong(keys.stream()), true);
+  }
 
   Consumer preferring(List<Integer> columns) {
-    return new Consumer(columns, sends);
+    return new Consumer(columns, grouped, sends);
+  }
+
+  /** As the input of a step that makes new columns sees it. */
+  Consumer withoutColumns() {
+    return sends ? SENDS : ANY;
   }
 
   /** As the input of a projection sees it. */
   Consumer through(List<Expr> exprs) {
-    return preferring(Plans.plainColumns(preferred.stream().map(exprs::get).toList()));
+    return new Consumer(
+        Plans.plainColumns(preferred.stream().map(exprs::get).toList()),
+        columnsAmong(grouped.stream().map(exprs::get)),
+        sends);
+  }
+
+  /** As a join's left side sees it. It has this many columns, which come first. */
+  Consumer leftOf(int columns) {
+    Stream<Integer> useful = Stream.concat(preferred.stream(), grouped.stream());
+    return new Consumer(List.of(), useful.filter(each -> each < columns).toList(), sends);
+  }
+
+  /** Whether it ends a flow with an exchange even if that is partitioned by these columns. */
+  boolean streams(List<Integer> keys) {
+    return sends && !preferred.containsAll(keys) && !grouped.containsAll(keys);
+  }
+
+  private static List<Integer> columnsAmong(Stream<Expr> exprs) {
+    return exprs.flatMap(expr -> Plans.plainColumns(List.of(expr)).stream()).toList();
   }
 }

@@ -98,7 +98,7 @@ final class Exchanges {
   Flow shuffle(Flow flow, Shuffle shuffle, ToDoubleFunction<Measured> heldBytes) {
     boolean cheap = isCheap(flow, shuffle);
     Sent sent = sendByKeys(flow, shuffle, cheap);
-    return measures(!cheap) ? readMeasured(sent, heldBytes, false) : readGuessed(sent);
+    return measures(!cheap) ? readMeasured(sent, heldBytes, null) : readGuessed(sent);
   }
 
   /** Whether an exchange is so small that measuring it would take longer than it could save. */
@@ -135,12 +135,12 @@ final class Exchanges {
   /**
    * The second half of {@link #shuffle}, once the first has run.
    *
-   * @param probes whether the rows only pass a join on their way to another exchange
+   * @param table a join's right side, if the rows only stream past it and need not stay partitioned
    */
-  Flow readMeasured(Sent sent, ToDoubleFunction<Measured> heldBytes, boolean probes) {
+  Flow readMeasured(Sent sent, ToDoubleFunction<Measured> heldBytes, Levels.@Nullable Table table) {
     int tasks = isSettled(sent.shuffle()) ? guessReaders(sent.shuffle()) : 0;
     Function<Measured, Levels.Readers> readers =
-        size -> new Levels.Readers(tasks, false, heldBytes.applyAsDouble(size), probes);
+        size -> new Levels.Readers(tasks, false, heldBytes.applyAsDouble(size), table);
     Sent last = narrow(sent, readers);
     Reading reading =
         stages.decide(
@@ -148,7 +148,8 @@ final class Exchanges {
               Measured size = stages.measure(last);
               return reading(last, levels.direct(load(last), readers.apply(size)));
             });
-    return listed(last, reading, "read").partitionBy(sent.shuffle().keys());
+    return listed(last, reading, "read")
+        .partitionBy(reading.groups() == 1 ? sent.shuffle().keys() : List.of());
   }
 
   /** The second half of {@link #shuffle}, sized from its estimate. */
@@ -197,7 +198,7 @@ final class Exchanges {
   Inlet inlet(Sent side, Flow flow, boolean broadcast) {
     Sent sent = side;
     if (measures(!isCheap(side.producers(), flow.width(), side.shuffle().estimate()))) {
-      sent = narrow(side, _ -> new Levels.Readers(flow.width(), broadcast, 0, false));
+      sent = narrow(side, _ -> new Levels.Readers(flow.width(), broadcast, 0, null));
     }
     return inletAsItIs(sent, flow, broadcast);
   }

@@ -73,8 +73,9 @@ final class Joins {
     Flow left =
         inputs.apply(
             join.left(),
-            consumer.preferring(
-                sizes.broadcasts(join) ? List.of() : Plans.plainColumns(leftExprs)));
+            consumer
+                .leftOf(join.left().schema().size())
+                .preferring(sizes.broadcasts(join) ? List.of() : Plans.plainColumns(leftExprs)));
     List<Integer> leftKeys = left.addColumns(leftExprs);
     HotKeys.Search search = hotKeys.search(join, left, leftKeys, consumer);
     Choice choice = choose(join, left, left.isGroupedBy(leftKeys), sent);
@@ -82,7 +83,8 @@ final class Joins {
       return search
           .find(sent, choice.tableBytes())
           .map(hot -> joinHotKeysHere(join, left, leftKeys, hot, choice))
-          .orElseGet(() -> partitionBoth(join, left, leftKeys, sent, choice, consumer.sends()));
+          .orElseGet(
+              () -> partitionBoth(join, left, leftKeys, sent, choice, consumer.streams(leftKeys)));
     }
     if (!choice.broadcast() && !left.partitionedBy().equals(leftKeys)) {
       List<Integer> keys =
@@ -122,7 +124,7 @@ final class Joins {
       List<Integer> keys,
       Exchanges.Sent right,
       Choice choice,
-      boolean sendsOn) {
+      boolean streams) {
     List<Integer> rightKeys = right.shuffle().keys();
     Exchanges.Shuffle shuffle = byKeys(join, keys, choice);
     boolean likelySwaps =
@@ -132,23 +134,24 @@ final class Joins {
     if (!exchanges.measures(!cheap)) {
       return probe(join, exchanges.readGuessed(left), keys, right, rightKeys, choice);
     }
-    return joinSent(join, left, right, choice, sendsOn);
+    return joinSent(join, left, right, choice, streams);
   }
 
   /** Once both sides of an inner join are measured, the table is built from the smaller. */
   private Flow joinSent(
-      Plan.Join join, Exchanges.Sent left, Exchanges.Sent right, Choice choice, boolean sendsOn) {
+      Plan.Join join, Exchanges.Sent left, Exchanges.Sent right, Choice choice, boolean streams) {
     List<Integer> keys = left.shuffle().keys();
     long leftBytes = stages.decide(() -> tableBytes(left));
     if (!maySwap(join, choice) || leftBytes > choice.tableBytes() / WORTH_A_SWAP) {
-      return joinMeasured(join, left, leftBytes, right, choice.tableBytes(), sendsOn);
+      return joinMeasured(join, left, leftBytes, right, choice.tableBytes(), streams);
     }
     Plan.Join swapped = JoinRewrites.swap(join);
     List<Expr> columns = Plans.identity(swapped.schema().types());
     boolean keepsKeys = keys.stream().allMatch(key -> key < join.left().schema().size());
-    return joinMeasured(swapped, right, choice.tableBytes(), left, leftBytes, sendsOn)
-        .project(JoinRewrites.swappedColumns(join).stream().map(columns::get).toList())
-        .partitionBy(keepsKeys ? keys : List.of());
+    Flow flow = joinMeasured(swapped, right, choice.tableBytes(), left, leftBytes, streams);
+    boolean whole = !streams || !flow.partitionedBy().isEmpty();
+    return flow.project(JoinRewrites.swappedColumns(join).stream().map(columns::get).toList())
+        .partitionBy(keepsKeys && whole ? keys : List.of());
   }
 
   private Flow joinMeasured(
@@ -157,10 +160,13 @@ final class Joins {
       long leftBytes,
       Exchanges.Sent right,
       long rightBytes,
-      boolean sendsOn) {
+      boolean streams) {
+    // The size of a right side that was not measured is zero.
+    Levels.Table table =
+        streams && rightBytes > 0 ? stages.decide(() -> stages.measure(right).asTable()) : null;
     Flow flow =
         exchanges
-            .readMeasured(left, _ -> (double) rightBytes / MEASURED_SHARES, sendsOn)
+            .readMeasured(left, _ -> (double) rightBytes / MEASURED_SHARES, table)
             // Each piece builds the task's whole table again, and should probe as many rows.
             .splitsIntoAtLeast(Math.min(1, (double) rightBytes / (double) Math.max(1, leftBytes)));
     return probe(

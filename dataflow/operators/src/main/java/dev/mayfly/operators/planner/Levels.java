@@ -5,8 +5,11 @@ import dev.mayfly.operators.exchange.ExchangeWriter;
 import dev.mayfly.operators.exchange.Fetcher;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses how to read a measured exchange: at once, or through a level of mergers. Each merger
@@ -16,6 +19,9 @@ import java.util.Objects;
 final class Levels {
   /** A level must promise to save this part of the time, since the model is rough. */
   private static final double WORTH_A_LEVEL = 0.15;
+
+  /** And this part for a join's rows, which never shrink, since the store may have a limit. */
+  private static final double WORTH_MOVING_TWICE = 0.5;
 
   /** How many times a row is handled once its task has to spill. */
   private static final int SPILLING = 3;
@@ -31,6 +37,12 @@ final class Levels {
 
   /** Looking a row up takes this part of the time of putting it in a table. */
   private static final double PROBING = 0.4;
+
+  /** The part of a streaming task's own work that its requests do not hide. */
+  private static final double NOT_OVERLAPPED = 0.25;
+
+  /** Tasks that build the same table must each probe it with this many times its bytes. */
+  private static final int PROBED_PER_BUILT = 4;
 
   /** A read of this size costs less than the workers' time to merge its bytes first. */
   private static final double LARGE_READ_BYTES = 256 << 10;
@@ -63,9 +75,12 @@ final class Levels {
    * @param tasks their number if it is settled, or zero
    * @param broadcast whether each reads everything
    * @param heldBytes the memory that they will fill between them
-   * @param probe whether the rows only pass a join on their way to another exchange
+   * @param table the join's right side, if the rows only stream past that to another exchange
    */
-  record Readers(int tasks, boolean broadcast, double heldBytes, boolean probe) {}
+  record Readers(int tasks, boolean broadcast, double heldBytes, @Nullable Table table) {}
+
+  /** A join's right side as it is stored. */
+  record Table(double bytes, double rows) implements Serializable {}
 
   /**
    * The next stage: a task for each of {@code ranges} times {@code groups}.
@@ -77,9 +92,15 @@ final class Levels {
   private final Costs costs;
   private final int slots;
   private final long memory;
+  private final double storeRate;
 
-  /** Plans for this many workers, whose operators each get this much memory. */
-  Levels(Costs costs, int slots, long memory) {
+  /**
+   * Plans for this many workers, whose operators each get this much memory.
+   *
+   * @param storeRate the bytes a second that the store moves for all of them, or infinity
+   */
+  Levels(Costs costs, int slots, long memory, double storeRate) {
+    this.storeRate = storeRate;
     this.costs = costs;
     this.slots = slots;
     this.memory = memory;
@@ -89,12 +110,13 @@ final class Levels {
   Step next(Load load, Readers readers, int mostBuckets) {
     Step direct = direct(load, readers);
     Step best = direct;
+    double saved = readers.table() == null ? WORTH_A_LEVEL : WORTH_MOVING_TWICE;
     for (int ranges : counts(Math.min(load.buckets(), slots))) {
       int most = Math.min((int) load.segments(), Math.min(slots, Buckets.MOST) / ranges);
       for (int groups : counts(most)) {
         int buckets = Math.clamp((long) BUCKETS_PER_RANGE * ranges, load.buckets(), mostBuckets);
         Step merge = merge(load, readers, ranges, groups, buckets);
-        if (merge.seconds() < Math.min(best.seconds(), (1 - WORTH_A_LEVEL) * direct.seconds())) {
+        if (merge.seconds() < Math.min(best.seconds(), (1 - saved) * direct.seconds())) {
           best = merge;
         }
       }
@@ -110,12 +132,12 @@ final class Levels {
       double reads = readers.broadcast() ? load.segments() * tasks : load.reads(tasks);
       int handlings = share * readers.heldBytes() > (double) memory ? SPILLING : 1;
       double work = handlings * intake(load) + load.groups() * costs.perResult();
-      double seconds =
-          readers.probe() && handlings == 1
-              ? probing(tasks, share, load, reads)
-              : stage(tasks, share * work, reads);
-      if (best == null || seconds < best.seconds()) {
-        best = new Step(tasks, 1, 0, seconds);
+      Step step =
+          readers.table() == null || handlings > 1
+              ? new Step(tasks, 1, 0, stage(tasks, share * work, reads, load.bytes()))
+              : probing(load, readers.table(), tasks, readers.tasks() > 0 ? 1 : slots / tasks);
+      if (best == null || step.seconds() < best.seconds()) {
+        best = step;
       }
     }
     return Objects.requireNonNull(best);
@@ -127,7 +149,8 @@ final class Levels {
     double segments = Math.max(ranges * groups, bytes / ExchangeWriter.SEGMENT_BYTES);
     Load merged = new Load(segments, segments / ranges, buckets, bytes, rows, load.groups());
     double each = load.share(ranges) / groups * (intake(load) + intake(merged));
-    double seconds = stage(ranges * groups, each, load.reads(ranges)) + costs.perStage();
+    double seconds =
+        stage(ranges * groups, each, load.reads(ranges), load.bytes() + bytes) + costs.perStage();
     return new Step(ranges, groups, buckets, seconds + direct(merged, readers).seconds());
   }
 
@@ -137,21 +160,31 @@ final class Levels {
   }
 
   /**
-   * Rows that stream past a table keep the link, the core and the requests going at once, so the
-   * slowest of them decides. A read that is large enough does not count against the budget.
+   * The tasks of one range may share out its segments, and each build its table. Rows that stream
+   * keep the link, the core and the requests going at once, so the slowest of those counts most.
    */
-  private double probing(int tasks, double share, Load load, double reads) {
-    double link = load.bytes() * costs.perByte();
-    double core = load.rows() * costs.perRow() * PROBING;
+  private Step probing(Load load, Table table, int ranges, int mostGroups) {
+    double reads = load.reads(ranges);
     double large = Math.min(reads, load.bytes() / LARGE_READ_BYTES);
-    double each = Math.max(share * Math.max(link, core), large * costs.perRequest());
-    return stage(tasks, each, reads - large);
+    double work = Math.max(load.bytes() * costs.perByte(), load.rows() * costs.perRow() * PROBING);
+    double building = load.share(ranges) * costs.intake(table.bytes(), table.rows());
+    List<Step> steps = new ArrayList<>();
+    double affordable =
+        Math.min(load.segments(), load.bytes() / PROBED_PER_BUILT / Math.max(1, table.bytes()));
+    for (int groups : counts(Math.max(1, Math.min(mostGroups, (int) affordable)))) {
+      double each = load.share(ranges) / groups * work;
+      double seconds =
+          building + Math.max(each, large * costs.perRequest()) + NOT_OVERLAPPED * each;
+      double bytes = load.bytes() + groups * table.bytes();
+      steps.add(new Step(ranges, groups, 0, stage(ranges * groups, seconds, reads - large, bytes)));
+    }
+    return Collections.min(steps, Comparator.comparingDouble(Step::seconds));
   }
 
-  private double stage(int tasks, double secondsEach, double reads) {
+  private double stage(int tasks, double secondsEach, double reads, double bytes) {
     double waiting = (1 + reads / tasks / Fetcher.CONCURRENT_FETCHES) * costs.latency();
     double excess = Math.max(0, reads - READS_PER_SLOT * Math.max(slots, LEAST_BUDGETED_SLOTS));
-    return Math.ceilDiv(tasks, slots) * (secondsEach + waiting)
+    return Math.max(Math.ceilDiv(tasks, slots) * (secondsEach + waiting), bytes / storeRate)
         + (reads + 2 * excess + REQUESTS_PER_TASK * tasks) * costs.perRequest();
   }
 

@@ -47,6 +47,10 @@ final class Measured {
     return JoinSpec.tableBytes(side, rows, heapBytes);
   }
 
+  Levels.Table asTable() {
+    return new Levels.Table((double) bytes, (double) rows);
+  }
+
   long heapBytes() {
     return heapBytes;
   }

@@ -4,6 +4,7 @@ import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.Snapshot;
+import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.exchange.Contents;
@@ -69,8 +70,10 @@ final class Round implements PlanningTask {
     Stages stages = new Stages(history, measured, mostTasks);
     Sizes sizes = new Sizes(job.scans(), job.tuning());
     // Only decisions that later rounds remember may depend on the load of the moment.
-    Costs loaded = job.costs().sharing(context == null ? 1 : context.speeds().share());
-    Levels levels = new Levels(loaded, sizes.slots(), taskMemory / OPERATOR_PARTS);
+    Speeds speeds = context == null ? Speeds.CLOUD : context.speeds();
+    Costs loaded = job.costs().sharing(speeds.share());
+    double storeRate = speeds.storeBytesPerSecond() * speeds.share();
+    Levels levels = new Levels(loaded, sizes.slots(), taskMemory / OPERATOR_PARTS, storeRate);
     Exchanges exchanges = new Exchanges(stages, sizes, job.costs(), levels, mayPause);
     HotKeys hotKeys = new HotKeys(stages, exchanges, sizes, job.costs(), taskMemory);
     Joins joins = new Joins(stages, exchanges, hotKeys, sizes, job.costs(), taskMemory);
