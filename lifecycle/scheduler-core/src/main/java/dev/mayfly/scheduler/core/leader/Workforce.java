@@ -29,7 +29,7 @@ final class Workforce {
   private final Expiry expiry;
   private final Fleet fleet;
 
-  /** Busy workers that are about to hand off. */
+  /** Workers that are about to hand off, until their tasks are back in the queue. */
   private final Set<ExecutorProxy> retiringSoon = new HashSet<>();
 
   Workforce(
@@ -56,7 +56,7 @@ final class Workforce {
       proxy.drain("its turn is over");
     }
     placement.update(proxy);
-    if (proxy.worksFor() == null) {
+    if (proxy.attempt() == null) {
       retiringSoon.remove(proxy);
     }
     boolean gone = proxy.state() == ExecutorProxy.State.GONE;

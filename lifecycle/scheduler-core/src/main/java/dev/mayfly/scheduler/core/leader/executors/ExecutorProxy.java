@@ -193,7 +193,6 @@ public final class ExecutorProxy implements Executor {
   /** Whether it will soon give a task back, which will then need another worker. */
   public boolean handsOffWithin(Duration time) {
     return attempt != null
-        && worksFor() != null
         && responsive()
         && (state == State.RETIRING || timeLeft().compareTo(time) < 0);
   }
