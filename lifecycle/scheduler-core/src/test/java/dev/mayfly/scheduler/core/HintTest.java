@@ -67,7 +67,7 @@ class HintTest {
     ScriptedWorker first = rig.dial();
     ScriptedWorker second = rig.dial();
     assertThat(hintFor(first)).isEqualTo(2);
-    rig.passSeconds(2);
+    rig.passSeconds(5);
     assertThat(taskAfter(second)).isEqualTo(2);
   }
 

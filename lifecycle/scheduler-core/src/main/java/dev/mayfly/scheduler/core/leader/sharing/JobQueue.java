@@ -32,10 +32,11 @@ public final class JobQueue {
           .thenComparing(Comparator.comparingDouble(Waiting::weight).reversed())
           .thenComparingInt(waiting -> waiting.task().index());
 
-  /** For how long other workers take later tasks before one that was hinted. */
-  private static final long HINT_MS = 2000;
+  /** For how long others take later tasks before a hinted one. It spans a slow last write. */
+  private static final long HINT_MS = 5000;
 
-  private record Hint(Waiting waiting, long untilMs) {}
+  /** One that is not {@code told} only lets the next worker be told of the task behind it. */
+  private record Hint(Waiting waiting, long untilMs, boolean told) {}
 
   public final Job job;
   public final FairQueue.Analyst analyst;
@@ -86,26 +87,28 @@ public final class JobQueue {
 
   /**
    * Sets the next task aside for a busy worker, which may start to read its input. The task still
-   * waits, and goes to any worker that would otherwise idle. A task that resumes is not hinted, nor
-   * is one of a merge, which has inputs of its own.
+   * waits, and goes to any worker that would otherwise idle. The worker is not told of a task that
+   * resumes or has inputs of its own, and that goes to the first worker without a hint.
    */
   public @Nullable Task hint(Executor executor, Stage stage, long nowMs) {
     dropHint(executor);
     Waiting next = queue.peek();
-    if (next == null
-        || !next.task().stage().equals(stage)
-        || next.task().merge() != null
-        || next.task().head() != null
-        || next.task().lease() != null) {
+    if (next == null) {
       return null;
     }
-    hints.put(executor, new Hint(queue.remove(), nowMs + HINT_MS));
-    return next.task();
+    Task task = next.task();
+    boolean told =
+        task.stage().equals(stage)
+            && task.merge() == null
+            && task.head() == null
+            && task.lease() == null;
+    hints.put(executor, new Hint(queue.remove(), nowMs + HINT_MS, told));
+    return told ? task : null;
   }
 
   public @Nullable Task hintedTo(Executor executor) {
     Hint hint = hints.get(executor);
-    return hint == null ? null : hint.waiting().task();
+    return hint == null || !hint.told() ? null : hint.waiting().task();
   }
 
   private void dropHint(Executor executor) {
@@ -117,6 +120,13 @@ public final class JobQueue {
 
   /** A worker gets its hinted task, unless that would pass an interrupted one. */
   Waiting take(Executor executor, long nowMs) {
+    if (hintedTo(executor) == null) {
+      dropHint(executor);
+      hints.entrySet().stream()
+          .filter(each -> !each.getValue().told())
+          .findFirst()
+          .ifPresent(each -> dropHint(each.getKey()));
+    }
     Hint own = hints.remove(executor);
     while (!hints.isEmpty()
         && ((own == null && queue.isEmpty()) || hints.firstEntry().getValue().untilMs() <= nowMs)) {
