@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 /**
  * Runs the nightly job's scan on the product's scheduler, and prints when its readers could have
  * read it. {@code -Dunmerged=true} turns early merges off, {@code -Dstores} chooses among the
- * troubles, and {@code -Dtrace=true} prints each run's course.
+ * troubles, {@code -Doutages} among the outages, and {@code -Dtrace=true} prints each run's course.
  */
 public final class EarlyMergeComparison {
   /** Bytes and requests are for each slot. */
@@ -39,23 +39,32 @@ public final class EarlyMergeComparison {
             + " | Segments left | Cuts |");
     for (String slots : List.of(arguments).subList(1, arguments.length)) {
       for (String store : System.getProperty("stores", STORES).split(",", -1)) {
-        compare(Integer.parseInt(slots), Trouble.valueOf(store), input, seeds);
+        for (String outage : System.getProperty("outages", "NONE").split(",", -1)) {
+          compare(
+              Integer.parseInt(slots),
+              Trouble.valueOf(store),
+              Outage.valueOf(outage),
+              input,
+              seeds);
+        }
       }
     }
   }
 
-  private static void compare(int slots, Trouble store, JobShape.Input input, int seeds) {
+  private static void compare(
+      int slots, Trouble store, Outage outage, JobShape.Input input, int seeds) {
     JobShape shape = new JobShape(slots, new JobShape.Work(slots, 171, input, 0));
     List<Run> runs =
         LongStream.rangeClosed(1, seeds)
             .parallel()
-            .mapToObj(seed -> run(new ModelledJob(shape, store, Rival.PRODUCT, seed), store))
+            .mapToObj(
+                seed -> run(new ModelledJob(shape, store, Rival.PRODUCT, seed), store, outage))
             .toList();
     System.out.printf(
         Locale.ROOT,
         "| %d | %s | %b | %.1f | %.1f (%.1f) | %.0f | %.1f | %.0f | %.0f |%n",
         slots,
-        store,
+        outage == Outage.NONE ? store : store + ", " + outage,
         input == JobShape.Input.NIGHTLY_MERGED,
         at(runs, Run::scanned, 0.5),
         at(runs, Run::read, 0.5),
@@ -67,7 +76,8 @@ public final class EarlyMergeComparison {
   }
 
   /** What is left is read once, by the store's rate, a read a segment, and the slots' cores. */
-  private static Run run(ModelledJob job, Trouble store) {
+  private static Run run(ModelledJob job, Trouble store, Outage outage) {
+    outage.plan(job);
     double scanned = job.run().seconds();
     LongSummaryStatistics left = segments(job);
     double slots = job.shape.slots;

@@ -51,6 +51,8 @@ final class ModelledJob {
   private int started;
   private int victimsRank;
   private boolean struck;
+  private int term;
+  private boolean leaderless;
 
   ModelledJob(JobShape shape, Trouble trouble, StragglerPolicy policy, long seed) {
     this.shape = shape;
@@ -103,7 +105,7 @@ final class ModelledJob {
     if (job.state() != JobState.RUNNING) {
       throw new IllegalStateException("the job is " + core.job(JOB));
     }
-    List.copyOf(workers).forEach(worker -> worker.exit(Event.InvocationResult.RETURNED));
+    workers().forEach(worker -> worker.exit(Event.InvocationResult.RETURNED));
     return new Result(
         (double) agenda.nowMs() / 1000,
         (double) billedMs / 1000,
@@ -113,6 +115,24 @@ final class ModelledJob {
 
   Job job() {
     return Objects.requireNonNull(core.state().job(JOB));
+  }
+
+  List<ModelledWorker> workers() {
+    return List.copyOf(workers);
+  }
+
+  /** The leader dies with what it had proposed, and the next one has the same state. */
+  void replaceLeader(long electionMs) {
+    core.follow();
+    term++;
+    leaderless = true;
+    List.copyOf(connections).forEach(each -> each.close().run());
+    agenda.after(
+        electionMs,
+        () -> {
+          leaderless = false;
+          core.lead(now());
+        });
   }
 
   private Instant now() {
@@ -136,7 +156,7 @@ final class ModelledJob {
 
   private void perform(Effect effect) {
     switch (effect) {
-      case Effect.Propose(LogRecord record) -> agenda.after(LOG_MS, () -> apply(record));
+      case Effect.Propose(LogRecord record) -> propose(record, term);
       case Effect.Send(long connection, ToWorker message) ->
           connections.get((int) connection - 1).send().accept(message);
       case Effect.Close(long connection) -> connections.get((int) connection - 1).close().run();
@@ -144,6 +164,16 @@ final class ModelledJob {
           agenda.after(random.nextLong(200, 500 + shape.slots), () -> start(invocation));
       default -> {}
     }
+  }
+
+  private void propose(LogRecord record, int inTerm) {
+    agenda.after(
+        LOG_MS,
+        () -> {
+          if (term == inTerm) {
+            apply(record);
+          }
+        });
   }
 
   private void start(long invocation) {
@@ -232,11 +262,21 @@ final class ModelledJob {
   /** Returns the number of a new connection. */
   long connect(Consumer<ToWorker> send, Runnable close) {
     connections.add(new Connection(send, close));
+    if (leaderless) {
+      close.run();
+    }
     return connections.size();
   }
 
   void deliver(long delayMs, Event event) {
-    agenda.after(delayMs, () -> core.handle(event, now()));
+    int sentInTerm = leaderless ? -1 : term;
+    agenda.after(
+        delayMs,
+        () -> {
+          if (term == sentInTerm) {
+            core.handle(event, now());
+          }
+        });
   }
 
   void exited(ModelledWorker worker, long livedMs) {

@@ -21,6 +21,9 @@ final class ModelledStore {
         taken = 0;
         transfers = 0;
       }
+      if (agenda.nowMs() < stalledUntilMs) {
+        return 0;
+      }
       double given = Math.min(Math.min((double) offered, each), bytesPerRound - taken);
       transfers++;
       taken += given;
@@ -36,6 +39,7 @@ final class ModelledStore {
   long bytesWritten;
   long bytesRead;
   long requests;
+  private long stalledUntilMs;
 
   ModelledStore(Agenda agenda, Trouble trouble, int slots) {
     this.agenda = agenda;
@@ -55,6 +59,10 @@ final class ModelledStore {
     long given = reads.take(wanted);
     bytesRead += given;
     return given;
+  }
+
+  void stall(long millis) {
+    stalledUntilMs = agenda.nowMs() + millis;
   }
 
   boolean loses(long writeMs, RandomGenerator random) {
