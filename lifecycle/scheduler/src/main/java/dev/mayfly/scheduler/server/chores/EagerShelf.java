@@ -17,23 +17,28 @@ final class EagerShelf implements Shelf, AutoCloseable {
   private static final int LEVELS = 3;
 
   private final Shelf shelf;
+  private final Map<String, Future<List<String>>> listings = new HashMap<>();
   private final Map<String, Future<List<String>>> pages = new HashMap<>();
   private final Map<String, Future<Boolean>> files = new HashMap<>();
 
   EagerShelf(Shelf shelf, String path) {
     this.shelf = shelf;
+    listings.put(path + "/", Lookups.start(() -> shelf.keys(path + "/")));
     for (int end = path.length();
         end > 0 && files.size() < LEVELS;
         end = path.lastIndexOf('/', end - 1)) {
       String name = path.substring(0, end);
-      pages.put(name + "/", Lookups.start(() -> shelf.someKeys(name + "/")));
+      if (end < path.length()) {
+        pages.put(name + "/", Lookups.start(() -> shelf.someKeys(name + "/")));
+      }
       files.put(name, Lookups.start(() -> shelf.has(name)));
     }
   }
 
   @Override
   public List<String> keys(String prefix) throws IOException {
-    return shelf.keys(prefix);
+    Future<List<String>> asked = listings.remove(prefix);
+    return asked == null ? shelf.keys(prefix) : Lookups.await(asked);
   }
 
   @Override
@@ -60,6 +65,7 @@ final class EagerShelf implements Shelf, AutoCloseable {
 
   @Override
   public void close() {
+    listings.values().forEach(unasked -> unasked.cancel(true));
     pages.values().forEach(unasked -> unasked.cancel(true));
     files.values().forEach(unasked -> unasked.cancel(true));
   }

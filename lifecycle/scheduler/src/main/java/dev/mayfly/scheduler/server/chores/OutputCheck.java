@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -49,19 +50,27 @@ public final class OutputCheck {
     boolean small =
         files.size() <= WORTH_READING_FILES
             && files.stream().mapToLong(ObjectRef::getSize).sum() <= WORTH_READING_BYTES;
-    Map<String, List<ObjectRef>> neighbourhoods =
-        files.stream().collect(groupingBy(OutputCheck::neighbourhood));
-    List<ObjectRef> doubtful =
-        small
-            ? files
-            : inParallel(
-                neighbourhoods.entrySet(), group -> unlisted(group.getKey(), group.getValue()));
-    List<ObjectRef> lost =
-        inParallel(doubtful, file -> isWhole(file, small) ? List.of() : List.of(file));
-    if (lost.isEmpty() && !small) {
-      lost = rotten(files);
-    }
+    List<ObjectRef> lost = small ? broken(files, true) : lostOfMany(files);
     return lost.stream().map(ObjectRef::getKey).sorted().toList();
+  }
+
+  private List<ObjectRef> lostOfMany(List<ObjectRef> files) throws IOException {
+    Future<List<ObjectRef>> rotten = Lookups.start(() -> rotten(files));
+    try {
+      Map<String, List<ObjectRef>> neighbourhoods =
+          files.stream().collect(groupingBy(OutputCheck::neighbourhood));
+      List<ObjectRef> doubtful =
+          inParallel(
+              neighbourhoods.entrySet(), group -> unlisted(group.getKey(), group.getValue()));
+      List<ObjectRef> lost = broken(doubtful, false);
+      return lost.isEmpty() ? Lookups.await(rotten) : lost;
+    } finally {
+      rotten.cancel(true);
+    }
+  }
+
+  private List<ObjectRef> broken(List<ObjectRef> files, boolean mustRead) throws IOException {
+    return inParallel(files, file -> isWhole(file, mustRead) ? List.of() : List.of(file));
   }
 
   /**

@@ -21,7 +21,7 @@ class EagerShelfTest implements OutputSites.Shelf {
     try (EagerShelf shelf = new EagerShelf(this, "broken/b")) {
       assertThat(List.of(asked.take(), asked.take(), asked.take(), asked.take()))
           .containsExactlyInAnyOrder("broken/b/", "broken/b", "broken/", "broken");
-      assertThat(shelf.someKeys("broken/b/")).containsExactly("broken/b/key");
+      assertThat(shelf.keys("broken/b/")).containsExactly("broken/b/key");
       assertThat(shelf.has("broken/b")).isTrue();
       assertThatThrownBy(() -> shelf.has("broken")).isInstanceOf(IOException.class);
       assertThat(asked).isEmpty();
