@@ -18,4 +18,12 @@ public interface PlanningTask extends ResumableTask {
    * numbered on from this stage, and may read any earlier one.
    */
   List<TaskGraph.Stage> stages() throws Exception;
+
+  /**
+   * How many tasks its widest stage will probably have, or zero if that is unknown. The client asks
+   * before the submit, so that their workers start while a narrower first stage runs.
+   */
+  default int expectedWidth() {
+    return 0;
+  }
 }

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -108,6 +109,22 @@ final class RequestBudgetTest {
     assertThat(stages.get(1).tasks()).hasSize(workers);
     assertThat(stages.getLast().name()).endsWith("partitioned join, aggregate, write");
     assertThat(requests).isLessThanOrEqualTo(50L * workers);
+  }
+
+  @Test
+  void aScanThatWaitsForASmallTableMakesItsWidthKnown() throws Exception {
+    String sql =
+        """
+        CREATE EXTERNAL TABLE clicks (account BIGINT, url VARCHAR) LOCATION 'clicks/';
+        CREATE EXTERNAL TABLE billing (account BIGINT, tier VARCHAR) LOCATION 'billing/';
+        SELECT tier, url FROM clicks JOIN billing USING (account)
+        """;
+    List<TaskGraph.Stage> stages =
+        Planner.plan(new Output(Sql.compile(sql), "csv"), new Sized(100 * FILE_BYTES, 256))
+            .stages();
+
+    assertThat(stages).allMatch(stage -> stage.tasks().size() < 256);
+    assertThat(((PlanningTask) stages.getLast().code()).expectedWidth()).isEqualTo(256);
   }
 
   private void run(TaskGraph.Stage stage) throws Exception {

@@ -3,6 +3,7 @@ package dev.mayfly.client.submit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Limits;
@@ -69,12 +70,22 @@ final class EncodedJob {
     return HexFormat.of().formatHex(digest.digest());
   }
 
-  /** How many tasks wait for no other. */
+  /**
+   * The workers to start at once. A first stage that is narrower than a later one is usually short,
+   * such as the scan of a table to broadcast, so the later one's workers start with it.
+   */
   int firstTasks() {
-    return graph.stages().stream()
-        .filter(stage -> stage.inputs().isEmpty())
-        .mapToInt(stage -> stage.tasks().size())
-        .sum();
+    int first = 0;
+    int widest = 0;
+    for (TaskGraph.Stage stage : graph.stages()) {
+      int tasks = stage.tasks().size();
+      first += stage.inputs().isEmpty() ? tasks : 0;
+      widest =
+          Math.max(
+              widest,
+              stage.code() instanceof PlanningTask planning ? planning.expectedWidth() : tasks);
+    }
+    return Math.max(first, widest);
   }
 
   void upload(ObjectStore store, String job) throws IOException {

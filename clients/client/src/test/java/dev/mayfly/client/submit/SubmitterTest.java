@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.PlanningTask;
+import dev.mayfly.api.task.Snapshot;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.api.task.TaskJob;
 import dev.mayfly.client.FakeMember;
 import dev.mayfly.client.files.StoreCatalog;
@@ -96,6 +100,40 @@ class SubmitterTest {
     assertThat(submit("acme.Report", "fine").state()).isEqualTo(JobState.RUNNING);
     assertThat(member.routes()).containsExactly("POST /v1/jobs", "PUT /v1/jobs/j1/plan");
     assertThat(store.list("_mayfly/jobs/j1/upload/")).hasSize(1);
+  }
+
+  private record Stub(int expectedWidth) implements PlanningTask {
+    @Override
+    public List<TaskGraph.Stage> stages() {
+      return List.of();
+    }
+
+    @Override
+    public void restore(TaskContext context) {}
+
+    @Override
+    public boolean step() {
+      return false;
+    }
+
+    @Override
+    public long position() {
+      return 0;
+    }
+
+    @Override
+    public void snapshot(Snapshot snapshot) {}
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 2", "40, 40"})
+  void asksForTheWorkersOfItsFirstStagesOrOfAWiderOneToCome(int expected, int workers)
+      throws IOException {
+    var task = List.of(new TaskGraph.Task(0, 1));
+    var scan = new TaskGraph.Stage("scan", new Stub(0), List.of(), task, 0);
+    var plan = new TaskGraph.Stage("plan", new Stub(expected), List.of(0, 1), task, 0);
+    var graph = new TaskGraph(List.of(scan, scan, plan), "csv", List.of());
+    assertThat(new EncodedJob(graph, null).firstTasks()).isEqualTo(workers);
   }
 
   @Test

@@ -34,9 +34,11 @@ final class Round implements PlanningTask {
   private final Job job;
   private final Stages.History history;
   private final int[] inputs;
+  private final int expectedWidth;
   private transient @Nullable TaskContext context;
 
-  private Round(Job job, Stages.History history, List<Integer> inputs) {
+  private Round(Job job, Stages.History history, List<Integer> inputs, int expectedWidth) {
+    this.expectedWidth = expectedWidth;
     this.job = job;
     this.history = history;
     this.inputs = Plans.toArray(inputs);
@@ -45,10 +47,12 @@ final class Round implements PlanningTask {
   /** Plans a job as far as it can be planned before it runs. */
   static List<TaskGraph.Stage> first(Job job) {
     // Compiling it all from estimates pins every scan, and finds every mistake before the submit.
-    new Round(job, new Stages.History(), List.of())
-        .run(Map.of(), Integer.MAX_VALUE, 0, () -> false);
+    List<TaskGraph.Stage> trial =
+        new Round(job, new Stages.History(), List.of(), 0)
+            .run(Map.of(), Integer.MAX_VALUE, 0, () -> false);
+    int width = trial.stream().mapToInt(stage -> stage.tasks().size()).max().orElse(0);
     job.scans().pin();
-    return new Round(job, new Stages.History(), List.of())
+    return new Round(job, new Stages.History(), List.of(), width)
         .run(Map.of(), Integer.MAX_VALUE, 0, job.scans()::canWait);
   }
 
@@ -87,9 +91,14 @@ final class Round implements PlanningTask {
       }
       stages.close(flow.named("write"), job.sink());
     } catch (Stages.Pause pause) {
-      stages.handOver(unread -> new Round(job, history, unread));
+      stages.handOver(unread -> new Round(job, history, unread, expectedWidth));
     }
     return stages.planned();
+  }
+
+  @Override
+  public int expectedWidth() {
+    return expectedWidth;
   }
 
   @Override
