@@ -21,6 +21,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StragglerTest {
   private final Rig rig = new Rig(10);
 
+  /** A cut would leave part of the task on the slow worker. */
+  private void assertOnlyThisIsMoved(ScriptedWorker slow) {
+    assertThat(askedToYieldOrCut()).containsExactly(slow);
+    assertThat(slow.got(ToWorker.MessageCase.YIELD)).isTrue();
+  }
+
   private List<ScriptedWorker> askedToYieldOrCut() {
     return rig.workers.stream()
         .filter(worker -> worker.got(ToWorker.MessageCase.YIELD) || worker.askedToCut())
@@ -124,7 +130,8 @@ class StragglerTest {
       large.passSeconds(1);
       cold.forEach(worker -> worker.positionsPerBeat = 1 + worker.token() % 2);
     }
-    assertThat(large.workers).noneMatch(ScriptedWorker::askedToCut);
+    assertThat(large.workers)
+        .noneMatch(each -> each.askedToCut() || each.got(ToWorker.MessageCase.YIELD));
     assertThat(large.status(job).counts().splits()).isZero();
   }
 
@@ -134,7 +141,7 @@ class StragglerTest {
     ScriptedWorker slow = rig.dial(10, 10).getFirst();
     slow.positionsPerBeat = 1;
     rig.passSeconds(6);
-    assertThat(askedToYieldOrCut()).containsExactly(slow);
+    assertOnlyThisIsMoved(slow);
     slow.commit(Commit.Kind.YIELDED, 6);
     assertThat(slow.got(ToWorker.MessageCase.DISMISS)).isTrue();
   }
@@ -145,7 +152,7 @@ class StragglerTest {
     rig.dial(10, 0).forEach(worker -> worker.bytesPerBeat = 1000);
     rig.workers.getFirst().bytesPerBeat = 100;
     rig.passSeconds(6);
-    assertThat(askedToYieldOrCut()).containsExactly(rig.workers.getFirst());
+    assertOnlyThisIsMoved(rig.workers.getFirst());
   }
 
   @Test
@@ -168,7 +175,7 @@ class StragglerTest {
       slow = rig.dial(1, 1).getFirst();
     }
     rig.passSeconds(6);
-    assertThat(askedToYieldOrCut()).containsExactly(slow);
+    assertOnlyThisIsMoved(slow);
   }
 
   @Test
