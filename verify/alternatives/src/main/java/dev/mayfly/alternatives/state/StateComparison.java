@@ -3,6 +3,7 @@ package dev.mayfly.alternatives.state;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.aggregate.FinalAggregation;
 import dev.mayfly.operators.aggregate.Grouping;
 import dev.mayfly.operators.aggregate.PartialAggregation;
 import dev.mayfly.operators.exchange.ExchangeWriter;
@@ -19,53 +20,51 @@ import dev.mayfly.worker.task.Sandbox;
 import dev.mayfly.worker.task.WriteTurns;
 import dev.mayfly.worker.training.Grants;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Runs one worker's share of the 40 TB job, 175 million rows, through the product's partial
- * aggregation, and prints what each way of holding its groups costs.
+ * Runs one worker's share of the 40 TB job, 175 million rows, through the product's operators, and
+ * prints what each way of holding its groups costs.
  */
 public final class StateComparison {
   private static final long ROWS = 175_000_000;
   private static final long HEAP = 1600L << 20;
   private static final int BUCKETS = 256;
 
-  private enum Pause {
-    /** A checkpoint that saves the changed groups. */
-    SAVE,
-    /** The attempt stops and writes its groups as a segment. So does a task that ends. */
-    FLUSH,
-    /** The attempt saves the changed groups and stops, and the next one loads them. */
-    SAVE_AND_RELOAD
+  private enum Way {
+    /** The product: a checkpoint passes the groups on as a segment. */
+    FLUSHED,
+    /** The same, with each bucket's rows in the order in which they came. */
+    UNSORTED,
+    /** A checkpoint saves the changed groups, as a final aggregate does, and the table stays. */
+    SAVED,
+    /** The same, but the attempt stops at each checkpoint, and the next one loads the table. */
+    RELOADED
   }
 
   private final MemoryStore store = new MemoryStore();
   private final Grants grants = new Grants(store, "comparison");
-  private final boolean sorts;
+  private final Way way;
   private long segments;
   private long segmentBytes;
 
-  private StateComparison() {
-    this(true);
-  }
-
-  private StateComparison(boolean sorts) {
-    this.sorts = sorts;
+  private StateComparison(Way way) {
+    this.way = way;
   }
 
   public static void main(String[] arguments) throws Exception {
-    System.out.println("way | segments | MB for readers | MB written | seconds");
-    new StateComparison().run("One task, never saved", Pause.SAVE, 1);
-    new StateComparison(false).run("The same, with its buckets unsorted", Pause.SAVE, 1);
-    new StateComparison().run("One task, saved 3 times (the product)", Pause.SAVE, 4);
-    new StateComparison().run("One task, flushed at 3 checkpoints or yields", Pause.FLUSH, 4);
-    new StateComparison().run("One task, reloaded after 3 yields", Pause.SAVE_AND_RELOAD, 4);
-    new StateComparison().run("A task for each 2 GB", Pause.FLUSH, 7);
-    new StateComparison().run("One task, flushed at 15 yields", Pause.FLUSH, 16);
-    new StateComparison().run("One task, reloaded after 15 yields", Pause.SAVE_AND_RELOAD, 16);
+    System.out.println("way | checkpoints | segments | MB for readers | MB written | seconds");
+    new StateComparison(Way.FLUSHED).run(1);
+    new StateComparison(Way.UNSORTED).run(1);
+    for (int parts : new int[] {4, 16}) {
+      for (Way way : List.of(Way.FLUSHED, Way.SAVED, Way.RELOADED)) {
+        new StateComparison(way).run(parts);
+      }
+    }
   }
 
-  private void run(String way, Pause pause, int parts) throws Exception {
+  private void run(int parts) throws Exception {
     long began = System.nanoTime();
     Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
     try (Sandbox sandbox = new Sandbox(store, getClass().getClassLoader(), scratch, HEAP)) {
@@ -74,8 +73,8 @@ public final class StateComparison {
       for (int part = 1; attempt.step(); ) {
         if (part < parts && attempt.position() >= ROWS * part / parts) {
           part++;
-          grant.setHead(save(attempt, pause == Pause.FLUSH ? Sequel.STOPS : Sequel.CONTINUES));
-          if (pause != Pause.SAVE) {
+          grant.setHead(save(attempt, way == Way.RELOADED ? Sequel.STOPS : Sequel.CONTINUES));
+          if (way == Way.RELOADED) {
             attempt.close();
             grant = grants.again(grant);
             attempt = restored(sandbox, grant);
@@ -87,8 +86,9 @@ public final class StateComparison {
     }
     long written = store.list("").stream().mapToLong(ObjectInfo::size).sum();
     System.out.printf(
-        "%s | %d | %d | %d | %.1f%n",
+        "%s | %d | %d | %d | %d | %.1f%n",
         way,
+        parts - 1,
         segments,
         segmentBytes / 1_000_000,
         written / 1_000_000,
@@ -117,14 +117,22 @@ public final class StateComparison {
                 Aggregation.of(Aggregation.Function.COUNT, bytes),
                 Aggregation.of(Aggregation.Function.SUM, bytes)),
             false);
-    Sink.Spec writer =
-        new ExchangeWriter.Spec(
-            grouping.stateTypes(),
-            new int[] {0},
-            BUCKETS,
-            grouping.keyColumns(),
-            sorts ? grouping.keyColumns() : new int[0]);
+    if (way == Way.SAVED || way == Way.RELOADED) {
+      // The results of a count and of a sum can stand for their states.
+      List<Type> results = new ArrayList<>(grouping.keyTypes());
+      grouping.aggregations().forEach(each -> results.add(each.type()));
+      return new PipelineTask(
+          new SkewedClicks(),
+          List.of(new FinalAggregation.Spec(grouping)),
+          writer(grouping, results));
+    }
+    Sink.Spec writer = writer(grouping, grouping.stateTypes());
     return new PipelineTask(
         new SkewedClicks(), List.of(), new PartialAggregation.Spec(grouping, writer));
+  }
+
+  private Sink.Spec writer(Grouping grouping, List<Type> types) {
+    int[] sortKeys = way == Way.UNSORTED ? new int[0] : grouping.keyColumns();
+    return new ExchangeWriter.Spec(types, new int[] {0}, BUCKETS, grouping.keyColumns(), sortKeys);
   }
 }
