@@ -85,11 +85,6 @@ final class Attempts {
     compaction.review(workforce.spare());
   }
 
-  /** How many tasks the cuts that have been asked for will make. */
-  int coming() {
-    return stragglers.promised();
-  }
-
   /** Sends a grant and the requests that followed it again. */
   void remind(ExecutorProxy proxy, LiveAttempt attempt) {
     grants.send(proxy, attempt);

@@ -151,7 +151,7 @@ public final class Leader {
   /** Work is wasted during a loss, since accepting it ends every unfinished job. */
   private void dispatch() {
     if (vouching.loss() == null) {
-      workforce.dispatch(attempts.coming());
+      workforce.dispatch();
     }
   }
 
@@ -160,7 +160,7 @@ public final class Leader {
     chores.tick();
     vouching.tick();
     setbacks.tick();
-    workforce.tick(attempts.coming());
+    workforce.tick();
     queue.tick();
     attempts.tick();
     janitor.tick();

@@ -69,19 +69,15 @@ final class Workforce {
     }
   }
 
-  /**
-   * Call after each event or entry: grants what can be granted, and invokes for the rest and for
-   * the tasks that are {@code coming}.
-   */
-  void dispatch(int coming) {
+  /** Call after each event or entry: grants what can be granted, and invokes for the rest. */
+  void dispatch() {
     placement.place();
     int vacant = capacity() - alive();
     dismiss(
         placement.inTheWay(queue.waiting() - vacant),
         "it has run a job's own code, and may run no other job");
     // An executor that is still idle can take none of the tasks that still wait.
-    fleet.supply(
-        queue.waiting() + Math.max(0, retiringSoon.size() + coming - placement.idle()), alive());
+    fleet.supply(queue.waiting() + Math.max(0, retiringSoon.size() - placement.idle()), alive());
   }
 
   private void dismiss(List<Executor> unneeded, String reason) {
@@ -129,10 +125,8 @@ final class Workforce {
     return executors.size() - Math.min(placement.parked(), context.settings.slots());
   }
 
-  /**
-   * Ends overdue leases, and lets go of workers that neither a task nor one that is coming needs.
-   */
-  void tick(int coming) {
+  /** Ends overdue leases, and lets go of the workers that nothing needs. */
+  void tick() {
     fleet.tick();
     expiry.startTick();
     retiringSoon.clear();
@@ -147,7 +141,6 @@ final class Workforce {
       }
     }
     spent.forEach(this::update);
-    dismiss(
-        placement.surplus(retiringSoon.size() + coming, wantedByNextStages()), "there is no work");
+    dismiss(placement.surplus(retiringSoon.size(), wantedByNextStages()), "there is no work");
   }
 }

@@ -40,11 +40,6 @@ final class Splitter {
     this.placement = placement;
   }
 
-  /** Workers that splits in the making will need. */
-  int promised() {
-    return asked.values().stream().mapToInt(List::size).sum();
-  }
-
   void review(Stage of, StageForecast stage) {
     // A request is not repeated, so one that was lost with a connection ends when it is too late.
     asked

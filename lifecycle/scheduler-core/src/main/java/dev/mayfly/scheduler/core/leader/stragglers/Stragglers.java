@@ -52,11 +52,6 @@ public final class Stragglers {
     splitter = new Splitter(context, executors, placement);
   }
 
-  /** Workers that splits in the making will need. */
-  public int promised() {
-    return splitter.promised();
-  }
-
   public Headway.Pace usualPace(Stage stage) {
     return watch(stage).pace().pace();
   }
@@ -234,8 +229,7 @@ public final class Stragglers {
             && doubtMs(holder, pace) > 0
             && (double) context.since(backup.startedAtMs) / 1000
                 > unsavedSeconds(holder, pace) + pace.moveSeconds();
-    boolean ahead = runsWell(holder) && backup.headway.progress() > holder.headway.progress();
-    if (level && (past || ahead)) {
+    if (level && past) {
       recalls.overtake(backup.lease);
     } else if (runsWell(holder)) {
       recalls.end(backup.lease, Ending.WITHDRAWN, "the task's holder has recovered");
