@@ -28,3 +28,14 @@ stops instead of proposing anything.
 cannot run the earlier version, so that half was run once with both builds: three members of commit
 1a8a18c were stopped at 52% of a job, 0.2.0 declined and changed no file of theirs, and 1a8a18c then
 finished the job with the same bytes as a fresh run under 0.2.0.
+
+## From 0.2.0 to 0.3.0, and back
+
+The same was run once with three members of `b915b40`, stopped at 97% of a grouping query's scan. 0.3.0 declined, and the only
+files that changed were two unfinished uploads, which the bundled store removes at any start. 0.2.0 then finished the job, with
+the answer that 0.3.0 gives.
+
+Going back was not safe. The manual said that an earlier version can't read a later one's log. That had held only because every
+leader since 0.2.0 logs markers, a kind of record that 0.1.0 refuses. What 0.3.0 adds is mostly fields, which Protocol Buffers skip.
+So 0.2.0 replayed a log of 0.3.0, took two removals for jobs that had never started, and won an election. Only those two jobs stopped
+it. It would also have skipped the cuts in a checkpoint. Entries and snapshots now have format 2, which 0.2.0 already refuses.

@@ -32,8 +32,11 @@ import org.jspecify.annotations.Nullable;
  * methods must be called from one thread.
  */
 public final class SchedulerCore {
-  /** The {@code format_version} of the entries that this build writes. */
-  public static final int LOG_FORMAT = 1;
+  /**
+   * The {@code format_version} of the entries that this build writes. It rises with each release
+   * that adds fields, which an earlier one would skip and so replay to another state.
+   */
+  public static final int LOG_FORMAT = 2;
 
   /** Names the plans and checkpoint state of this build, which can run no others. */
   public static final int PLAN_FORMAT = 3;
@@ -79,7 +82,7 @@ public final class SchedulerCore {
 
   /** Applies the next committed entry. The time only serves the leader's reaction to it. */
   public void apply(LogEntry entry, Instant now) {
-    if (entry.getFormatVersion() != LOG_FORMAT) {
+    if (entry.getFormatVersion() < 1 || entry.getFormatVersion() > LOG_FORMAT) {
       throw new IllegalStateException(
           "the log has an entry of format "
               + entry.getFormatVersion()
