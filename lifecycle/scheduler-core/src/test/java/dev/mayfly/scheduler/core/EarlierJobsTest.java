@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.SavedState;
 import dev.mayfly.scheduler.api.JobState;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Which jobs of an earlier version stop an upgrade. */
+/** Which jobs of an earlier version stop an upgrade, and what stops the way back. */
 class EarlierJobsTest {
   private final Rig rig = new Rig(4);
 
@@ -29,6 +32,15 @@ class EarlierJobsTest {
     rig.passSeconds(1);
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(rig.manifests).hasSize(1);
+  }
+
+  /** Version 0.2.0 reads format 1 alone, and would skip removals, cuts and merges in it. */
+  @Test
+  void anEarlierVersionDoesNotTakeThisOnesLogOrSnapshotForItsOwn() throws IOException {
+    var snapshot = new ByteArrayInputStream(upgraded().snapshot());
+    assertThat(SavedState.parseDelimitedFrom(snapshot).getFormatVersion())
+        .isEqualTo(SchedulerCore.LOG_FORMAT)
+        .isGreaterThan(1);
   }
 
   /** Replays the log as if the earlier version had accepted its jobs. */

@@ -18,7 +18,8 @@ import java.util.List;
 
 /** The state as bytes, laid out as snapshot.proto says. Equal states give equal bytes. */
 public final class Snapshots {
-  private static final int FORMAT = 1;
+  /** It rises when the log's does. Every earlier one is still read. */
+  private static final int FORMAT = 2;
 
   private Snapshots() {}
 
@@ -53,7 +54,7 @@ public final class Snapshots {
   public static State read(byte[] bytes) {
     CodedInputStream in = CodedInputStream.newInstance(bytes);
     SavedState saved = next(in, SavedState.parser());
-    if (saved.getFormatVersion() != FORMAT) {
+    if (saved.getFormatVersion() < 1 || saved.getFormatVersion() > FORMAT) {
       throw new IllegalStateException(
           "the snapshot has format " + saved.getFormatVersion() + ", from a newer Mayfly; upgrade");
     }
