@@ -32,6 +32,9 @@ enum Shape {
   DISTINCT,
   /** A condition on both sides stops grouping below the join, and billing has 50 million rows. */
   LARGE_JOIN,
+
+  /** The same join by users, whose keys have no skew. */
+  EVEN_JOIN,
   /** Four joins, each on another key. */
   DIMENSIONS;
 
@@ -53,7 +56,7 @@ enum Shape {
   List<Dimension> dimensions(ClickTable clicks) {
     return switch (this) {
       case TINY -> List.of();
-      case NIGHTLY, FILTERED, DISTINCT, LARGE_JOIN -> List.of(clicks.billing());
+      case NIGHTLY, FILTERED, DISTINCT, LARGE_JOIN, EVEN_JOIN -> List.of(clicks.billing());
       case DIMENSIONS ->
           List.of(clicks.billing(), Dimension.COHORTS, Dimension.SIZES, Dimension.SPEEDS);
     };
@@ -65,7 +68,7 @@ enum Shape {
   }
 
   Dimension billing() {
-    return this == LARGE_JOIN ? Dimension.LARGE_BILLING : Dimension.BILLING;
+    return this == LARGE_JOIN || this == EVEN_JOIN ? Dimension.LARGE_BILLING : Dimension.BILLING;
   }
 
   String sql(ClickTable clicks) {
@@ -110,6 +113,8 @@ enum Shape {
           SELECT region, plan, TOTALS FROM clicks JOIN billing USING (account_id)
           WHERE bytes * rate > 100 GROUP BY region, plan;
           """;
+      case EVEN_JOIN ->
+          LARGE_JOIN.query().replace("USING (account_id)", "ON user_id = billing.account_id");
       case DIMENSIONS ->
           """
           SELECT region, cohort, size_class, speed, TOTALS
@@ -128,6 +133,7 @@ enum Shape {
       case FILTERED -> Set.of("ts", "account_id", "bytes", "duration_ms");
       case DISTINCT -> Set.of("account_id", "user_id", "bytes");
       case LARGE_JOIN -> Set.of("account_id", "bytes");
+      case EVEN_JOIN -> Set.of("user_id", "bytes");
       case DIMENSIONS -> Set.of("account_id", "user_id", "bytes", "duration_ms");
     };
   }
@@ -140,14 +146,19 @@ enum Shape {
     return switch (this) {
       case NIGHTLY, FILTERED -> Click.DAYS * billing().rows();
       case TINY -> TINY_GROUPS;
-      case DISTINCT, LARGE_JOIN -> 4 * 4;
+      case DISTINCT, LARGE_JOIN, EVEN_JOIN -> 4 * 4;
       case DIMENSIONS -> 4 * 4 * 4 * 4;
     };
   }
 
+  /** The row of billing that a click is joined with. */
+  int account(Click click) {
+    return this == EVEN_JOIN ? click.user() : click.account();
+  }
+
   /** The number of a click's group. */
   int group(Click click) {
-    int account = click.account();
+    int account = account(click);
     return switch (this) {
       case NIGHTLY -> click.day() * billing().rows() + account;
       case TINY -> click.durationMs() % TINY_GROUPS;
@@ -156,8 +167,10 @@ enum Shape {
               ? NIGHTLY.group(click)
               : NONE;
       case DISTINCT -> 4 * region(account) + plan(account);
-      case LARGE_JOIN ->
-          (long) click.bytes() * rate(account) > LEAST_COST ? DISTINCT.group(click) : NONE;
+      case LARGE_JOIN, EVEN_JOIN ->
+          (long) click.bytes() * rate(account) > LEAST_COST
+              ? 4 * region(account) + plan(account)
+              : NONE;
       case DIMENSIONS ->
           64 * region(account)
               + 16 * plan(click.user() / 50)
@@ -173,7 +186,7 @@ enum Shape {
           (int) (Long.parseLong(row[1]) - Click.FIRST_DAY) * billing().rows()
               + accounts.idOf(row[0]);
       case TINY -> Integer.parseInt(row[0]);
-      case DISTINCT, LARGE_JOIN -> 4 * REGIONS.indexOf(row[0]) + PLANS.indexOf(row[1]);
+      case DISTINCT, LARGE_JOIN, EVEN_JOIN -> 4 * REGIONS.indexOf(row[0]) + PLANS.indexOf(row[1]);
       case DIMENSIONS ->
           64 * REGIONS.indexOf(row[0])
               + 16 * GRADES.indexOf(row[1])
@@ -190,7 +203,7 @@ enum Shape {
               + ","
               + (Click.FIRST_DAY + group / billing().rows());
       case TINY -> Integer.toString(group);
-      case DISTINCT, LARGE_JOIN -> REGIONS.get(group / 4) + "," + PLANS.get(group % 4);
+      case DISTINCT, LARGE_JOIN, EVEN_JOIN -> REGIONS.get(group / 4) + "," + PLANS.get(group % 4);
       case DIMENSIONS ->
           String.join(
               ",",
@@ -213,7 +226,7 @@ enum Shape {
         switch (this) {
           case NIGHTLY, TINY, FILTERED -> 0;
           case DIMENSIONS -> joined * workers;
-          case LARGE_JOIN -> joined + rows * JOINED_ROW_BYTES;
+          case LARGE_JOIN, EVEN_JOIN -> joined + rows * JOINED_ROW_BYTES;
           case DISTINCT -> {
             // A worker may send a list of the users that it met, or a bitmap for each group.
             double bitmaps = (double) groups() * Click.USERS / Byte.SIZE;

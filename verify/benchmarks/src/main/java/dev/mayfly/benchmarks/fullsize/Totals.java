@@ -47,7 +47,7 @@ final class Totals implements Testbed.Check {
     if (group == Shape.NONE) {
       return;
     }
-    long cost = times * click.bytes() * Dimension.rate(click.account());
+    long cost = times * click.bytes() * Dimension.rate(shape.account(click));
     sums[WIDTH * group + CLICKS] += times;
     sums[WIDTH * group + BYTES] += times * click.bytes();
     sums[WIDTH * group + COST_LOW] += cost & ((1 << LOW_BITS) - 1);

@@ -3,6 +3,7 @@ package dev.mayfly.benchmarks.fullsize;
 import dev.mayfly.benchmarks.harness.Sizes;
 import dev.mayfly.benchmarks.pool.ClickFiles;
 import dev.mayfly.benchmarks.pool.ClickTable;
+import dev.mayfly.benchmarks.pool.Dimension;
 import dev.mayfly.benchmarks.pool.Format;
 import dev.mayfly.benchmarks.pool.WideFiles;
 import java.time.Duration;
@@ -52,7 +53,7 @@ final class Workload {
   ClickTable clicks(int workers) {
     if (size != null && work != null) {
       throw new IllegalArgumentException("give --size or --work, not both");
-    } else if (wide && (shape == Shape.LARGE_JOIN || shape == Shape.DIMENSIONS)) {
+    } else if (wide && (shape.billing() == Dimension.LARGE_BILLING || shape == Shape.DIMENSIONS)) {
       throw new IllegalArgumentException("--shape " + shape + " needs numeric keys; drop --wide");
     } else if (size != null || (work == null && !wide)) {
       return sized(Objects.requireNonNullElse(size, workers * DEFAULT_BYTES_PER_WORKER));
