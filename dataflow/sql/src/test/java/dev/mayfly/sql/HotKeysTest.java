@@ -2,12 +2,15 @@ package dev.mayfly.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.sql.reference.TestTable;
 import dev.mayfly.testkit.JobOutput;
 import dev.mayfly.testkit.JobTester;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -20,6 +23,7 @@ final class HotKeysTest {
   private static final int QUERIES = Integer.getInteger("mayfly.hotQueries", 18);
   private static final int LEFT_ROWS = 24_000;
   private static final int RIGHT_ROWS = 12_000;
+  private static final Tuning TUNING = new Tuning(150_000, 0);
   private static final String COLUMNS = "k BIGINT, s VARCHAR, f DOUBLE, n BIGINT";
   private static final String TOTALS =
       "SELECT u.n % 3, count(*), sum(t.n) FROM t LEFT JOIN u ON t.k = u.k AND t.n > u.n GROUP BY 1";
@@ -119,13 +123,29 @@ final class HotKeysTest {
     }
   }
 
+  @Test
+  void aBadRecordInTheSampleCountsOnce() throws Exception {
+    try (Engines engines = engines(_ -> skewed(), row -> row)) {
+      engines.tester.put("t/a.csv", "oops,a,1,1\n");
+      String tables =
+          TestTable.declare(Stream.of("t", "u").map(name -> table(name, 0, row -> row)).toList())
+              .replace("header false", "header false, max_bad_records 1");
+      Output job = new Output(Sql.compile(tables + TOTALS), "csv", Map.of(), TUNING);
+
+      JobOutput output =
+          engines.tester.run(Planner.plan(job, engines.tester.catalog(), Costs.AS_IF_LARGE));
+
+      assertThat(has(output, "join hot keys")).isTrue();
+    }
+  }
+
   private static boolean has(JobOutput output, String step) {
     return output.stages().stream().anyMatch(stage -> stage.contains(step));
   }
 
   private static JobOutput check(Engines engines, String query, int seed) throws Exception {
     return engines.assertAnswer(
-        query, engines.duck.query(query), false, new Tuning(150_000, 0), Costs.AS_IF_LARGE, seed);
+        query, engines.duck.query(query), false, TUNING, Costs.AS_IF_LARGE, seed);
   }
 
   private String any(List<String> choices) {
