@@ -39,3 +39,4 @@ Going back was not safe. The manual said that an earlier version can't read a la
 leader since 0.2.0 logs markers, a kind of record that 0.1.0 refuses. What 0.3.0 adds is mostly fields, which Protocol Buffers skip.
 So 0.2.0 replayed a log of 0.3.0, took two removals for jobs that had never started, and won an election. Only those two jobs stopped
 it. It would also have skipped the cuts in a checkpoint. Entries and snapshots now have format 2, which 0.2.0 already refuses.
+With both builds, it then stopped with that message, and 0.3.0 started again on the same folders.
