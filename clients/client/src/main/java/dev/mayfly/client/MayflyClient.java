@@ -77,7 +77,7 @@ public final class MayflyClient implements AutoCloseable {
 
   /** The bucket as planning sees it. */
   public StoreCatalog catalog() throws IOException {
-    return new StoreCatalog(store, api.cluster(), notices);
+    return StoreCatalog.open(store, api::cluster, notices);
   }
 
   /** Plans a {@code Job} or a {@code TaskJob} without submitting it. */

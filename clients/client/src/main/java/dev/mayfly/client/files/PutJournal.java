@@ -2,6 +2,7 @@ package dev.mayfly.client.files;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.Threads;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.S3Store;
@@ -16,6 +17,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +42,7 @@ final class PutJournal {
   private final ObjectStore store;
 
   /** Any view that was taken before a reading began will do as the one before it. */
-  private volatile @Nullable View latest;
+  private volatile @Nullable Future<View> latest;
 
   /** The keys of the entries, and for those that have ended, the keys that say so. */
   private record View(Set<String> entries, Map<String, String> ends) {}
@@ -84,19 +89,37 @@ final class PutJournal {
    */
   <T> T read(String location, Predicate<String> covered, Parallel.Call<T> reading)
       throws IOException {
-    View known = latest;
-    View before = known == null ? view() : known;
+    View before = earlierView();
     for (int readings = 0; readings < MOST_READINGS; readings++) {
       T result = reading.run();
       View after = view();
       if (changedKey(before, after, covered).isEmpty()) {
-        latest = after;
+        latest = CompletableFuture.completedFuture(after);
         return result;
       }
       before = awaitEnds(after, location, covered);
     }
     throw new BadInputException(
         "puts kept changing '" + location + "' while it was being listed; try again");
+  }
+
+  /** Starts to take the view that the next readings need first. */
+  void lookAhead() {
+    FutureTask<View> view = new FutureTask<>(this::view);
+    latest = view;
+    Threads.start(view);
+  }
+
+  private View earlierView() throws IOException {
+    Future<View> known = latest;
+    try {
+      return known == null ? view() : known.get();
+    } catch (InterruptedException e) {
+      throw Parallel.interrupted();
+    } catch (ExecutionException e) {
+      latest = null;
+      throw Parallel.rethrown(e);
+    }
   }
 
   private View awaitEnds(View first, String location, Predicate<String> covered)

@@ -60,12 +60,18 @@ public final class StoreCatalog implements Catalog {
 
   /** A catalog that says which outputs a table leaves out. */
   public StoreCatalog(ObjectStore store, int slots, Consumer<String> notices) {
-    this(store, slots, Speeds.CLOUD, Optional.empty(), notices);
+    this(store, new PutJournal(store), slots, Speeds.CLOUD, Optional.empty(), notices);
   }
 
-  /** The same, for a cluster's own slots and speeds. */
-  public StoreCatalog(ObjectStore store, ClusterStatus cluster, Consumer<String> notices) {
-    this(store, cluster.slots(), speedsOf(cluster.speeds()), Optional.empty(), notices);
+  /** The same, for a cluster's own slots and speeds. Storage is asked while those are fetched. */
+  public static StoreCatalog open(
+      ObjectStore store, Parallel.Call<ClusterStatus> fetch, Consumer<String> notices)
+      throws IOException {
+    PutJournal puts = new PutJournal(store);
+    puts.lookAhead();
+    ClusterStatus cluster = fetch.run();
+    return new StoreCatalog(
+        store, puts, cluster.slots(), speedsOf(cluster.speeds()), Optional.empty(), notices);
   }
 
   static Speeds speedsOf(ClusterSpeeds set) {
@@ -80,12 +86,13 @@ public final class StoreCatalog implements Catalog {
 
   private StoreCatalog(
       ObjectStore store,
+      PutJournal puts,
       int slots,
       Speeds speeds,
       Optional<String> output,
       Consumer<String> notices) {
     this.store = store;
-    this.puts = new PutJournal(store);
+    this.puts = puts;
     this.slots = slots;
     this.speeds = speeds;
     this.output = output;
@@ -98,7 +105,7 @@ public final class StoreCatalog implements Catalog {
    */
   public StoreCatalog publishingAt(String path) {
     return new StoreCatalog(
-        store, slots, speeds, Optional.of(OutputPaths.normalise(path)), notices);
+        store, puts, slots, speeds, Optional.of(OutputPaths.normalise(path)), notices);
   }
 
   /** The oldest version of its own output path that the job read, or zero if it found none. */

@@ -74,7 +74,7 @@ final class EncodedJob {
    * The workers to start at once. A first stage that is narrower than a later one is usually short,
    * such as the scan of a table to broadcast, so the later one's workers start with it.
    */
-  int firstTasks() {
+  int workersToStart() {
     int first = 0;
     int widest = 0;
     for (TaskGraph.Stage stage : graph.stages()) {

@@ -122,7 +122,7 @@ public final class Submitter {
             submission.retry(),
             catalog.inputHash(),
             false,
-            encoded.firstTasks());
+            encoded.workersToStart());
     try {
       JobStatus job = api.reserve(reservation);
       return job.state() == JobState.RESERVED ? start(job.id(), tryId, encoded, submission) : job;

@@ -67,6 +67,16 @@ class WholePutsTest {
   }
 
   @Test
+  void aViewThatWasTakenAheadMissesNoLaterPut() throws IOException {
+    PutJournal journal = new PutJournal(store);
+    journal.lookAhead();
+    assertThat(journal.read("t", _ -> true, () -> "nothing")).isEqualTo("nothing");
+    dieWhileChanging("t/a.csv", "t/b.csv");
+    assertThatThrownBy(() -> journal.read("t", _ -> true, () -> "half"))
+        .hasMessageContaining("has not finished");
+  }
+
+  @Test
   void aQueryWaitsForAPutThatIsAboutToEnd() throws IOException {
     dieWhileChanging("t/a.csv", "t/b.csv");
     String entry = store.list(JOURNAL).getFirst().key();

@@ -133,7 +133,7 @@ class SubmitterTest {
     var scan = new TaskGraph.Stage("scan", new Stub(0), List.of(), task, 0);
     var plan = new TaskGraph.Stage("plan", new Stub(expected), List.of(0, 1), task, 0);
     var graph = new TaskGraph(List.of(scan, scan, plan), "csv", List.of());
-    assertThat(new EncodedJob(graph, null).firstTasks()).isEqualTo(workers);
+    assertThat(new EncodedJob(graph, null).workersToStart()).isEqualTo(workers);
   }
 
   @Test
