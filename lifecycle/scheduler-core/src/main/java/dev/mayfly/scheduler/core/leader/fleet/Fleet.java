@@ -63,10 +63,10 @@ public final class Fleet {
     functions = new Functions(context);
   }
 
-  /** How long before a worker's hand-off its successor is invoked. */
+  /** How long before a hand-off its successor is invoked. Quick starts so far promise no other. */
   public Duration leadTime() {
-    return Duration.ofMillis(
-        Math.min(slowDialMs + 300, context.settings.workerLifetime().toMillis() / 10));
+    long startMs = Math.max(LEAST_PATIENCE_MS, slowDialMs + 300);
+    return Duration.ofMillis(Math.min(startMs, context.settings.workerLifetime().toMillis() / 10));
   }
 
   /** How many workers can be had now, given how many are alive. */
