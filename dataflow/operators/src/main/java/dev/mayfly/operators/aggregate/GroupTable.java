@@ -2,17 +2,19 @@ package dev.mayfly.operators.aggregate;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.operators.hash.KeyTable;
+import java.util.List;
 
 /** Groups in memory: their keys and accumulators. */
 final class GroupTable {
   private final boolean fromStates;
   private final int[] keyColumns;
-  private final KeyTable keys;
-  private final KeyTable.Lookup lookup = new KeyTable.Lookup();
+  private final List<Type> keyTypes;
+  private final GroupKeys keys;
   private final Accumulator[] accumulators;
   private final int[] stateColumns;
   private final Batch states;
@@ -23,7 +25,8 @@ final class GroupTable {
   GroupTable(Grouping grouping) {
     fromStates = grouping.fromStates();
     keyColumns = grouping.keyColumns();
-    keys = new KeyTable(grouping.keyTypes());
+    keyTypes = grouping.keyTypes();
+    keys = new GroupKeys(keyTypes);
     accumulators = new Accumulator[grouping.aggregations().size()];
     stateColumns = new int[accumulators.length];
     int column = keyColumns.length;
@@ -69,17 +72,17 @@ final class GroupTable {
 
   /** How many groups make a batch of a moderate size. */
   int groupsPerBatch() {
-    return Batch.rowsThatFit(usedBytes(), size());
+    return Batch.rowsThatFit(usedBytes() + size() * keys.sharedBytes(), size());
   }
 
   /** Returns each input row's group, or {@link KeyTable#ABSENT}. */
   int[] find(Batch input) {
-    return keys.find(input.select(keyColumns), lookup);
+    return keys.find(input.select(keyColumns));
   }
 
   /** Aggregates input rows, and returns the group of each. */
   int[] add(Batch input) {
-    int[] groups = keys.add(input.select(keyColumns), lookup);
+    int[] groups = keys.add(input.select(keyColumns));
     grow();
     for (int index = 0; index < accumulators.length; index++) {
       if (fromStates) {
@@ -93,13 +96,13 @@ final class GroupTable {
 
   /** Creates the one group of an aggregation without keys, if no row has. */
   void addEmptyGroup() {
-    keys.add(new Batch(new Vector[0], 1), lookup);
+    keys.add(new Batch(new Vector[0], 1));
     grow();
   }
 
   /** Replaces groups with what {@link #states} returned. New ones are numbered in order. */
   void overwrite(Batch saved) {
-    int[] groups = keys.addInOrder(saved.select(keyColumns), lookup);
+    int[] groups = keys.addInOrder(saved.select(keyColumns));
     grow();
     for (int index = 0; index < accumulators.length; index++) {
       for (int row = 0; row < saved.size(); row++) {
@@ -130,7 +133,7 @@ final class GroupTable {
 
   /** The chosen groups' keys and partial states, in a reused batch. */
   Batch states(Selection groups) {
-    copyKeys(groups, states);
+    keys.copy(groups, states);
     for (int index = 0; index < accumulators.length; index++) {
       accumulators[index].writeStates(groups, states, stateColumns[index]);
     }
@@ -139,7 +142,7 @@ final class GroupTable {
 
   /** The chosen groups' keys and results, in a reused batch. */
   Batch results(Selection groups) {
-    copyKeys(groups, results);
+    keys.copy(groups, results);
     for (int index = 0; index < accumulators.length; index++) {
       Vector column = results.column(keyColumns.length + index);
       accumulators[index].writePlainResults(groups, column);
@@ -157,14 +160,10 @@ final class GroupTable {
   }
 
   String describe(int group) {
-    return keys.keys().row(Schema.of(), group).toString();
-  }
-
-  private void copyKeys(Selection groups, Batch target) {
-    target.clear();
-    for (int column : keyColumns) {
-      target.column(column).appendRows(keys.keys().column(column), groups.rows(), 0, groups.size());
-    }
-    target.setSize(groups.size());
+    Selection one = new Selection();
+    one.selectRange(group, group + 1);
+    Batch key = new Batch(keyTypes);
+    keys.copy(one, key);
+    return key.row(Schema.of(), 0).toString();
   }
 }
