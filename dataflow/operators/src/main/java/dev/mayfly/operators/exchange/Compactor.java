@@ -3,14 +3,16 @@ package dev.mayfly.operators.exchange;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.operators.hash.Hasher;
 import dev.mayfly.operators.state.Blocks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * Makes a bucket's blocks smaller by sorting their rows on a numeric key, which is then stored as
- * short steps. A bucket is small enough to be sorted in the processor's cache.
+ * Makes a bucket's blocks smaller by sorting their rows on a key. Numbers are then stored as short
+ * steps, and a text once for all its rows. A bucket is small enough to be sorted in the processor's
+ * cache.
  */
 final class Compactor {
   /** A larger bucket is sorted in runs of about this size. */
@@ -24,13 +26,14 @@ final class Compactor {
   private final int[] keys;
   private final long runBytes;
   private final Blocks codec = new Blocks();
+  private final Hasher hasher = new Hasher();
   private final Batch part;
   private final Batch run;
   private final int[] starts = new int[1 << DIGIT_BITS];
   private int[] order = {};
   private int[] spare = {};
 
-  /** Sorts by whichever of these numeric columns has the widest range. */
+  /** Sorts by whichever of these columns promises to save the most. */
   Compactor(List<Type> types, int[] keys, long memory) {
     this.keys = keys;
     this.runBytes = Math.min(RUN_BYTES, memory);
@@ -68,15 +71,31 @@ final class Compactor {
     for (int row = 0; row < rows; row++) {
       order[row] = row;
     }
-    Range widest = Range.of(run.column(keys[0]));
-    for (int key = 1; key < keys.length; key++) {
-      Range other = Range.of(run.column(keys[key]));
-      widest = other.bits() > widest.bits() ? other : widest;
-    }
+    Range widest = chooseKey();
     int lowest = Math.max(0, widest.bits() - MOST_DIGITS * DIGIT_BITS);
     for (int shift = lowest; shift < widest.bits(); shift += DIGIT_BITS) {
       sortByDigit(widest.values(), rows, widest.least(), shift);
     }
+  }
+
+  /** The widest numbers, unless they have few bits to save. Then it is the longest text. */
+  private Range chooseKey() {
+    Range widest = new Range(new long[0], 0, 0);
+    Vector longest = null;
+    for (int key : keys) {
+      Vector column = run.column(key);
+      if (!column.isText()) {
+        Range other = Range.of(column);
+        widest = other.bits() > widest.bits() ? other : widest;
+      } else if (longest == null || column.usedBytes() > longest.usedBytes()) {
+        longest = column;
+      }
+    }
+    if (longest == null || widest.bits() > DIGIT_BITS) {
+      return widest;
+    }
+    // Equal texts only have to meet, and two digits of a hash rarely let another come between.
+    return new Range(hasher.hash(new Batch(new Vector[] {longest}, run.size())), 0, 2 * DIGIT_BITS);
   }
 
   private void sortByDigit(long[] values, int rows, long least, int shift) {

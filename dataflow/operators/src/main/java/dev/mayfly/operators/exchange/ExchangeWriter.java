@@ -40,7 +40,7 @@ public final class ExchangeWriter implements Sink {
    * Rows go to the bucket that their {@code keys} hash to.
    *
    * @param groupKeys the columns whose distinct values the note counts, if any
-   * @param sortKeys numeric columns by which to {@link Compactor compact} each bucket, if any
+   * @param sortKeys the columns by which to {@link Compactor compact} each bucket, if any
    */
   public record Spec(List<Type> types, int[] keys, int buckets, int[] groupKeys, int[] sortKeys)
       implements Sink.Spec {

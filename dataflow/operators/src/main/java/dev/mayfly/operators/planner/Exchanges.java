@@ -16,7 +16,6 @@ import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.pipeline.Source;
 import java.io.Serializable;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -246,10 +245,8 @@ final class Exchanges {
     List<Type> types = grouping == null ? flow.types() : grouping.stateTypes();
     int[] groupKeys = grouping == null ? new int[0] : grouping.keyColumns();
     // Only an exchange that is worth measuring has this many buckets.
-    int[] sortKeys =
-        Arrays.stream(groupKeys)
-            .filter(key -> buckets >= BUCKETS && !types.get(key).equals(Type.VARCHAR))
-            .toArray();
+    boolean neverRepeats = groupKeys.length == 1 && types.get(groupKeys[0]).equals(Type.VARCHAR);
+    int[] sortKeys = buckets >= BUCKETS && !neverRepeats ? groupKeys : new int[0];
     Sink.Spec writer =
         new ExchangeWriter.Spec(
             types,

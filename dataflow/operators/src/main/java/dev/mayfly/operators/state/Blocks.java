@@ -19,14 +19,14 @@ import java.util.zip.CRC32C;
  * checksum also covers the block's {@link Place}.
  */
 public final class Blocks {
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
   private static final int HEADER = 8;
   private static final int TRAILER = 8;
   private static final int BUCKET_BITS = 24;
   private static final int HAS_NULLS = 1;
   private static final int HAS_HIGHS = 2;
 
-  /** The column is its few different texts, and each row's number among them. */
+  /** The column is a list of texts, and each row's number among them. */
   private static final int IS_CODED = 4;
 
   private static final int LEAST_SHARING_ROWS = 16;
@@ -64,7 +64,9 @@ public final class Blocks {
                 | (highs == null ? 0 : HAS_HIGHS)
                 | (coded ? IS_CODED : 0));
     if (coded) {
-      scratch[at++] = (byte) fewTexts.entries.size();
+      reserve(Integer.BYTES);
+      ByteBuffer.wrap(scratch).putInt(at, fewTexts.entries.size());
+      at += Integer.BYTES;
       encodeText(fewTexts.entries, fewTexts.entries.size());
       pack(fewTexts.codes, rows);
     } else if (vector.isText()) {
@@ -197,7 +199,9 @@ public final class Blocks {
 
   private void decodeCoded(byte[] block, Vector vector, int rows) {
     Vector entries = new Vector(vector.type());
-    decodeText(block, entries, Byte.toUnsignedInt(block[at++]));
+    int count = ByteBuffer.wrap(block).getInt(at);
+    at += Integer.BYTES;
+    decodeText(block, entries, count);
     long[] wide = lengths(rows);
     unpack(block, wide, rows);
     codes = codes.length < rows ? new int[rows] : codes;

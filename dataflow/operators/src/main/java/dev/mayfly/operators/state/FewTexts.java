@@ -7,7 +7,10 @@ import dev.mayfly.formats.value.Words;
 import dev.mayfly.operators.hash.Hasher;
 import java.util.Arrays;
 
-/** Finds the different values of a block's text column, if they are few. One thread uses it. */
+/**
+ * Finds the different values of a block's text column, if they are few or come in runs. One thread
+ * uses it.
+ */
 final class FewTexts {
   private static final int MOST_ENTRIES = 128;
   private static final int SLOTS = 4 * MOST_ENTRIES;
@@ -28,16 +31,41 @@ final class FewTexts {
   /** Each row's number among the entries. */
   long[] codes = {};
 
-  /** Returns whether the values are few, and then {@link #entries} and {@link #codes} hold them. */
+  /** Returns whether it pays to store the column as {@link #entries} and {@link #codes}. */
   boolean find(Vector text, int rows) {
-    byte[] bytes = text.bytes();
-    int[] offsets = text.offsets();
-    int most = Math.min(MOST_ENTRIES, rows / ROWS_PER_ENTRY);
-    if (most == 0 || offsets[rows] < (long) LEAST_MEAN_BYTES * rows) {
+    if (rows < ROWS_PER_ENTRY || text.offsets()[rows] < (long) LEAST_MEAN_BYTES * rows) {
       return false;
     }
     codes = codes.length < rows ? new long[rows] : codes;
     long[] hashes = hasher.hash(new Batch(new Vector[] {text}, rows));
+    return findFew(text, hashes, rows) || findRuns(text, hashes, rows);
+  }
+
+  /** Gives each run of equal values an entry, if one row in four repeats the one before it. */
+  private boolean findRuns(Vector text, long[] hashes, int rows) {
+    int repeats = 0;
+    for (int row = 1; row < rows; row++) {
+      repeats += hashes[row] == hashes[row - 1] ? 1 : 0;
+    }
+    if (repeats < rows / 4) {
+      return false;
+    }
+    byte[] bytes = text.bytes();
+    int[] offsets = text.offsets();
+    entries.clear();
+    for (int row = 0; row < rows; row++) {
+      if (row == 0 || !isEntry(entries.size() - 1, bytes, offsets[row], offsets[row + 1])) {
+        entries.appendUtf8(bytes, offsets[row], offsets[row + 1] - offsets[row]);
+      }
+      codes[row] = entries.size() - 1L;
+    }
+    return true;
+  }
+
+  private boolean findFew(Vector text, long[] hashes, int rows) {
+    byte[] bytes = text.bytes();
+    int[] offsets = text.offsets();
+    int most = Math.min(MOST_ENTRIES, rows / ROWS_PER_ENTRY);
     Arrays.fill(slots, 0);
     entries.clear();
     for (int row = 0; row < rows; row++) {
