@@ -23,17 +23,21 @@ import org.apache.parquet.format.Util;
 /** Writes Parquet, holding one row group in memory. */
 public final class ParquetWriter implements BatchWriter {
   private static final long GROUP_BYTES = 16 << 20;
-  private static final long GROUP_ROWS = 1 << 20;
+
+  /** A row counts for this much at least, however well it compresses. */
+  private static final int LEAST_ROW_BYTES = 16;
 
   private final OutputStream out;
+  private final long groupBytes;
   private final List<ColumnWriter> columns = new ArrayList<>();
   private final List<RowGroup> groups = new ArrayList<>();
   private long offset = Footer.MAGIC.length();
   private long rows;
   private long groupRows;
 
-  private ParquetWriter(Schema schema, OutputStream out) {
+  private ParquetWriter(Schema schema, OutputStream out, long groupBytes) {
     this.out = out;
+    this.groupBytes = groupBytes;
     SnappyCompressor snappy = new SnappyCompressor();
     for (Schema.Column column : schema.columns()) {
       columns.add(new ColumnWriter(column, snappy));
@@ -41,8 +45,14 @@ public final class ParquetWriter implements BatchWriter {
   }
 
   public static BatchWriter open(Schema schema, OutputStream out) throws IOException {
+    return open(schema, out, GROUP_BYTES);
+  }
+
+  /** With about this much memory for a row group. */
+  public static BatchWriter open(Schema schema, OutputStream out, long groupBytes)
+      throws IOException {
     out.write(Footer.MAGIC.getBytes(US_ASCII));
-    return new ParquetWriter(schema, out);
+    return new ParquetWriter(schema, out, groupBytes);
   }
 
   @Override
@@ -56,9 +66,10 @@ public final class ParquetWriter implements BatchWriter {
     }
     rows += batch.size();
     groupRows += batch.size();
-    if (groupRows >= GROUP_ROWS || (buffered >= GROUP_BYTES && raw < GROUP_BYTES / 4)) {
+    if (groupRows * LEAST_ROW_BYTES >= groupBytes
+        || (buffered >= groupBytes && raw < groupBytes / 4)) {
       endGroup();
-    } else if (buffered >= GROUP_BYTES) {
+    } else if (buffered >= groupBytes) {
       // The open pages of many columns fill the memory long before the group is large.
       for (ColumnWriter column : columns) {
         column.endPage();

@@ -3,7 +3,7 @@ package dev.mayfly.benchmarks.pool;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.formats.BatchWriter;
-import dev.mayfly.formats.OutputFormat;
+import dev.mayfly.formats.parquet.ParquetWriter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,6 +29,9 @@ final class WideParquet {
   private static final Set<String> KEYS = Set.of("account_id", "user_id");
   private static final int MAGIC_BYTES = 4;
 
+  /** Each file is one row group, as the writers of logs make files of these sizes. */
+  private static final long GROUP_BYTES = 256 << 20;
+
   /** A page's first bytes are levels and lengths, which might look like blanks. */
   private static final int LEADING_BYTES = 8;
 
@@ -42,7 +45,7 @@ final class WideParquet {
 
   static Stencil file(int firstBlock, int blocks) throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
-    BatchWriter writer = OutputFormat.PARQUET.open(SCHEMA, file);
+    BatchWriter writer = ParquetWriter.open(SCHEMA, file, GROUP_BYTES);
     Batch batch = new Batch(SCHEMA.types());
     for (int block = firstBlock; block < firstBlock + blocks; block++) {
       for (List<Object> row : WideRows.values(block).toList()) {
