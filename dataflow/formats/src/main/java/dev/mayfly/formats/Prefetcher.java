@@ -9,6 +9,7 @@ import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
 import dev.mayfly.formats.parquet.PageBuffers;
 import dev.mayfly.formats.parquet.ParquetReader;
+import dev.mayfly.formats.parquet.Tails;
 import dev.mayfly.formats.text.TextFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,6 +44,7 @@ final class Prefetcher implements AutoCloseable {
   private final ReadAhead queue;
   private final List<FileRange> ranges;
   private final PageBuffers buffers = new PageBuffers();
+  private final Tails tails = new Tails();
 
   /** Files whose data is queued. */
   private final Deque<Opener> ready = new ArrayDeque<>();
@@ -161,7 +163,7 @@ final class Prefetcher implements AutoCloseable {
       if (i == footers.size()) {
         footers.addLast(
             new ParquetReader(
-                range, FolderColumns.of(range.file(), format).rest(), queue, buffers));
+                range, FolderColumns.of(range.file(), format).rest(), queue, buffers, tails));
       }
       before += range.file().size();
     }

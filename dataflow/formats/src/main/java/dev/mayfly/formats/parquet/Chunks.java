@@ -27,8 +27,6 @@ final class Chunks {
    */
   private static final int SMALL_FILE = 1 << 20;
 
-  private static final int SHORTEST_TAIL = 32 << 10;
-  private static final int FILE_PER_FOOTER = 256;
   private static final int SHORTEST_PIECE = 256 << 10;
   private static final int ROUNDS_PER_WINDOW = 4;
 
@@ -38,11 +36,13 @@ final class Chunks {
   private final FileRange range;
   private final InputFile file;
   private final ReadAhead queue;
+  private final Tails tails;
   private final long tailStart;
   private final InputStream tailStream;
   private byte @Nullable [] tail;
 
-  Chunks(FileRange range, ReadAhead queue) {
+  Chunks(FileRange range, ReadAhead queue, Tails tails) {
+    this.tails = tails;
     this.range = range;
     this.file = range.file();
     this.queue = queue;
@@ -51,7 +51,7 @@ final class Chunks {
     tailStart =
         size <= Math.max(SMALL_FILE, small)
             ? 0
-            : size - Math.clamp(size / FILE_PER_FOOTER, SHORTEST_TAIL, SMALL_FILE);
+            : size - tails.length(size, range.from() == 0 && range.to() == size);
     tailStream = queue.stream(file, new Range(tailStart, size), false);
   }
 
@@ -59,8 +59,17 @@ final class Chunks {
     return tailStart == 0;
   }
 
+  /** Reads the footer, and notes its length for later files. */
+  Footer footer() throws IOException {
+    Footer footer = Footer.read(file, this::tail);
+    if (!isSmall()) {
+      tails.met(footer.bytes(), file.size());
+    }
+    return footer;
+  }
+
   /** Returns the end of the file: at least this many bytes of it, if it has so many. */
-  byte[] tail(int length) {
+  private byte[] tail(int length) {
     try {
       if (tail == null) {
         byte[] bytes = new byte[(int) (file.size() - tailStart)];

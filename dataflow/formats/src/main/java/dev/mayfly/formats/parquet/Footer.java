@@ -27,14 +27,15 @@ import org.apache.parquet.format.Util;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file's top-level fields, its row groups, the order of each leaf's statistics if it says, and
- * the keys that its writer added.
+ * A file's top-level fields, its row groups, the order of each leaf's statistics if it says, the
+ * keys that its writer added, and its own length.
  */
 record Footer(
     List<Field> fields,
     List<RowGroup> rowGroups,
     List<ColumnOrder> orders,
-    Map<String, String> keys) {
+    Map<String, String> keys,
+    int bytes) {
   static final String MAGIC = "PAR1";
 
   private static final int TRAILER = 8;
@@ -122,7 +123,8 @@ record Footer(
         tree.children(tree.schema.next(), 0, 0, 0),
         metadata.getRow_groups(),
         Objects.requireNonNullElse(metadata.getColumn_orders(), List.of()),
-        keys);
+        keys,
+        length + TRAILER);
   }
 
   boolean hasTypeOrder(Field leaf) {

@@ -58,12 +58,13 @@ public final class ParquetReader implements RowReader {
   private long batchStart;
 
   /** Queues the file's tail. */
-  public ParquetReader(FileRange range, TableFormat format, ReadAhead queue, PageBuffers buffers) {
+  public ParquetReader(
+      FileRange range, TableFormat format, ReadAhead queue, PageBuffers buffers, Tails tails) {
     this.buffers = buffers;
     this.range = range;
     this.format = format;
     this.cursor = range.cursor();
-    this.chunks = new Chunks(range, queue);
+    this.chunks = new Chunks(range, queue, tails);
   }
 
   /**
@@ -119,7 +120,7 @@ public final class ParquetReader implements RowReader {
   }
 
   private void plan() throws IOException {
-    Footer footer = Footer.read(range.file(), chunks::tail);
+    Footer footer = chunks.footer();
     List<String> names = footer.fields().stream().map(field -> field.element().getName()).toList();
     int[] fields = ColumnNames.match(names, format, "", this::error);
     int[] found = Arrays.stream(format.needed()).map(column -> fields[column]).toArray();
