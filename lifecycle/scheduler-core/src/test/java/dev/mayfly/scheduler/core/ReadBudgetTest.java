@@ -24,6 +24,7 @@ class ReadBudgetTest {
 
   private final Rig rig = new Rig(SLOTS);
   private long workerSeconds;
+  private int readsEach = READS_EACH;
 
   @ParameterizedTest
   @ValueSource(ints = {10, 20, 60, 500})
@@ -50,6 +51,23 @@ class ReadBudgetTest {
     rig.failOver();
     rig.workers.forEach(worker -> worker.dial(false));
     runToEnd(first);
+  }
+
+  @Test
+  void aShortLullDoesNotWidenAScanButALastingOneDoes() {
+    String job = rig.submit(ANA, scan(20, 200));
+    run(20);
+    readsEach = READS_EACH / 2;
+    run(2);
+    readsEach = READS_EACH;
+    for (int second = 0; second < 20; second++) {
+      run(1);
+      assertThat(workersOf(job)).isBetween(19L, 22L);
+    }
+
+    readsEach = READS_EACH / 2;
+    run(30);
+    assertThat(workersOf(job)).isBetween(36L, 44L);
   }
 
   private static StageSpec.Builder scan(int tasks, int seconds) {
@@ -84,8 +102,8 @@ class ReadBudgetTest {
       List<ScriptedWorker> working = working();
       workerSeconds += working.size();
       for (ScriptedWorker worker : working) {
-        worker.storageReads += READS_EACH;
-        worker.positionsPerBeat = Math.min(READS_EACH, STORE_RATE / working.size());
+        worker.storageReads += readsEach;
+        worker.positionsPerBeat = Math.min(readsEach, STORE_RATE / working.size());
       }
       rig.passSeconds(1);
       for (ScriptedWorker worker : working()) {

@@ -36,6 +36,10 @@ public final class ReadBudget {
     long decidedAtMs;
     boolean settled;
     double readsEach;
+
+    /** The best width at the last decision, if that did not change it, or else NaN. */
+    double bestBefore = Double.NaN;
+
     int width = Integer.MAX_VALUE;
   }
 
@@ -69,8 +73,7 @@ public final class ReadBudget {
     int now = running.size();
     if (context.since(scan.decidedAtMs) >= PERIOD_MS) {
       double best = shareOf(stage) / scan.readsEach;
-      boolean near = Math.abs(best - now) <= TOLERANCE * now;
-      scan.width = near ? now : (int) Math.ceil(Math.max(best, LEAST_KEPT * now));
+      scan.width = choose(scan, now, best);
       scan.decidedAtMs = context.nowMs();
       scan.settled = true;
     } else if (!scan.settled) {
@@ -79,6 +82,22 @@ public final class ReadBudget {
     }
     long working = running.stream().filter(LiveAttempt::working).count();
     return (int) Math.max(0, working - scan.width);
+  }
+
+  /**
+   * Goes only as far as two periods in a row agree. A new worker reads slowly at first and refused
+   * reads come back in bursts, so one period alone would widen a scan again and again, or swing it.
+   */
+  private static int choose(Scan scan, int now, double best) {
+    double old = scan.width;
+    double before = Double.isNaN(scan.bestBefore) ? old : scan.bestBefore;
+    double agreed =
+        best < LEAST_KEPT * now
+            ? LEAST_KEPT * now
+            : Math.clamp(old, Math.min(before, best), Math.max(before, best));
+    int width = Math.abs(agreed - old) <= TOLERANCE * old ? scan.width : (int) Math.ceil(agreed);
+    scan.bestBefore = width == scan.width ? best : Double.NaN;
+    return width;
   }
 
   private Scan newScan() {
