@@ -164,7 +164,8 @@ final class Listing {
 
   private Page fetch(Stretch stretch) throws IOException {
     S3Request request = request(stretch);
-    request.quorumKey = quorumKey;
+    request.quorumKeys = quorumKey == null ? List.of() : List.of(quorumKey);
+    request.readsEverySet = transport.hasSeveralNodes();
     String page = transport.call(request).text();
     boolean encoded = S3Store.isUrlEncoded(page);
     List<ObjectInfo> objects = new ArrayList<>();

@@ -65,6 +65,11 @@ public interface ObjectStore {
     return true;
   }
 
+  /** As {@link #delete} with fewer requests, for objects that do no harm if a few of them stay. */
+  default void discard(List<String> keys) throws IOException {
+    delete(keys);
+  }
+
   /** Discards the parts of unfinished uploads whose keys start with the prefix. */
   default void abortUploads(String prefix) throws IOException {
     abortUploads(prefix, _ -> true);

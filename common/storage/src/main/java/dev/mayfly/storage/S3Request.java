@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
@@ -26,8 +27,17 @@ final class S3Request {
   int bodyLength;
   boolean isSetting;
 
-  /** If set, the request counts on MinIO only at a node that could write this key. */
-  @Nullable String quorumKey;
+  /** The request counts on MinIO only at a node that could write each of these keys. */
+  List<String> quorumKeys = List.of();
+
+  /** Whether it counts on MinIO only at a node that can read every erasure set. */
+  boolean readsEverySet;
+
+  /** Whether it asks about the node that it is sent to, so that no other may answer. */
+  boolean isAboutNode;
+
+  /** If set, the path that it has in place of the bucket's. */
+  @Nullable String ownPath;
 
   String payloadHash = SigV4.UNSIGNED_PAYLOAD;
 
@@ -49,6 +59,9 @@ final class S3Request {
    * completions may not, since the slower one could undo the other.
    */
   boolean mayRace(StoreKind kind) {
+    if (isAboutNode) {
+      return false;
+    }
     return method.equals("GET")
         || method.equals("HEAD")
         || createsOnly()

@@ -197,6 +197,16 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   @Override
   public boolean deleteCleanly(List<String> keys) throws IOException {
+    return delete(keys, MAX_DELETE_BATCH);
+  }
+
+  @Override
+  public void discard(List<String> keys) throws IOException {
+    var _ = delete(keys, 1);
+  }
+
+  /** Checks MinIO's quorum for so many keys of each batch, at four requests a key. */
+  private boolean delete(List<String> keys, int checked) throws IOException {
     boolean clean = true;
     List<String> batch = new ArrayList<>();
     for (String key : keys) {
@@ -207,7 +217,8 @@ public final class S3Store implements ObjectStore, AutoCloseable {
       }
     }
     for (int start = 0; start < batch.size(); start += MAX_DELETE_BATCH) {
-      clean &= deleteBatch(batch.subList(start, Math.min(batch.size(), start + MAX_DELETE_BATCH)));
+      int end = Math.min(batch.size(), start + MAX_DELETE_BATCH);
+      clean &= deleteBatch(batch.subList(start, end), checked);
     }
     return clean;
   }
@@ -241,18 +252,18 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   private boolean deleteOne(String key) throws IOException {
     S3Request request = new S3Request("DELETE", key);
-    request.quorumKey = key;
+    request.quorumKeys = List.of(key);
     transport.call(request);
     return request.sends.get() == 1;
   }
 
-  private boolean deleteBatch(List<String> keys) throws IOException {
+  private boolean deleteBatch(List<String> keys, int checked) throws IOException {
     StringBuilder objects = new StringBuilder(Xml.element("Quiet", true));
     for (String key : keys) {
       objects.append("<Object>").append(Xml.element("Key", key)).append("</Object>");
     }
     S3Request request = new S3Request("POST", "").parameter("delete", "").xml("Delete", objects);
-    request.quorumKey = keys.getFirst();
+    request.quorumKeys = keys.subList(0, Math.min(keys.size(), checked));
     request.workMillis = 10L * keys.size();
     // A batch answers 200 even if some of its keys failed. Those get requests, and retries, of
     // their own.

@@ -93,6 +93,10 @@ final class S3Transport {
     }
   }
 
+  boolean hasSeveralNodes() {
+    return endpoints.size() > 1;
+  }
+
   void close() {
     endpoints.forEach(Endpoint::close);
   }
@@ -335,9 +339,8 @@ final class S3Transport {
   }
 
   private String head(Endpoint endpoint, S3Request request) throws IOException {
-    String path =
-        UrlText.encodePath(
-            "/" + settings.bucket() + (request.key.isEmpty() ? "" : "/" + request.key));
+    String inBucket = "/" + settings.bucket() + (request.key.isEmpty() ? "" : "/" + request.key);
+    String path = UrlText.encodePath(Objects.requireNonNullElse(request.ownPath, inBucket));
     Map<String, String> headers = new HashMap<>(request.headers);
     headers.put("host", endpoint.uri.getRawAuthority());
     var unsigned =

@@ -146,6 +146,19 @@ class MisbehavingServerTest {
   }
 
   @Test
+  void everyKeyOfADeleteIsCheckedSinceEachMayBeInAnotherErasureSet() throws IOException {
+    beCareful();
+    script.addAll(Collections.nCopies(13, new Scripted(200, BEGUN)));
+    store.delete(List.of("a", "b", "c"));
+    assertThat(script).isEmpty();
+    assertThat(seen.subList(0, 6)).filteredOn("DELETE"::equals).hasSize(3);
+
+    ok(BEGUN, "", "<DeleteResult></DeleteResult>", BEGUN, "");
+    store.discard(List.of("a", "b", "c"));
+    assertThat(script).isEmpty();
+  }
+
+  @Test
   void aMinioThatIsFullStillDeletes() throws IOException {
     beCareful();
     Scripted full = new Scripted(507, "<Error><Code>XMinioStorageFull</Code></Error>");
@@ -163,6 +176,32 @@ class MisbehavingServerTest {
     ok(BEGUN, "", NOTHING);
 
     assertThat(store.list("")).isEmpty();
+    assertThat(script).isEmpty();
+  }
+
+  @Test
+  void aListingCountsOnlyAtANodeThatCanReadEveryErasureSet() throws IOException {
+    beCareful();
+    int port = server.getAddress().getPort();
+    String whole =
+        NOTHING.replace("</List", "<Contents><Key>k</Key><Size>1</Size></Contents></List");
+    ok(NOTHING);
+    script.add(new Scripted(503, ""));
+    ok(whole, "", "<LifecycleConfiguration/>");
+
+    try (var nodes = client(Duration.ofSeconds(10), port, port)) {
+      assertThat(nodes.bucket("other").list("")).hasSize(1);
+    }
+    assertThat(script).isEmpty();
+  }
+
+  @Test
+  void aNodeThatCallsUploadsInvalidGetsNoDelete() throws IOException {
+    beCareful();
+    script.add(new Scripted(400, "<Error><Code>InvalidRequest</Code></Error>"));
+    ok(BEGUN, "", "<DeleteResult></DeleteResult>", BEGUN, "");
+
+    assertThat(store.deleteCleanly(List.of("k"))).isTrue();
     assertThat(script).isEmpty();
   }
 

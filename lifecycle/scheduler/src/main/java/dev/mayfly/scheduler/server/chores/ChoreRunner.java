@@ -107,7 +107,7 @@ public final class ChoreRunner implements AutoCloseable {
       }
       case Effect.Put(var key, var bytes) -> store.put(key, bytes.toByteArray());
       case Effect.WriteManifest sealed -> new Manifests(store).write(manifestOf(sealed));
-      case Effect.Delete(var keys) -> store.delete(keys);
+      case Effect.Delete(var keys) -> store.discard(keys);
       case Effect.AbortUploads(var prefix) -> store.abortUploads(prefix);
     }
     return new Event.Done();

@@ -75,6 +75,11 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
+  public void discard(List<String> keys) throws IOException {
+    act("delete", () -> store.discard(keys));
+  }
+
+  @Override
   public boolean deleteCleanly(List<String> keys) throws IOException {
     return call("delete", () -> store.deleteCleanly(keys));
   }
