@@ -155,17 +155,12 @@ final class Scenario {
     for (String count : List.of("finished merges that lost an input", "open merges rolled back")) {
       need(count, StorageFaults.damage(StorageFaults.Damage.ORIGINALS_LOST));
     }
-    List<String> races =
-        List.of(
+    Stream.of(
             "merges of merges",
             "splits during a merge",
             "merges that finished their stage",
-            "merges dropped at their stage's end");
-    expected.addAll(races);
-    series.add(
-        races.stream()
-            .map(race -> RareEvents.until(race, RareEvents.job(Work.Kind.MERGE)))
-            .toList());
+            "merges dropped at their stage's end")
+        .forEach(race -> need(race, RareEvents.job(Work.Kind.MERGE)));
   }
 
   /** Adds a series that repeats a fault until the checker counts something. */
@@ -233,6 +228,10 @@ final class Scenario {
     if (spec.build().storageNodes() > 1) {
       faults.add(StorageFaults::emptyDisk);
       expect("storage disk emptied");
+      if (spec.build().storageHost() != null) {
+        faults.addAll(List.of(StorageFaults::killAll, StorageFaults::killTwo));
+        expect("every storage node killed", "two storage nodes killed");
+      }
     } else {
       spec.storageProfile(Files.writeString(folder.resolve("storage.json"), StorageFaults.PROFILE));
       Stream.of("slowDown", "stall", "lostReply", "lateWrite")

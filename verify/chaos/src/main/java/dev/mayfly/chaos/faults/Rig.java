@@ -6,6 +6,7 @@ import dev.mayfly.chaos.jobs.Work;
 import dev.mayfly.chaos.load.Crew;
 import dev.mayfly.chaos.load.Jobs;
 import dev.mayfly.chaos.load.Load;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.cluster.LocalCluster;
 import dev.mayfly.cluster.NodeStatus;
 import dev.mayfly.cluster.Role;
@@ -39,6 +40,20 @@ public record Rig(
 
   interface Condition {
     boolean holds() throws IOException, InterruptedException;
+  }
+
+  interface NodeAction {
+    void apply(String node) throws IOException;
+  }
+
+  static void together(List<String> nodes, NodeAction action) throws IOException {
+    Parallel.map(
+        nodes,
+        nodes.size(),
+        node -> {
+          action.apply(node);
+          return node;
+        });
   }
 
   /** Carries out the start of a fault, and records it. */

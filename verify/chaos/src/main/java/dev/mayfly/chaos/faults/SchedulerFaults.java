@@ -1,9 +1,11 @@
 package dev.mayfly.chaos.faults;
 
+import static dev.mayfly.chaos.faults.Rig.together;
+
 import dev.mayfly.chaos.check.Checker;
+import dev.mayfly.chaos.faults.Rig.NodeAction;
 import dev.mayfly.chaos.history.Event;
 import dev.mayfly.chaos.jobs.Work;
-import dev.mayfly.client.Parallel;
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.http.WaitLimits;
@@ -195,19 +197,5 @@ public final class SchedulerFaults {
     } catch (IOException down) {
       return Optional.empty();
     }
-  }
-
-  private interface NodeAction {
-    void apply(String node) throws IOException;
-  }
-
-  private static void together(List<String> nodes, NodeAction action) throws IOException {
-    Parallel.map(
-        nodes,
-        nodes.size(),
-        node -> {
-          action.apply(node);
-          return node;
-        });
   }
 }

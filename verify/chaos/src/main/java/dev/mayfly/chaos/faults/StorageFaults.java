@@ -8,6 +8,7 @@ import dev.mayfly.chaos.load.Jobs;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.cluster.Role;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.profile.FaultKind;
 import dev.mayfly.protocol.Layout;
@@ -81,6 +82,25 @@ public final class StorageFaults {
     rig.strike("storage disk emptied", NODE, () -> cluster.kill(NODE));
     Folders.empty(cluster.storageIsOneProcess() ? folder.resolve("drive-1") : folder);
     cluster.start(NODE);
+  }
+
+  /** For MinIO's separate nodes, which acknowledge deletes before they have found each other. */
+  public static void killAll(Rig rig) throws IOException, InterruptedException {
+    crashTogether(rig, "every storage node killed", rig.names(Role.STORAGE));
+  }
+
+  /** If the last two nodes are half of an erasure set, that set can be read and not written. */
+  public static void killTwo(Rig rig) throws IOException, InterruptedException {
+    crashTogether(
+        rig, "two storage nodes killed", rig.names(Role.STORAGE).reversed().subList(0, 2));
+  }
+
+  private static void crashTogether(Rig rig, String kind, List<String> nodes)
+      throws IOException, InterruptedException {
+    rig.strike(kind, String.join(", ", nodes), () -> Rig.together(nodes, rig.cluster()::kill));
+    rig.rest(2000, 5000);
+    Rig.together(nodes, rig.cluster()::start);
+    rig.rest(5000, 10_000);
   }
 
   /** Damages the objects of a job of its own, and tries another if none of them was needed. */

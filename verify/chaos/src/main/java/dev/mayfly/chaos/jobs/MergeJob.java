@@ -75,9 +75,10 @@ public final class MergeJob {
       return super.apply(id);
     }
 
+    /** The short tasks write a segment a step, so that a merge begins before the first split. */
     @Override
     boolean isFull(long lines) {
-      return lines >= idsPerSegment;
+      return lines >= idsPerSegment || (padding == PADDING && position() > firstTaskEnd);
     }
 
     @Override
@@ -90,7 +91,7 @@ public final class MergeJob {
   /** Its checkpoints commit segments too, which must not count until every part has finished. */
   private static final class Merge implements ResumableTask {
     private static final long serialVersionUID = 1;
-    private static final int STEP_MILLIS = 100;
+    private static final int STEP_MILLIS = 200;
 
     private final Work.Kind kind;
     private transient @Nullable TaskContext context;

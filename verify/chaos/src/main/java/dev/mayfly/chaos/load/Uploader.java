@@ -17,11 +17,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
-/** Puts one folder again and again, with a file changed and one renamed, and reads it back. */
+/** Puts one folder again and again, with a file changed and some renamed, and reads it back. */
 public final class Uploader {
   /** The file that every put has. It holds the put's number. */
   public static final String SAME = "same.csv";
+
+  /** Enough that each put deletes files in several of MinIO's erasure sets. */
+  private static final int RENAMED = 4;
 
   /** Less than the delay of a late write, so that one from an earlier put lands in the pause. */
   private static final Duration READ_AFTER = Duration.ofMillis(700);
@@ -44,7 +48,9 @@ public final class Uploader {
 
   /** The names and contents of one put's files. */
   public static Map<String, String> files(String number) {
-    return Map.of(SAME, number, number + ".csv", number);
+    Map<String, String> files = new TreeMap<>(Map.of(SAME, number));
+    IntStream.range(0, RENAMED).forEach(file -> files.put(number + "-" + file + ".csv", number));
+    return files;
   }
 
   /** Reads the folder as a query would, which may be refused while it changes. Thread-safe. */
