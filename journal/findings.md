@@ -8,19 +8,36 @@ record once, though tasks are killed, rolled back and backed up.
 
 ## Options
 
-These were weighed on paper; only the last was built.
-
 | Option | Why not, or why |
 |---|---|
 | Sample the files while planning | A key that is merely rare looks the same as a misspelled one |
-| Counters in each task's checkpoint | A roll-back must subtract them, and a table that is scanned twice counts double |
-| Bad records as output objects | No limit on their number, but a second kind of published object for the sweep, the seal and `prune` |
-| **Findings in checkpoints, kept as one set for the job** | Chosen |
+| Findings in checkpoints, kept as one set for the job | Chosen for columns, and at first for bad records too |
+| **Bad records as objects that checkpoints name, with their counts in the log** | Chosen for bad records, once the set proved too small |
+| The list as a task's kept state, published at its end | One object for each task, not for each checkpoint. But a resumed task would have to read it back, and a checkpoint would grow with it |
 
-Inputs are pinned, so a finding is a fact about the input and not about an attempt. A bad record is
-named by its file and offset. Adding it twice changes nothing, and no roll-back has to remove it. The
-price is that the scheduler holds every one until the job ends, hence the limit of 10,000, and that a
-misspelled column fails the job only after its scan.
+Inputs are pinned, so that a column is there is a fact about the input and not about an attempt. Adding
+it twice changes nothing, and no roll-back has to remove it. The price is that a misspelled column fails
+the job only after its scan.
+
+Bad records were such a set too, named by file and offset. The scheduler held every one, hence a limit of
+10,000, which 40 TB passes at one bad line in 50 million. Even 9,500 failed a job whose keys had 145
+characters, because they did not fit in a checkpoint.
+
+## Counting without the set
+
+A task now writes its bad records to an object, which its next checkpoint names with its number of rows.
+The count is committed, fenced and rolled back exactly as the task's rows are. The seal checks those
+objects and the manifest names them, so sweeps and `prune` needed no new rule.
+
+That leaves a table that is scanned twice. Letting one scan own each file's count would lose records
+if that scan stopped at a `LIMIT`, and a job that lays out its own tasks has no planner to choose the
+owner. So every scan counts, and of the scans of the same files only the one that got furthest is taken.
+Filters on folders make scans overlap only in part, so the planner divides a table into parts, each read
+wholly or not at all by each scan. There is usually one. A sample for hot keys reads rows that its
+scan reads again, so it counts as a scan of its own.
+
+A share is judged at the seal. Failing sooner on the share so far would fail a table whose bad records
+all lie in its first file.
 
 ## Two scans of one table
 

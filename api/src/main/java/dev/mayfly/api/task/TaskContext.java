@@ -106,7 +106,8 @@ public interface TaskContext {
 
   /**
    * Tells the job something about its input. It counts once the next checkpoint or the task's
-   * result is committed. Only the thread that steps the task may call this.
+   * result is committed, and a roll-back takes back its count. Only the thread that steps the task
+   * may call this.
    */
   void report(Finding finding);
 

@@ -1,5 +1,7 @@
 package dev.mayfly.testkit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.TaskGraph;
@@ -23,7 +25,9 @@ import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Sandbox;
 import dev.mayfly.worker.task.StageSpecs;
 import dev.mayfly.worker.task.WriteTurns;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,6 +38,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a graph: the scheduler's part, played for one task at a time. */
@@ -97,7 +102,7 @@ final class GraphRun {
         }
         outputs.add(inline(segments.build().toByteArray()));
       }
-      findings.missingColumn().ifPresent(GraphRun::refuse);
+      findings.verdict().ifPresent(GraphRun::refuse);
       List<JobOutput.DataFile> files = new ArrayList<>();
       for (ListedSegment segment : segments.getSegmentsList()) {
         String key = segment.getObject().getKey();
@@ -106,6 +111,7 @@ final class GraphRun {
       }
       return new JobOutput(
           files,
+          badRecords(),
           new JobOutput.Faults(checkpoints, kills, resumes, splits),
           stages.stream()
               .filter(stage -> !stage.hasMerges())
@@ -114,6 +120,17 @@ final class GraphRun {
     } finally {
       sandbox.store().delete(keysUnder(folder));
     }
+  }
+
+  private List<String> badRecords() throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (ObjectRef list : findings.badRecords().lists()) {
+      byte[] stored = sandbox.store().get(list.getKey());
+      try (InputStream text = new GZIPInputStream(new ByteArrayInputStream(stored))) {
+        new String(text.readAllBytes(), UTF_8).lines().forEach(lines::add);
+      }
+    }
+    return lines;
   }
 
   private static StageSpec encode(TaskGraph.Stage stage) throws IOException {
@@ -215,7 +232,7 @@ final class GraphRun {
     } finally {
       Thread.currentThread().setContextClassLoader(loader);
     }
-    sweep(task.getHead(), segmentsBefore);
+    sweep(task.getLease(), task.getHead(), segmentsBefore);
     if (finished) {
       // What a result keeps, such as the payloads of its plan, stays until the job ends.
       unpublished.clear();
@@ -264,7 +281,9 @@ final class GraphRun {
           ListedSegment.newBuilder().setObject(segment).setOrigin(task.getOrigin()));
     }
     stages.addAll(checkpoint.getPlanList());
-    findings.add(checkpoint.getFindings()).ifPresent(GraphRun::refuse);
+    findings
+        .add(task.getLease().getStage(), task.getLease().getTask(), checkpoint.getFindings())
+        .ifPresent(GraphRun::refuse);
     task.setHead(checkpoint.toBuilder().clearSegments().clearPlan().clearFindings());
   }
 
@@ -273,11 +292,14 @@ final class GraphRun {
   }
 
   /** Deletes what the head does not name, so that a task that forgot to keep an object fails. */
-  private void sweep(Checkpoint head, int segmentsBefore) throws IOException {
+  private void sweep(LeaseRef lease, Checkpoint head, int segmentsBefore) throws IOException {
     unpublished.addAll(keysUnder(folder + Layout.attemptFolder(token, WORKER)));
     for (int i = segmentsBefore; i < segments.getSegmentsCount(); i++) {
       unpublished.remove(segments.getSegments(i).getObject().getKey());
     }
+    findings
+        .listsOf(lease.getStage(), lease.getTask())
+        .forEach(list -> unpublished.remove(list.getKey()));
     Set<String> dead = new HashSet<>(unpublished);
     dead.remove(folder + head.getState().getStored().getName());
     head.getKeptList().forEach(kept -> dead.remove(kept.getKey()));

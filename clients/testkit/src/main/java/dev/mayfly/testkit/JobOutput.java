@@ -8,11 +8,14 @@ import java.util.List;
  * What a job would have published, and what it went through.
  *
  * @param files in the manifest's order
+ * @param badRecords a line of JSON for each record that was set aside
  * @param stages each stage's number of tasks and its name, those planned at run time included
  */
-public record JobOutput(List<DataFile> files, Faults faults, List<String> stages) {
+public record JobOutput(
+    List<DataFile> files, List<String> badRecords, Faults faults, List<String> stages) {
   public JobOutput {
     files = List.copyOf(files);
+    badRecords = List.copyOf(badRecords);
     stages = List.copyOf(stages);
   }
 

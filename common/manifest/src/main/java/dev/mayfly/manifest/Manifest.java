@@ -2,12 +2,13 @@ package dev.mayfly.manifest;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.mayfly.protocol.ManifestKey;
+import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -22,7 +23,9 @@ import tools.jackson.databind.json.JsonMapper;
  * @param sealedAt Unix milliseconds
  * @param format of the data files, such as {@code csv}
  * @param files in the order of the job's output
- * @param badRecords what the job set aside of its input, by file and offset
+ * @param badRecordCount how many records of its input the job set aside
+ * @param badRecords some of those, by file and offset
+ * @param badRecordFiles gzipped JSON Lines with all of them
  */
 @JsonPropertyOrder({
   "formatVersion",
@@ -35,7 +38,8 @@ import tools.jackson.databind.json.JsonMapper;
   "columns",
   "files",
   "badRecordCount",
-  "badRecords"
+  "badRecords",
+  "badRecordFiles"
 })
 public record Manifest(
     int formatVersion,
@@ -47,8 +51,10 @@ public record Manifest(
     String format,
     List<Column> columns,
     List<DataFile> files,
+    @JsonInclude(Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY) long badRecordCount,
+    @JsonInclude(Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) List<BadRecord> badRecords,
     @JsonInclude(Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<BadRecord> badRecords) {
+        List<DataFile> badRecordFiles) {
 
   /** The one format that this build reads and writes. */
   public static final int FORMAT_VERSION = 1;
@@ -99,6 +105,7 @@ public record Manifest(
     columns = List.copyOf(columns);
     files = List.copyOf(files);
     badRecords = List.copyOf(badRecords);
+    badRecordFiles = List.copyOf(badRecordFiles);
   }
 
   /** The manifest of a job that set nothing aside. */
@@ -112,14 +119,39 @@ public record Manifest(
       String format,
       List<Column> columns,
       List<DataFile> files) {
-    this(formatVersion, path, version, job, owner, sealedAt, format, columns, files, List.of());
+    this(
+        formatVersion,
+        path,
+        version,
+        job,
+        owner,
+        sealedAt,
+        format,
+        columns,
+        files,
+        0,
+        List.of(),
+        List.of());
   }
 
-  /** Left out of the stored form when it is zero, as the list is. */
-  @JsonProperty
-  @JsonInclude(Include.NON_DEFAULT)
-  public int badRecordCount() {
-    return badRecords.size();
+  /** Every object that it names, all of which live as long as it does. */
+  public List<DataFile> objects() {
+    return Stream.concat(files.stream(), badRecordFiles.stream()).toList();
+  }
+
+  /** The list of bad records, as if that were the output. */
+  public Manifest ofBadRecords() throws IOException {
+    if (badRecordCount > 0 && badRecordFiles.isEmpty()) {
+      throw new IOException(key() + " is from Mayfly 0.2.0, and lists every bad record itself");
+    }
+    List<Column> listed =
+        List.of(
+            new Column("file", "VARCHAR"),
+            new Column("line", "BIGINT"),
+            new Column("offset", "BIGINT"),
+            new Column("problem", "VARCHAR"));
+    return new Manifest(
+        formatVersion, path, version, job, owner, sealedAt, "jsonl.gz", listed, badRecordFiles);
   }
 
   /** Where this manifest is stored. */

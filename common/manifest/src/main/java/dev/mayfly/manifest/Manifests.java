@@ -134,7 +134,7 @@ public final class Manifests {
       Optional<Manifest> manifest = kept ? Optional.empty() : readIfPresent(PRUNING, doomed);
       if (manifest.isPresent()) {
         store.delete(List.of(doomed.toString()));
-        store.delete(manifest.get().files().stream().map(Manifest.DataFile::key).toList());
+        store.delete(manifest.get().objects().stream().map(Manifest.DataFile::key).toList());
         store.delete(List.of(PRUNING + doomed));
         pruned.add(manifest.get());
       }
@@ -144,7 +144,7 @@ public final class Manifests {
 
   /** Keeps a manifest that was written or edited by hand from deleting someone else's data. */
   private static void requireOwnFiles(Manifest manifest) throws IOException {
-    for (Manifest.DataFile file : manifest.files()) {
+    for (Manifest.DataFile file : manifest.objects()) {
       if (!file.key().startsWith(Layout.jobFolder(manifest.job()))) {
         throw new IOException(
             "%s names %s, which its job did not write, so nothing was pruned"

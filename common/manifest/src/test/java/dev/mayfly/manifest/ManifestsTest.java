@@ -84,13 +84,41 @@ class ManifestsTest {
   @Test
   void badRecordsAreCountedAndListed() throws IOException {
     List<Manifest.BadRecord> bad = List.of(new Manifest.BadRecord("in/a.csv", 3, 20, "why"));
-    Manifest manifest = new Manifest(1, "a", 1, "j", "o", 0, "csv", List.of(), List.of(), bad);
+    Manifest manifest =
+        new Manifest(1, "a", 1, "j", "o", 0, "csv", List.of(), List.of(), 1, bad, List.of());
     assertThat(new String(manifest.toBytes(), UTF_8))
         .endsWith(
             """
             "badRecordCount":1,"badRecords":[{"file":"in/a.csv","line":3,"offset":20,"problem":"why"}]}\
             """);
     assertThat(Manifest.parse("it", manifest.toBytes())).isEqualTo(manifest);
+  }
+
+  @Test
+  void theListOfBadRecordsIsPrunedWithItsVersion() throws IOException {
+    var list =
+        new Manifest.DataFile(Layout.jobFolder("j") + "1-w/0.jsonl.gz", 4, 5_000_000_000L, 0);
+    Manifest old =
+        new Manifest(
+            1,
+            "out",
+            1,
+            "j",
+            "o",
+            0,
+            "csv",
+            List.of(),
+            List.of(),
+            list.rows(),
+            List.of(),
+            List.of(list));
+    store.put(list.key(), FILE);
+    manifests.write(old);
+    publish("out", 2);
+
+    assertThat(manifests.read(old.key()).ofBadRecords().files()).containsExactly(list);
+    assertThat(manifests.prune("out", 1)).containsExactly(old);
+    assertThat(store.head(list.key())).isEmpty();
   }
 
   @ParameterizedTest

@@ -2,28 +2,30 @@ package dev.mayfly.formats;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog.HiddenFiles;
+import dev.mayfly.api.task.Finding.Allowance;
 import dev.mayfly.formats.TableOptions.MissingColumns;
 import dev.mayfly.formats.TableOptions.Treatment;
 import dev.mayfly.formats.file.FileKind.Compression;
 import dev.mayfly.formats.file.FileKind.Syntax;
+import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a table's options. Each is removed as it is read, so what remains is unknown. */
 final class OptionParser {
-  /** The scheduler holds each one, and the manifest lists it. */
-  private static final int MOST_BAD_RECORDS = 10_000;
+  private static final int PERCENT_TO_BILLIONTHS = 7;
 
   private static final Map<String, String> SYNONYMS =
       Map.of("json", "jsonl", "ndjson", "jsonl", "gz", "gzip", "zst", "zstd");
@@ -67,7 +69,7 @@ final class OptionParser {
             choice("empty_rows", Treatment.values()).orElse(Treatment.AUTO),
             choice("repeated_headers", Treatment.values()).orElse(Treatment.AUTO),
             number("max_quoted_size", 1 << 20, TableOptions.MAX_RECORD_SIZE),
-            number("max_bad_records", 0, MOST_BAD_RECORDS));
+            allowance("max_bad_records"));
     if (!unread.isEmpty()) {
       throw new BadInputException(
           "Unknown table option %s. The options are %s."
@@ -117,7 +119,8 @@ final class OptionParser {
   }
 
   static Map<String, String> zones(@Nullable String list) {
-    Map<String, String> zones = new HashMap<>();
+    // Sorted, so that equal options have equal text in every process.
+    Map<String, String> zones = new TreeMap<>();
     for (String entry : list == null ? new String[0] : list.split(",", -1)) {
       int sign = entry.indexOf('=');
       try {
@@ -131,7 +134,7 @@ final class OptionParser {
         throw refusal("time_zones", list, "a list such as 'CST=-06:00,IST=Asia/Kolkata'");
       }
     }
-    return Map.copyOf(zones);
+    return Collections.unmodifiableMap(zones);
   }
 
   private @Nullable Character character(String name, @Nullable Character usual) {
@@ -160,6 +163,21 @@ final class OptionParser {
       throw refusal(name, value, "a whole number from 0 to " + most);
     }
     return Integer.parseInt(value);
+  }
+
+  private Allowance allowance(String name) {
+    String value = Objects.requireNonNullElse(take(name), "0");
+    if (value.matches("[0-9]{1,18}")) {
+      return new Allowance(Long.parseLong(value), 0);
+    }
+    if (!value.matches("(100|[0-9]{1,2}(\\.[0-9]{1,7})?)%")) {
+      throw refusal(name, value, "a whole number, or a share of the records such as '0.01%'");
+    }
+    return new Allowance(
+        0,
+        new BigDecimal(value.replace("%", ""))
+            .movePointRight(PERCENT_TO_BILLIONTHS)
+            .longValueExact());
   }
 
   private String encoding() {

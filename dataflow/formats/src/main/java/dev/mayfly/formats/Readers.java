@@ -60,7 +60,19 @@ final class Readers {
         findings.found(format.declared().name(column));
       }
     }
-    return folders.addTo(stored.apply(folders.rest()));
+    RowReader reader = folders.addTo(stored.apply(folders.rest()));
+    return format.options().maxBadRecords().isShare() ? counting(reader, range, findings) : reader;
+  }
+
+  private static RowReader counting(RowReader reader, FileRange range, Findings findings) {
+    return new ForwardingReader(reader) {
+      @Override
+      public boolean read(Batch batch, int maxRows) throws IOException {
+        boolean more = stored.read(batch, maxRows);
+        findings.read(range.file(), batch.size());
+        return more;
+      }
+    };
   }
 
   /** Yields only the first columns of a reader. */

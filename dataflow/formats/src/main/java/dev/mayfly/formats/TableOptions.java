@@ -1,6 +1,7 @@
 package dev.mayfly.formats;
 
 import dev.mayfly.api.task.Catalog.HiddenFiles;
+import dev.mayfly.api.task.Finding.Allowance;
 import dev.mayfly.formats.file.FileKind.Compression;
 import dev.mayfly.formats.file.FileKind.Syntax;
 import java.io.Serializable;
@@ -45,7 +46,7 @@ public record TableOptions(
     Treatment emptyRows,
     Treatment repeatedHeaders,
     int maxQuotedSize,
-    int maxBadRecords)
+    Allowance maxBadRecords)
     implements Serializable {
   /** What to do with a line that may or may not be a row. */
   public enum Treatment {

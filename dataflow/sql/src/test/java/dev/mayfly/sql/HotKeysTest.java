@@ -136,6 +136,7 @@ final class HotKeysTest {
           engines.tester.run(Planner.plan(job, engines.tester.catalog(), Costs.AS_IF_LARGE));
 
       assertThat(has(output, "join hot keys")).isTrue();
+      assertThat(output.badRecords()).hasSize(1);
     }
   }
 

@@ -4,16 +4,27 @@ import dev.mayfly.proto.BadFile;
 import dev.mayfly.proto.BadRecord;
 import dev.mayfly.proto.ColumnFinding;
 import dev.mayfly.proto.Findings;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SetAside;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/**
- * The union of findings. A record is known by its file and offset, so it counts once however often
- * it is read: after a roll-back, by a backup, or by two scans of one table.
- */
+/** What a job's tasks have found in its input, as far as their committed work goes. */
 public final class JobFindings {
+  private static final int MOST_EXAMPLES = 100;
+
+  /**
+   * What a manifest says of the records that were set aside.
+   *
+   * @param examples by file and then by offset
+   * @param lists the objects that have a row for each record
+   */
+  public record BadRecords(long count, List<BadFile> examples, List<ObjectRef> lists) {}
+
   private static final class File {
     final BadFile name;
     final Map<Long, BadRecord> records = new TreeMap<>();
@@ -25,11 +36,37 @@ public final class JobFindings {
 
   private final Map<String, File> files = new TreeMap<>();
   private final Map<String, ColumnFinding> columns = new TreeMap<>();
-  private final Map<String, Integer> countByTable = new HashMap<>(0);
-  private int badRecords;
+  private final SetAsideCounts counts = new SetAsideCounts();
+  private int examples;
 
-  /** Adds findings, and returns why the job must fail, if they put a table over its limit. */
-  public Optional<String> add(Findings found) {
+  /** The log of 0.2.0 has every record and no counts, and must replay as it did. */
+  private final Map<String, Integer> sentByTable = new HashMap<>(0);
+
+  /**
+   * Adds a checkpoint's findings, and returns why the job must fail, if they put a table over its
+   * limit.
+   */
+  public Optional<String> add(int stage, int task, Findings found) {
+    Optional<String> excess = addFacts(found);
+    for (SetAside each : found.getSetAsideList()) {
+      counts.add(each.toBuilder().setStage(stage).setTask(task).build());
+    }
+    return found.getSetAsideCount() == 0 ? excess : counts.excess(false).map(this::withExample);
+  }
+
+  /** Takes back what {@link #toMessage} gave. */
+  public void load(Findings saved) {
+    var _ = addFacts(saved);
+    saved.getSetAsideList().forEach(counts::add);
+  }
+
+  /** Forgets the counts of a task that starts again. Its other findings are still true. */
+  public void rollBack(int stage, int task) {
+    counts.forget(stage, task);
+  }
+
+  /** Inputs are pinned, so these are true whichever attempt found them, and however often. */
+  private Optional<String> addFacts(Findings found) {
     for (ColumnFinding column : found.getColumnsList()) {
       String key = column.getTable() + '\n' + column.getColumn();
       if (column.getAbsent().isEmpty() || !columns.containsKey(key)) {
@@ -38,56 +75,80 @@ public final class JobFindings {
     }
     String excess = null;
     for (BadFile bad : found.getBadFilesList()) {
-      File file = files.get(bad.getFile());
-      if (file == null) {
-        file = new File(bad);
-        files.put(bad.getFile(), file);
-      }
-      String table = file.name.getTable();
       for (BadRecord record : bad.getRecordsList()) {
-        if (file.records.putIfAbsent(record.getOffset(), record) == null) {
-          badRecords++;
-          countByTable.put(table, countByTable.getOrDefault(table, 0) + 1);
-        }
-        if (excess == null && countByTable.getOrDefault(table, 0) > bad.getAllowed()) {
-          excess = excess(bad, record);
+        if (bad.getAllowed() > 0) {
+          String table = keep(bad, record, true);
+          if (excess == null && sentByTable.getOrDefault(table, 0) > bad.getAllowed()) {
+            excess =
+                SetAsideCounts.overCount(bad.getTable(), bad.getAllowed()).message()
+                    + example(bad, record);
+          }
+        } else if (examples < MOST_EXAMPLES) {
+          keep(bad, record, false);
         }
       }
     }
     return Optional.ofNullable(excess);
   }
 
-  private static String excess(BadFile file, BadRecord record) {
-    return "'%s' has more bad records than max_bad_records = %s allows. One is %s %s: %s"
+  /** Returns the table under which the record's file was first reported. */
+  private String keep(BadFile bad, BadRecord record, boolean counted) {
+    File file = files.computeIfAbsent(bad.getFile(), _ -> new File(bad));
+    if (file.records.putIfAbsent(record.getOffset(), record) == null) {
+      examples++;
+      sentByTable.merge(file.name.getTable(), counted ? 1 : 0, Integer::sum);
+    }
+    return file.name.getTable();
+  }
+
+  private String withExample(SetAsideCounts.Excess excess) {
+    return excess.message()
+        + files.values().stream()
+            .filter(file -> file.name.getTable().equals(excess.table()))
+            .findFirst()
+            .map(file -> example(file.name, file.records.values().iterator().next()))
+            .orElse("");
+  }
+
+  private static String example(BadFile file, BadRecord record) {
+    return " One is %s %s: %s"
         .formatted(
-            file.getTable(),
-            file.getAllowed(),
             file.getFile(),
             record.getLine() == 0 ? "byte " + record.getOffset() : "line " + record.getLine(),
             record.getProblem());
   }
 
-  /** Once every task has finished: why the job must fail, if no input has some column. */
-  public Optional<String> missingColumn() {
+  /** Once every task has finished: why the job must fail, if it must. */
+  public Optional<String> verdict() {
     for (ColumnFinding column : columns.values()) {
       if (!column.getAbsent().isEmpty()) {
         return Optional.of(column.getAbsent());
       }
     }
-    return Optional.empty();
+    return counts.excess(true).map(this::withExample);
   }
 
-  public int badRecords() {
-    return badRecords;
+  public long badRecordCount() {
+    return counts.total() + sentByTable.values().stream().mapToLong(Integer::longValue).sum();
+  }
+
+  public BadRecords badRecords() {
+    return new BadRecords(badRecordCount(), toMessage().getBadFilesList(), counts.lists());
+  }
+
+  /** The objects that a task's committed findings name. */
+  public Stream<ObjectRef> listsOf(int stage, int task) {
+    return counts.of(stage, task).stream().flatMap(each -> each.getListsList().stream());
   }
 
   public boolean isEmpty() {
-    return files.isEmpty() && columns.isEmpty();
+    return files.isEmpty() && columns.isEmpty() && counts.all().isEmpty();
   }
 
   /** Everything, by file and then by offset. */
   public Findings toMessage() {
-    Findings.Builder all = Findings.newBuilder().addAllColumns(columns.values());
+    Findings.Builder all =
+        Findings.newBuilder().addAllColumns(columns.values()).addAllSetAside(counts.all());
     for (File file : files.values()) {
       all.addBadFiles(file.name.toBuilder().addAllRecords(file.records.values()));
     }

@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code mayfly get}. */
@@ -25,6 +26,11 @@ public final class GetCommand extends ReadingCommand {
 
   @Parameters(index = "1", paramLabel = "LOCAL_DIR", description = "The folder for its files.")
   private Path local;
+
+  @Option(
+      names = "--bad-records",
+      description = "Download the list of the records that its job set aside instead.")
+  private boolean badRecords;
 
   /** What was downloaded. The job and the version are null if there are several outputs. */
   record Result(
@@ -44,7 +50,10 @@ public final class GetCommand extends ReadingCommand {
   @Override
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
-      List<Manifest> manifests = read(client, () -> Downloads.select(client.store(), output));
+      List<Manifest> manifests = new ArrayList<>();
+      for (Manifest manifest : read(client, () -> Downloads.select(client.store(), output))) {
+        manifests.add(badRecords ? manifest.ofBadRecords() : manifest);
+      }
       List<Path> files =
           OrderlyExit.around(() -> Downloads.download(client.store(), output, manifests, local));
       Manifest only = manifests.size() == 1 ? manifests.getFirst() : null;
@@ -64,7 +73,7 @@ public final class GetCommand extends ReadingCommand {
                   ? "the " + manifests.size() + " outputs of " + output + " are"
                   : "version " + only.version() + " of " + only.path() + " is",
               local,
-              Amounts.count(result.rows(), "row"),
+              Amounts.count(result.rows(), badRecords ? "bad record" : "row"),
               Amounts.count(files.size(), "file"),
               Amounts.bytes(result.bytes()));
       report(result, List.of(line));

@@ -188,7 +188,7 @@ public final class JobText {
   public static List<String> account(JobStatus job) {
     List<String> lines = new ArrayList<>();
     if (job.counts().badRecords() > 0) {
-      String where = job.manifest() == null ? "" : ", listed in the manifest";
+      String where = job.manifest() == null ? "" : "; `mayfly get --bad-records` lists them";
       lines.add("set aside: " + count(job.counts().badRecords(), "bad record") + where);
     }
     waited(job.waited()).ifPresent(lines::add);

@@ -1,12 +1,15 @@
 package dev.mayfly.formats.file;
 
 import dev.mayfly.api.task.Finding;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.OtherScans;
 import dev.mayfly.formats.TableFormat;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what the readers of one scan find, until its task passes that on. */
 public final class Findings {
@@ -16,7 +19,9 @@ public final class Findings {
   private final Set<String> found = new HashSet<>();
   private final Set<String> absent = new HashSet<>();
   private final List<Finding> untaken = new ArrayList<>();
-  private int badRecords;
+  private long badRecords;
+  private @Nullable InputFile lastFile;
+  private Finding.@Nullable TablePart lastPart;
 
   public Findings(TableFormat format) {
     this.format = format;
@@ -43,19 +48,38 @@ public final class Findings {
 
   /** Whether the table's limit leaves room for another bad record, as far as this scan knows. */
   public boolean allowsBadRecord() {
-    return badRecords < format.options().maxBadRecords();
+    Finding.Allowance allowed = format.options().maxBadRecords();
+    return allowed.isShare() || badRecords < allowed.records();
   }
 
-  public void setAside(String file, long offset, long line, String problem) {
+  public void setAside(InputFile file, long offset, long line, String problem) {
     badRecords++;
     boolean whole = problem.codePointCount(0, problem.length()) <= LONGEST_PROBLEM;
     String brief =
         whole
             ? problem
             : problem.substring(0, problem.offsetByCodePoints(0, LONGEST_PROBLEM)) + "...";
-    untaken.add(
-        new Finding.BadRecord(
-            format.location(), format.options().maxBadRecords(), file, offset, line, brief));
+    untaken.add(new Finding.BadRecord(partOf(file), file.key(), offset, line, brief));
+  }
+
+  /** Notes rows of a table that allows a share of bad records. */
+  public void read(InputFile file, int rows) {
+    untaken.add(new Finding.GoodRecords(partOf(file), rows));
+  }
+
+  private Finding.TablePart partOf(InputFile file) {
+    if (lastPart == null || !file.equals(lastFile)) {
+      OtherScans others = format.others();
+      lastFile = file;
+      lastPart =
+          new Finding.TablePart(
+              format.location(),
+              (format.declared() + " " + format.options()).hashCode(),
+              others.parts().getOrDefault(file.folder(), 0),
+              others.scan(),
+              format.options().maxBadRecords());
+    }
+    return lastPart;
   }
 
   /** Returns what is new since the last call. */

@@ -2,7 +2,7 @@ package dev.mayfly.formats.file;
 
 import java.io.IOException;
 
-/** A reader that changes the columns of another's rows, and nothing else. */
+/** A reader that has another's rows, though perhaps with other columns. */
 public abstract class ForwardingReader implements RowReader {
   protected final RowReader stored;
 

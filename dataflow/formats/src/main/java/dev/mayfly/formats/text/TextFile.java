@@ -50,7 +50,7 @@ public final class TextFile {
     this.compression = kind.compression();
     this.seekable = isSeekable(kind, options);
     this.charset = Charset.forName(options.encoding());
-    this.countsLines = options.maxBadRecords() > 0;
+    this.countsLines = options.maxBadRecords().allowsAny();
   }
 
   /** Whether offsets are those of the stored file, so that reading can start at any of them. */

@@ -153,7 +153,7 @@ public abstract class TextReader implements RowReader {
    */
   protected final boolean reject(int index, String problem) {
     long offset = window.offsetOf(index);
-    int allowed = format.options().maxBadRecords();
+    long allowed = format.options().maxBadRecords().records();
     if (!findings.allowsBadRecord()) {
       throw file.error(
           offset,
@@ -164,7 +164,7 @@ public abstract class TextReader implements RowReader {
                   + allowed
                   + " allows.");
     }
-    findings.setAside(range.file().key(), offset, file.lineOf(window, index), problem);
+    findings.setAside(range.file(), offset, file.lineOf(window, index), problem);
     return false;
   }
 

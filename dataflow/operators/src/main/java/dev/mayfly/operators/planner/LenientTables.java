@@ -1,33 +1,65 @@
 package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.OtherScans;
 import dev.mayfly.formats.TableOptions;
 import java.io.Serializable;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Makes all scans of a table that allows bad records agree on which records those are. */
+/**
+ * Makes all scans of a table that allows bad records agree on which records those are, and on which
+ * of its folders they have in common.
+ */
 final class LenientTables implements Serializable {
   private static final long serialVersionUID = 1;
 
-  private final HashMap<Plan.Scan, TreeSet<Integer>> columnsRead = new HashMap<>();
+  private static final class Table implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    final TreeSet<Integer> columns = new TreeSet<>();
+    final BitSet scans = new BitSet();
+    final TreeMap<String, BitSet> scansByFolder = new TreeMap<>();
+  }
+
+  private final HashMap<Plan.Scan, Table> tables = new HashMap<>();
 
   /** Notes one use of a table. Every use must be noted before {@link #othersOf} is relied on. */
-  void note(Plan.Scan scan) {
-    if (TableOptions.parse(scan.options()).maxBadRecords() > 0) {
-      columnsRead.computeIfAbsent(table(scan), _ -> new TreeSet<>()).addAll(scan.columns());
+  void note(Plan.Scan scan, int number, List<InputFile> files) {
+    if (TableOptions.parse(scan.options()).maxBadRecords().allowsAny()) {
+      Table table = tables.computeIfAbsent(declaration(scan), _ -> new Table());
+      table.columns.addAll(scan.columns());
+      table.scans.set(number);
+      files.forEach(
+          file ->
+              table.scansByFolder.computeIfAbsent(file.folder(), _ -> new BitSet()).set(number));
     }
   }
 
-  OtherScans othersOf(Plan.Scan scan) {
-    TreeSet<Integer> columns = columnsRead.get(table(scan));
-    return columns == null ? OtherScans.NONE : new OtherScans(List.copyOf(columns));
+  OtherScans othersOf(Plan.Scan scan, int number) {
+    Table table = tables.get(declaration(scan));
+    if (table == null) {
+      return OtherScans.NONE;
+    }
+    Map<BitSet, Integer> numbers = new HashMap<>();
+    Map<String, Integer> parts = new HashMap<>();
+    table.scansByFolder.forEach(
+        (folder, scans) -> {
+          if (!scans.equals(table.scans)) {
+            numbers.putIfAbsent(scans, numbers.size() + 1);
+            parts.put(folder, numbers.get(scans));
+          }
+        });
+    return new OtherScans(List.copyOf(table.columns), number + 1, parts);
   }
 
   /** A table is its declaration, whatever one use reads of it. */
-  private static Plan.Scan table(Plan.Scan scan) {
+  private static Plan.Scan declaration(Plan.Scan scan) {
     return new Plan.Scan(scan.location(), scan.table(), scan.options());
   }
 }

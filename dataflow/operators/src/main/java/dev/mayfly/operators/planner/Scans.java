@@ -6,6 +6,7 @@ import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.formats.OtherScans;
 import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
@@ -93,18 +94,18 @@ final class Scans implements Serializable {
   /** One use of a table, which one flow reads, or several that each go on where the last ended. */
   final class Reading {
     private final Plan.Scan scan;
-    private final TableFormat format;
+    private final OtherScans others;
     private final Use use;
 
-    private Reading(Plan.Scan scan, TableFormat format, Use use) {
+    private Reading(Plan.Scan scan, OtherScans others, Use use) {
       this.scan = scan;
-      this.format = format;
+      this.others = others;
       this.use = use;
     }
 
     /** Starts the last flow, which is usually the only one. */
     Flow rest() {
-      return flow(use.width, () -> start(use)).scanning(this);
+      return flow(others, use.width, () -> start(use)).scanning(this);
     }
 
     long weight() {
@@ -116,7 +117,7 @@ final class Scans implements Serializable {
       // A compressed file can't be cut, so only a count of rows ends its task early.
       long rows = Math.ceilDiv(weightEach, Sizes.BYTES_PER_VALUE * scan.table().size());
       List<Type> types = scan.schema().types();
-      return flow(places, () -> use.fronts(places, weightEach))
+      return flow(others.ofSample(), places, () -> use.fronts(places, weightEach))
           .then(new Head.Spec(rows, 0, List.of()), Plans.concat(types, Head.PLACE))
           .project(Plans.identity(types))
           .unsplittable();
@@ -132,6 +133,7 @@ final class Scans implements Serializable {
     /** Starts a flow over the first of what is left. The scans must be pinned. */
     Flow front(int tasks, long weightEach) {
       return flow(
+          others,
           tasks,
           () ->
               Stream.generate(() -> use.takeFirst(weightEach))
@@ -140,7 +142,16 @@ final class Scans implements Serializable {
                   .toList());
     }
 
-    private Flow flow(int width, Supplier<List<TaskGraph.Task>> tasks) {
+    private Flow flow(OtherScans beside, int width, Supplier<List<TaskGraph.Task>> tasks) {
+      TableFormat format =
+          new TableFormat(
+              scan.location(),
+              scan.table(),
+              Plans.toArray(scan.columns()),
+              TableOptions.parse(scan.options()),
+              jsonPaths(scan),
+              new BoundsFilter(scan.table(), scan.conditions()),
+              beside);
       return new Flow(
               new TableSource.Spec(format),
               scan.schema().types(),
@@ -188,22 +199,13 @@ final class Scans implements Serializable {
   Function<Plan.Scan, Reading> inOrder() {
     AtomicInteger met = new AtomicInteger();
     return scan -> {
+      int number = met.getAndIncrement();
       if (!pinned) {
         var _ = bytes(scan);
-        lenient.note(scan);
+        lenient.note(scan, number, files(scan).files());
         uses.add(new Use(tasks(files(scan))));
       }
-      Use use = uses.get(met.getAndIncrement());
-      TableFormat format =
-          new TableFormat(
-              scan.location(),
-              scan.table(),
-              Plans.toArray(scan.columns()),
-              TableOptions.parse(scan.options()),
-              jsonPaths(scan),
-              new BoundsFilter(scan.table(), scan.conditions()),
-              lenient.othersOf(scan));
-      return new Reading(scan, format, use);
+      return new Reading(scan, lenient.othersOf(scan, number), uses.get(number));
     };
   }
 

@@ -1,11 +1,11 @@
 package dev.mayfly.scheduler.core;
 
 import com.google.protobuf.ByteString;
-import dev.mayfly.proto.BadFile;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.OutputSpec;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
@@ -75,7 +75,7 @@ public sealed interface Effect {
       long sealedAtMs,
       OutputSpec output,
       List<ObjectRef> files,
-      List<BadFile> badFiles)
+      JobFindings.BadRecords badRecords)
       implements StorageWork {}
 
   /** Finds the manifests of one job at a path. */

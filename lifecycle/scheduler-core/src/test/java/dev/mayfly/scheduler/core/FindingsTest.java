@@ -9,7 +9,11 @@ import dev.mayfly.proto.BadRecord;
 import dev.mayfly.proto.ColumnFinding;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Findings;
+import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.proto.SetAside;
+import dev.mayfly.proto.TablePart;
 import dev.mayfly.scheduler.api.JobState;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,30 +43,117 @@ class FindingsTest {
     return commit.getCheckpoint().getSegments(0).getKey();
   }
 
+  /** Finishes a task that met these records of part of a table, and returns the key of its list. */
+  private String finish(
+      ScriptedWorker worker, TablePart.Builder part, int scan, long bad, long records) {
+    Commit.Builder commit = worker.prepare(Commit.Kind.FINISHED, worker.grant.getEnd());
+    String list = commit.getCheckpoint().getSegments(0).getKey() + ".jsonl.gz";
+    rig.objects.add(list);
+    Findings.Builder found =
+        Findings.newBuilder()
+            .addBadFiles(bad(9).getBadFiles(0).toBuilder().clearAllowed())
+            .addSetAside(
+                SetAside.newBuilder()
+                    .setPart(part)
+                    .setScan(scan)
+                    .setRecords(records)
+                    .addLists(ObjectRef.newBuilder().setKey(list).setRows(bad)));
+    worker.working = false;
+    worker.send(commit.setCheckpoint(commit.getCheckpoint().toBuilder().setFindings(found)));
+    return list;
+  }
+
+  private static TablePart.Builder allowing(long records) {
+    return TablePart.newBuilder().setTable("t").setAllowed(records);
+  }
+
+  private List<String> publishedLists() {
+    return rig.manifests.getFirst().badRecords().lists().stream().map(ObjectRef::getKey).toList();
+  }
+
   @Test
-  void aBadRecordCountsOnceThroughAFailoverAndARollBack() {
+  void aLostListIsMadeAgainAndItsRecordsCountOnceThroughAFailover() {
     String job = rig.submit(ANA, stage(2));
     ScriptedWorker worker = rig.dial();
-    rig.objects.remove(finish(worker, bad(7)));
+    TablePart.Builder part = allowing(7_000_000_000L);
+    rig.objects.remove(finish(worker, part, 1, 4_000_000_000L, 0));
     rig.failOver();
     worker.dial(false);
-    finish(worker, bad(3));
-    finish(worker, bad(7));
+    String second = finish(worker, part, 1, 3_000_000_000L, 0);
+    String again = finish(worker, part, 1, 4_000_000_000L, 0);
 
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(rig.status(job).counts().rollbacks()).isEqualTo(1);
-    assertThat(rig.manifests.getFirst().badFiles()).isEqualTo(bad(3, 7).getBadFilesList());
+    assertThat(publishedLists()).containsExactly(again, second);
     rig.failOver();
-    assertThat(rig.status(job).counts().badRecords()).isEqualTo(2);
+    assertThat(rig.status(job).counts().badRecords()).isEqualTo(7_000_000_000L);
+    assertThat(rig.objects).as("after the sweep").contains(again, second);
+  }
+
+  @Test
+  void ofTwoScansOfOnePartOnlyTheFurthestCounts() {
+    String job = rig.submit(ANA, stage(3));
+    ScriptedWorker worker = rig.dial();
+    finish(worker, allowing(7), 1, 2, 0);
+    String whole = finish(worker, allowing(7), 2, 3, 0);
+    String other = finish(worker, allowing(7).setPart(1), 1, 4, 0);
+
+    assertThat(rig.status(job).counts().badRecords()).isEqualTo(7);
+    assertThat(publishedLists()).containsExactly(whole, other);
   }
 
   @Test
   void theLimitIsForAllTasksTogether() {
     String job = rig.submit(ANA, stage(3));
     ScriptedWorker worker = rig.dial();
-    finish(worker, bad(1, 2));
-    finish(worker, bad(9));
+    finish(worker, allowing(2), 0, 2, 0);
+    finish(worker, allowing(2), 0, 1, 0);
     assertThat(rig.status(job).failure().message()).contains("max_bad_records = 2", "line 9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {997, 998})
+  void aShareIsJudgedOnceAllHasBeenRead(long later) {
+    String job = rig.submit(ANA, stage(2));
+    ScriptedWorker worker = rig.dial();
+    TablePart.Builder part = allowing(0).setAllowedPerBillion(2_000_000);
+    finish(worker, part, 1, 1, 2);
+    finish(worker, part, 1, 1, later);
+    if (later == 998) {
+      assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+    } else {
+      assertThat(rig.status(job).failure().message())
+          .contains("2 bad records among 999", "'0.2%'", "line 9");
+    }
+  }
+
+  @Test
+  void aListThatTheAttemptDidNotWriteIsRefused() {
+    String job = rig.submit(ANA, stage(1));
+    finish(
+        rig.dial(),
+        Findings.newBuilder()
+            .addSetAside(
+                SetAside.newBuilder()
+                    .setPart(allowing(1))
+                    .addLists(ObjectRef.newBuilder().setKey("elsewhere").setRows(1))));
+    assertThat(rig.status(job).counts().badRecords()).isZero();
+    assertThat(rig.manifests).isEmpty();
+  }
+
+  @Test
+  void theRecordsInTheLogOfTheLastReleaseCountAsTheyDid() {
+    String job = rig.submit(ANA, stage(4));
+    ScriptedWorker worker = rig.dial();
+    finish(worker, bad(1, 2));
+    rig.failOver();
+    worker.dial(false);
+    finish(worker, bad(2));
+    assertThat(rig.status(job).counts().badRecords()).isEqualTo(2);
+    finish(worker, bad(9));
+    assertThat(rig.status(job).failure().message())
+        .isEqualTo(
+            "'t' has more bad records than max_bad_records = 2 allows. One is t/a.csv line 9: bad");
   }
 
   @ParameterizedTest

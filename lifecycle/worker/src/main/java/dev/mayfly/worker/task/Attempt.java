@@ -162,6 +162,7 @@ public final class Attempt implements AutoCloseable {
   public boolean step() throws Exception {
     activity.checkLive();
     boolean more = Objects.requireNonNull(task).step();
+    findings.write(writes);
     activity.stepped();
     if (more) {
       notePosition();
@@ -210,11 +211,12 @@ public final class Attempt implements AutoCloseable {
     } else if (task instanceof PlanningTask planning) {
       new PlanWriter(writes, jobFolder).write(planning.stages(), builder);
     }
+    findings.moveTo(builder, writes);
     Writes.Batch batch = writes.takeBatch();
     Map<String, ByteString> taken = Map.copyOf(notes);
     notes.clear();
     builder.addAllSegments(annotated(batch.segments(), taken));
-    findings.moveTo(builder);
+
     Checkpoint checkpoint = builder.setPosition(position).build();
     if (checkpoint.getSerializedSize() > Limits.CHECKPOINT_BYTES) {
       throw new BadInputException(

@@ -6,47 +6,69 @@ import dev.mayfly.proto.BadRecord;
 import dev.mayfly.proto.Checkpoint;
 import dev.mayfly.proto.ColumnFinding;
 import dev.mayfly.proto.Findings;
-import dev.mayfly.protocol.JobFindings;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** What a task has found since its last checkpoint. Only the task's thread uses it. */
 final class UnsentFindings {
-  /** Beyond this much text a record goes without its problem, so that the checkpoint still fits. */
-  private static final int PROBLEM_BYTES = 128 << 10;
+  /** A checkpoint goes into the log, so it describes only the first few of its bad records. */
+  private static final int MOST_EXAMPLES = 10;
 
-  private JobFindings unsent = new JobFindings();
-  private int problemBytes;
+  private final Map<Finding.TablePart, BadRecordLists> parts = new LinkedHashMap<>();
+  private final Map<String, ColumnFinding> columns = new LinkedHashMap<>();
+  private Findings.Builder unsent = Findings.newBuilder();
 
   void add(Finding finding) {
-    Findings.Builder one = Findings.newBuilder();
     if (finding instanceof Finding.BadRecord bad) {
-      BadRecord.Builder record = BadRecord.newBuilder().setOffset(bad.offset()).setLine(bad.line());
-      if (problemBytes < PROBLEM_BYTES) {
-        problemBytes += record.setProblem(bad.problem()).getProblemBytes().size();
+      listsOf(bad.part()).add(bad);
+      if (unsent.getBadFilesCount() < MOST_EXAMPLES) {
+        unsent.addBadFiles(
+            BadFile.newBuilder()
+                .setTable(bad.table())
+                .setFile(bad.file())
+                .addRecords(
+                    BadRecord.newBuilder()
+                        .setOffset(bad.offset())
+                        .setLine(bad.line())
+                        .setProblem(bad.problem())));
       }
-      one.addBadFiles(
-          BadFile.newBuilder()
-              .setTable(bad.table())
-              .setAllowed(bad.allowed())
-              .setFile(bad.file())
-              .addRecords(record));
+    } else if (finding instanceof Finding.GoodRecords good) {
+      listsOf(good.part()).count(good.count());
     } else if (finding instanceof Finding.ColumnAbsent absent) {
-      one.addColumns(column(absent.table(), absent.column()).setAbsent(absent.message()));
+      addColumn(absent.table(), absent.column(), absent.message());
     } else if (finding instanceof Finding.ColumnFound found) {
-      one.addColumns(column(found.table(), found.column()));
+      addColumn(found.table(), found.column(), "");
     }
-    // The scheduler judges the limit, since it sees every task.
-    var _ = unsent.add(one.build());
   }
 
-  private static ColumnFinding.Builder column(String table, String name) {
-    return ColumnFinding.newBuilder().setTable(table).setColumn(name);
+  private BadRecordLists listsOf(Finding.TablePart part) {
+    return parts.computeIfAbsent(part, BadRecordLists::new);
   }
 
-  void moveTo(Checkpoint.Builder checkpoint) {
-    if (!unsent.isEmpty()) {
-      checkpoint.setFindings(unsent.toMessage());
-      unsent = new JobFindings();
-      problemBytes = 0;
+  private void addColumn(String table, String name, String absent) {
+    columns.put(
+        table + '\n' + name + '\n' + absent.isEmpty(),
+        ColumnFinding.newBuilder().setTable(table).setColumn(name).setAbsent(absent).build());
+  }
+
+  /** Keeps bad records from piling up in memory between two checkpoints. */
+  void write(Writes writes) throws IOException {
+    for (BadRecordLists lists : parts.values()) {
+      lists.write(writes);
+    }
+  }
+
+  /** Call it before the checkpoint's objects are taken from {@code writes}. */
+  void moveTo(Checkpoint.Builder checkpoint, Writes writes) throws IOException {
+    for (BadRecordLists lists : parts.values()) {
+      unsent.addSetAside(lists.finish(writes));
+    }
+    if (!parts.isEmpty() || !columns.isEmpty()) {
+      checkpoint.setFindings(unsent.addAllColumns(columns.values()));
+      unsent = Findings.newBuilder();
+      parts.clear();
+      columns.clear();
     }
   }
 }

@@ -88,7 +88,12 @@ final class Writes {
   }
 
   ObjectWriter createState() throws IOException {
-    return create("state", false);
+    return createUnlisted("state");
+  }
+
+  /** An object that is no segment, so a checkpoint must name it in some other way. */
+  ObjectWriter createUnlisted(String extension) throws IOException {
+    return create(extension, false);
   }
 
   private synchronized ObjectWriter create(String extension, boolean segment) throws IOException {

@@ -23,6 +23,20 @@ final class Oracle {
         });
   }
 
+  /** The file and line of each record that the job must set aside. */
+  static Rows badRecords(Work work) {
+    List<String> places = new ArrayList<>();
+    for (int task = 0; work.kind() == Work.Kind.LEDGER && task < work.rows().size(); task++) {
+      long first = work.firstId(task);
+      for (int row = 0; row < work.rows().get(task); row++) {
+        if (work.isDamaged(first + row)) {
+          places.add(task + ".csv:" + (row + 2));
+        }
+      }
+    }
+    return Rows.of(places);
+  }
+
   private static List<String> chain(Work work) {
     List<String> lines = new ArrayList<>();
     long id = 0;

@@ -151,6 +151,12 @@ final class OutputCheck {
       boolean exact = read.rows().equals(expected);
       findings.require(
           EXACT_OUTPUT, exact, "%s (%s) has %s, not %s", key, work.kind(), read.rows(), expected);
+      findings.require(
+          EXACT_OUTPUT,
+          read.badRecords().equals(Oracle.badRecords(work)),
+          "%s lists other bad records than its input has",
+          key);
+      findings.count("lists of bad records read", read.lists().size());
       if (work.kind() == Work.Kind.CHAIN) {
         findings.require(SAFE_RESUME, exact, "%s: the order-sensitive state is wrong", key);
       }
@@ -188,6 +194,7 @@ final class OutputCheck {
     if (job != null && wasSweptBefore(job, left.span().sent())) {
       Set<String> extra = new TreeSet<>(left.keys());
       Objects.requireNonNullElse(job.files, List.<String>of()).forEach(extra::remove);
+      history.all(Read.class).forEach(read -> read.lists().forEach(extra::remove));
       findings.require(CLEAN_UP, extra.isEmpty(), "the last sweep left %s", extra);
       findings.count(SWEPT);
     }

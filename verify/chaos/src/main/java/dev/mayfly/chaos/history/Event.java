@@ -67,7 +67,14 @@ public sealed interface Event {
   record Listed(Span span, String path, List<String> keys) implements Event {}
 
   /** A manifest, and the rows of the files that it names, which all matched their checksums. */
-  record Read(Span span, String manifest, String sha256, List<String> files, Rows rows)
+  record Read(
+      Span span,
+      String manifest,
+      String sha256,
+      List<String> files,
+      Rows rows,
+      List<String> lists,
+      Rows badRecords)
       implements Event {}
 
   /** A listed manifest that was malformed, or named a file that is missing or different. */

@@ -67,7 +67,7 @@ public final class LedgerJob implements Job {
         Dataflow.read(
             prefix + "events/",
             Schema.parse("id BIGINT, account BIGINT, amount BIGINT"),
-            Map.of("max_bad_records", "10000"));
+            Map.of("max_bad_records", "50%"));
     // This scan has no use for the amounts, and must leave out the damaged events all the same.
     Dataflow counts = events.groupBy("account").aggregate(count().as("events"));
     return events

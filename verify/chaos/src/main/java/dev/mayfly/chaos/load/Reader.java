@@ -11,6 +11,7 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
+import java.util.zip.GZIPInputStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -31,6 +33,16 @@ final class Reader {
   private final ObjectStore store;
   private final Recorder history;
   private final Set<String> seen = ConcurrentHashMap.newKeySet();
+
+  private record Contents(List<String> keys, List<String> rows) {}
+
+  private static final class Differs extends IOException {
+    private static final long serialVersionUID = 1;
+
+    Differs(String message) {
+      super(message);
+    }
+  }
 
   Reader(ObjectStore store, Recorder history) {
     this.store = store;
@@ -71,25 +83,57 @@ final class Reader {
     long sent = history.now();
     try {
       byte[] manifest = store.get(key);
-      List<String> files = new ArrayList<>();
-      List<String> rows = new ArrayList<>();
-      for (JsonNode file : JsonMapper.shared().readTree(manifest).required("files")) {
-        files.add(file.required("key").asString());
-        byte[] bytes = store.get(files.getLast());
-        List<String> lines = new String(bytes, UTF_8).lines().toList();
-        CRC32C crc = new CRC32C();
-        crc.update(bytes);
-        if (bytes.length != file.required("size").asLong()
-            || crc.getValue() != file.required("crc32c").asLong()
-            || lines.size() != file.required("rows").asLong()) {
-          return new Event.Unreadable(history.since(sent), key, "a file differs from " + file);
-        }
-        rows.addAll(lines);
+      JsonNode tree = JsonMapper.shared().readTree(manifest);
+      Contents data = contents(tree.required("files"));
+      Contents bad = contents(tree.path("badRecordFiles"));
+      if (bad.rows().size() != tree.path("badRecordCount").asLong(0)) {
+        throw new Differs("the lists of bad records differ from their count");
       }
       String hash = HexFormat.of().formatHex(Hashes.sha256().digest(manifest));
-      return new Event.Read(history.since(sent), key, hash, files, Rows.of(rows));
-    } catch (NoSuchObjectException | JacksonException e) {
+      List<String> places =
+          bad.rows().stream()
+              .map(JsonMapper.shared()::readTree)
+              .map(
+                  row ->
+                      row.required("file").asString().replaceFirst(".*/", "")
+                          + ":"
+                          + row.required("line"))
+              .toList();
+      return new Event.Read(
+          history.since(sent),
+          key,
+          hash,
+          data.keys(),
+          Rows.of(data.rows()),
+          bad.keys(),
+          Rows.of(places));
+    } catch (NoSuchObjectException | JacksonException | Differs e) {
       return new Event.Unreadable(history.since(sent), key, e.toString());
     }
+  }
+
+  private Contents contents(JsonNode files) throws IOException {
+    Contents all = new Contents(new ArrayList<>(), new ArrayList<>());
+    for (JsonNode file : files) {
+      String key = file.required("key").asString();
+      byte[] bytes = store.get(key);
+      CRC32C crc = new CRC32C();
+      crc.update(bytes);
+      if (bytes.length != file.required("size").asLong()
+          || crc.getValue() != file.required("crc32c").asLong()) {
+        throw new Differs("a file differs from " + file);
+      }
+      byte[] text =
+          key.endsWith(".gz")
+              ? new GZIPInputStream(new ByteArrayInputStream(bytes)).readAllBytes()
+              : bytes;
+      List<String> lines = new String(text, UTF_8).lines().toList();
+      if (lines.size() != file.required("rows").asLong()) {
+        throw new Differs("a file has other rows than " + file);
+      }
+      all.keys().add(key);
+      all.rows().addAll(lines);
+    }
+    return all;
   }
 }

@@ -114,7 +114,9 @@ final class Story {
   }
 
   void read(List<String> files, List<String> rows) {
-    events.add(new Event.Read(span(14), MANIFEST, "hash", files, Rows.of(rows)));
+    events.add(
+        new Event.Read(
+            span(14), MANIFEST, "hash", files, Rows.of(rows), List.of(), Rows.of(List.of())));
   }
 
   static Span span(long sent) {

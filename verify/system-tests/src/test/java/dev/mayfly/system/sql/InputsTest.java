@@ -35,6 +35,12 @@ class InputsTest {
       assertThat(Manifest.parse(key, cluster.store().get(key)).badRecords())
           .map(bad -> bad.file() + " " + bad.line())
           .containsExactly("in/a.jsonl 4001", "in/b.jsonl 1");
+      Path listed = folder.resolve("listed");
+      assertThat(
+              Command.run(cluster.folder(), "get", "out", listed, "--bad-records")
+                  .assertSucceeded())
+          .contains("2 bad records");
+      assertThat(listed.resolve("part-00000.jsonl.gz")).isNotEmptyFile();
     }
   }
 

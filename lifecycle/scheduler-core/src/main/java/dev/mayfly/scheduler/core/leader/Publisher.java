@@ -105,7 +105,7 @@ final class Publisher {
     BooleanSupplier wanted = () -> job.readyToSeal() && job.epoch() == epoch;
     chores.run(
         job,
-        new Effect.CheckOutput(job.output(), job.analyst(), job.removes(), job.outputSegments()),
+        new Effect.CheckOutput(job.output(), job.analyst(), job.removes(), job.toPublish()),
         wanted,
         result ->
             vouching.look(
@@ -155,8 +155,8 @@ final class Publisher {
         job.owner(),
         seal.getAtMs(),
         job.spec().getOutput(),
-        job.files(),
-        job.findings().getBadFilesList());
+        job.outputSegments(),
+        job.setAside());
   }
 
   /** No marker shows a disk that was there for the write alone, so the manifest is asked for. */

@@ -67,6 +67,9 @@ final class CheckpointChecks {
     Set<ObjectRef> inherited = new HashSet<>(head.getKeptList());
     return checkpoint.getSegmentsList().stream()
             .allMatch(segment -> segment.getKey().startsWith(folder))
+        && checkpoint.getFindings().getSetAsideList().stream()
+            .flatMap(each -> each.getListsList().stream())
+            .allMatch(list -> list.getKey().startsWith(folder))
         && checkpoint.getKeptList().stream()
             .allMatch(kept -> kept.getKey().startsWith(folder) || inherited.contains(kept));
   }

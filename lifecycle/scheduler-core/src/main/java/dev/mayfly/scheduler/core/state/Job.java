@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.state;
 
-import dev.mayfly.proto.Findings;
 import dev.mayfly.proto.JobFailure;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.ListedSegment;
@@ -42,7 +41,7 @@ public final class Job {
   boolean swept;
   boolean pruned;
   JobFindings findings = new JobFindings();
-  int badRecords;
+  long badRecords;
   String cancelledBy = "";
 
   /** The tries that share the reservation, oldest first, and whether each has released it. */
@@ -136,18 +135,13 @@ public final class Job {
     return reservation.getRemove();
   }
 
-  /** The sealed output, until the job is swept. */
-  public List<ObjectRef> files() {
-    return files;
-  }
-
-  /** What its tasks have found in its input, until it ends. */
-  public Findings findings() {
-    return findings.toMessage();
+  /** What its manifest is to say of the records that it set aside, until it ends. */
+  public JobFindings.BadRecords setAside() {
+    return findings.badRecords();
   }
 
   /** How many records of its input have been set aside. */
-  public int badRecords() {
+  public long badRecords() {
     return badRecords;
   }
 
@@ -176,6 +170,11 @@ public final class Job {
   /** The segments of the last stage, in the manifest's order. */
   public List<ObjectRef> outputSegments() {
     return stages.getLast().segments().stream().map(ListedSegment::getObject).toList();
+  }
+
+  /** Every object that its manifest is to name. */
+  public List<ObjectRef> toPublish() {
+    return Stream.concat(outputSegments().stream(), setAside().lists().stream()).toList();
   }
 
   /**

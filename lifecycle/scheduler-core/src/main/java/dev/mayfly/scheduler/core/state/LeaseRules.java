@@ -101,8 +101,9 @@ final class LeaseRules {
       case PERIODIC, UNRECOGNIZED -> {}
     }
     Job job = task.job();
-    Optional<String> excess = job.findings.add(commit.getCheckpoint().getFindings());
-    job.badRecords = job.findings.badRecords();
+    Optional<String> excess =
+        job.findings.add(task.stage().index(), task.index(), commit.getCheckpoint().getFindings());
+    job.badRecords = job.findings.badRecordCount();
     if (excess.isPresent()) {
       endings.failJob(job, excess.get(), at);
     } else if (task.stage().finished()) {

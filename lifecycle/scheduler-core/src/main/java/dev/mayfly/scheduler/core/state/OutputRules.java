@@ -36,9 +36,9 @@ final class OutputRules {
       endings.failJob(job, problem.get().message(), at);
       return Verdict.REFUSED;
     }
-    Optional<String> missing = job.findings.missingColumn();
-    if (missing.isPresent()) {
-      endings.failJob(job, missing.get(), at);
+    Optional<String> unfit = job.findings.verdict();
+    if (unfit.isPresent()) {
+      endings.failJob(job, unfit.get(), at);
       return Verdict.REFUSED;
     }
     long newest = seal.getSeen().getVersion();
@@ -48,7 +48,7 @@ final class OutputRules {
       }
     }
     job.state = JobState.PUBLISHING;
-    job.files = job.outputSegments();
+    job.files = job.toPublish();
     job.seal =
         Seal.newBuilder()
             .setVersion(newest + 1)

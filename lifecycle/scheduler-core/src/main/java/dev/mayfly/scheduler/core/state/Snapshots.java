@@ -108,7 +108,7 @@ public final class Snapshots {
         (id, released) -> saved.addTries(SubmitTry.newBuilder().setId(id).setReleased(released)));
     Arrays.stream(job.tallies).forEach(saved::addTallies);
     if (!job.findings.isEmpty()) {
-      saved.setFindings(job.findings());
+      saved.setFindings(job.findings.toMessage());
     }
     if (job.failure != null) {
       saved.setFailure(job.failure);
@@ -142,7 +142,7 @@ public final class Snapshots {
     job.files = saved.getFilesList();
     job.swept = saved.getSwept();
     job.pruned = saved.getPruned();
-    job.findings.add(saved.getFindings());
+    job.findings.load(saved.getFindings());
     job.badRecords = saved.getBadRecords();
     job.cancelledBy = saved.getCancelledBy();
     saved.getTriesList().forEach(each -> job.tries.put(each.getId(), each.getReleased()));

@@ -157,7 +157,9 @@ public final class Task {
 
   /** The keys of every object that the task's committed work names. */
   public Stream<String> objects() {
-    Stream<String> output = segments.stream().map(ObjectRef::getKey);
+    Stream<String> output =
+        Stream.concat(segments.stream(), job().findings.listsOf(stage.index(), index))
+            .map(ObjectRef::getKey);
     if (head == null) {
       return output;
     }

@@ -88,6 +88,7 @@ final class TaskRules {
     job.stages.forEach(
         stage ->
             List.copyOf(stage.backups).forEach(backup -> endings.endBackup(backup.task(), at)));
+    job.badRecords = job.findings.badRecordCount();
     job.epoch++;
     job.count(Tally.ROLLBACKS, writers.size());
     changes.accept(new Change.RolledBack(job, List.copyOf(reopened)));
@@ -99,5 +100,6 @@ final class TaskRules {
       endings.endLease(task.lease, Ending.ROLLED_BACK, detail, at);
     }
     task.reset();
+    task.job().findings.rollBack(task.stage().index(), task.index());
   }
 }

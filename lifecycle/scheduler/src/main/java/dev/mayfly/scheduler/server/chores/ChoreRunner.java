@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.server.chores;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.proto.BadFile;
+import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Effect;
@@ -150,17 +151,19 @@ public final class ChoreRunner implements AutoCloseable {
         sealed.output().getColumnsList().stream()
             .map(column -> new Manifest.Column(column.getName(), column.getType()))
             .toList(),
-        sealed.files().stream()
-            .map(
-                file ->
-                    new Manifest.DataFile(
-                        file.getKey(),
-                        file.getSize(),
-                        file.getRows(),
-                        Integer.toUnsignedLong(file.getCrc32C()),
-                        file.getBlockCrc32CList().stream().map(Integer::toUnsignedLong).toList()))
-            .toList(),
-        sealed.badFiles().stream().flatMap(ChoreRunner::badRecords).toList());
+        sealed.files().stream().map(ChoreRunner::dataFile).toList(),
+        sealed.badRecords().count(),
+        sealed.badRecords().examples().stream().flatMap(ChoreRunner::badRecords).toList(),
+        sealed.badRecords().lists().stream().map(ChoreRunner::dataFile).toList());
+  }
+
+  private static Manifest.DataFile dataFile(ObjectRef file) {
+    return new Manifest.DataFile(
+        file.getKey(),
+        file.getSize(),
+        file.getRows(),
+        Integer.toUnsignedLong(file.getCrc32C()),
+        file.getBlockCrc32CList().stream().map(Integer::toUnsignedLong).toList());
   }
 
   private static Stream<Manifest.BadRecord> badRecords(BadFile file) {

@@ -106,7 +106,7 @@ public final class StoredOutputs {
       if (key.isBy(job)) {
         version = key.version();
         try {
-          manifests.read(key).files().forEach(file -> files.add(file.key()));
+          manifests.read(key).objects().forEach(file -> files.add(file.key()));
         } catch (NotAManifestException mayYetBeRepaired) {
           store.list(Layout.jobFolder(job)).forEach(object -> files.add(object.key()));
         }
