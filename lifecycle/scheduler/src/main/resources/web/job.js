@@ -62,7 +62,9 @@ function result(job) {
 
 function stages(job) {
   const money = (amount) => bar(amount / (job.cost.dollars || 1), dollars(amount), 'short');
-  const rows = job.stages.map((stage, index) => [
+  // Early merges that were never needed have no tasks.
+  const withTasks = [...job.stages.entries()].filter(([, stage]) => stage.tasks > 0);
+  const rows = withTasks.map(([index, stage]) => [
     `stage-${index}`,
     el(
       'div',
@@ -85,7 +87,7 @@ function stages(job) {
     table(
       ['Stage', 'Input covered', 'Tasks finished', 'Time', 'Rows written', 'Bytes written', 'Cost'],
       rows,
-      'The plan has not been submitted.',
+      job.submittedAt ? 'This job has no tasks.' : 'The plan has not been submitted.',
     ),
   );
 }
@@ -134,6 +136,7 @@ function jobSummary(job, source, buttons) {
         `${count(Math.round(cost.gbSeconds))} GB-s, ${count(cost.storageReads + cost.storageWrites)} requests`,
         dollars(cost.dollars),
       ],
+      ['of input read', bytes(counts.inputBytes)],
       [`attempts, ${count(counts.resumes)} resumed`, count(counts.grants)],
       ['checkpoints', count(counts.checkpoints)],
       ['hand-offs', count(counts.handoffs)],

@@ -36,7 +36,7 @@ final class Samples {
         "manifest",
         false,
         false,
-        new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
+        new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
         cost);
   }
 

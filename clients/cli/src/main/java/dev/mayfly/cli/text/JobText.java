@@ -29,7 +29,7 @@ public final class JobText {
 
   /** All that {@code status} shows. */
   public static List<String> full(JobStatus job) {
-    List<String> lines = new ArrayList<>(progress(job, job.stages()));
+    List<String> lines = new ArrayList<>(progress(job, withTasks(job)));
     lines.addAll(stageTotals(job));
     lines.add("analyst: " + job.analyst());
     lines.add(limits(job.limits()));
@@ -39,12 +39,20 @@ public final class JobText {
     return lines;
   }
 
+  /** Leaves out the stages with nothing to do, such as early merges that were never needed. */
+  public static List<Stage> withTasks(JobStatus job) {
+    return job.stages().stream().filter(stage -> stage.tasks() > 0).toList();
+  }
+
   /** Where the time and the money went, and what was decided while the job ran. */
   private static List<String> stageTotals(JobStatus job) {
     Table table = new Table().row("  STAGE", "TIME", "ROWS", "BYTES", "COST", "");
     double rest = job.cost().dollars();
     for (int i = 0; i < job.stages().size(); i++) {
       Stage stage = job.stages().get(i);
+      if (stage.tasks() == 0) {
+        continue;
+      }
       long end = stage.endedAt() == 0 ? System.currentTimeMillis() : stage.endedAt();
       table.row(
           "  " + i,
@@ -62,7 +70,7 @@ public final class JobText {
         "",
         Amounts.dollars(rest > ROUNDING ? rest : 0),
         "workers starting and idle");
-    return job.stages().isEmpty() ? List.of() : table.lines();
+    return withTasks(job).isEmpty() ? List.of() : table.lines();
   }
 
   private static String limits(JobLimits limits) {
@@ -182,11 +190,14 @@ public final class JobText {
   }
 
   /**
-   * What the job set aside, if anything, what it waited for, what its attempts did, and what they
+   * What the job read and set aside, what it waited for, what its attempts did, and what they
    * cost.
    */
   public static List<String> account(JobStatus job) {
     List<String> lines = new ArrayList<>();
+    if (job.counts().inputBytes() > 0) {
+      lines.add("read: " + Amounts.bytes(job.counts().inputBytes()) + " of input");
+    }
     if (job.counts().badRecords() > 0) {
       String where = job.manifest() == null ? "" : "; `mayfly get --bad-records` lists them";
       lines.add("set aside: " + count(job.counts().badRecords(), "bad record") + where);

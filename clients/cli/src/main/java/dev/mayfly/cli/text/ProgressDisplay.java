@@ -25,7 +25,7 @@ public final class ProgressDisplay implements Consumer<JobStatus> {
       return;
     }
     if (terminal.isLive()) {
-      terminal.redraw(JobText.progress(job, shown(job.stages())));
+      terminal.redraw(JobText.progress(job, shown(JobText.withTasks(job))));
     } else if (System.nanoTime() - lastLine > gap.toNanos()) {
       terminal.note(JobText.progressLine(job));
       lastLine = System.nanoTime();

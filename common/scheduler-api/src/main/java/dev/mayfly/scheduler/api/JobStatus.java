@@ -122,6 +122,8 @@ public record JobStatus(
    * @param failures attempts that reported a failure
    * @param fenced checkpoints and results that were refused because their lease had ended
    * @param badRecords records of its input that were set aside
+   * @param inputBytes what its attempts have read of its input files, as stored. Bytes that were
+   *     read again count again
    */
   public record Counts(
       long grants,
@@ -134,7 +136,8 @@ public record JobStatus(
       long failures,
       long fenced,
       long rollbacks,
-      long badRecords) {}
+      long badRecords,
+ long inputBytes) {}
 
   /**
    * What was billed, at {@link Prices}. A job's cost includes the time in which its workers

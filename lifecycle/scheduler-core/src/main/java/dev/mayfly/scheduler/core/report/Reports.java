@@ -102,6 +102,7 @@ public final class Reports {
         job.tally(Tally.FAILURES),
         job.tally(Tally.FENCED),
         job.tally(Tally.ROLLBACKS),
-        job.badRecords());
+        job.badRecords(),
+ job.tally(Tally.INPUT_BYTES));
   }
 }

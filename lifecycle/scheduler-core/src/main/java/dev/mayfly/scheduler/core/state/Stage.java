@@ -209,6 +209,7 @@ public final class Stage {
   void count(Usage usage) {
     count(Tally.STORAGE_READS, usage.getStorageReads());
     count(Tally.STORAGE_WRITES, usage.getStorageWrites());
+    count(Tally.INPUT_BYTES, usage.getInputBytes());
   }
 
   /** Adds segments to its output, or with a sign of -1 takes them away. */
