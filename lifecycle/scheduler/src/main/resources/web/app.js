@@ -49,7 +49,8 @@ async function poll() {
     const [member, cluster] = await Promise.all([get('member'), get('cluster')]);
     alertOf(
       'storage',
-      cluster.storageProblem && `Storage is down, and jobs wait for it: ${cluster.storageProblem}`,
+      cluster.storageProblem &&
+        `Storage is down or very slow, and jobs wait for it: ${cluster.storageProblem}`,
     );
     await refresh(me, cluster, isCurrent);
     fill(byId('member'), [`${me.name} on ${member.name}, ${member.leader ? 'leader' : 'follower'}`]);

@@ -24,6 +24,12 @@ public final class Chores {
   /** Less than a request for a status waits for storage, so that the first one already says so. */
   private static final long SILENCE_MS = 1500;
 
+  /** A store that is known to be slow gets this many times its slowest listing, up to a limit. */
+  private static final long SLOWEST_TIMES = 3;
+
+  private static final long LONGEST_SILENCE_MS = 15_000;
+  private static final long SLOWEST_KEPT_MS = 600_000;
+
   private static final class Chore {
     final @Nullable Job job;
     final StorageWork work;
@@ -45,6 +51,8 @@ public final class Chores {
   private final LeaderContext context;
   private final Map<Long, Chore> running = new LinkedHashMap<>();
   private final List<Chore> paused = new ArrayList<>();
+  private long slowestListingMs;
+  private long slowestListingAtMs;
 
   public Chores(LeaderContext context) {
     this.context = context;
@@ -80,7 +88,17 @@ public final class Chores {
       chore.pauseMs = Math.min(LONGEST_PAUSE_MS, chore.pauseMs * 2);
       paused.add(chore);
     } else {
+      if (chore.work instanceof Effect.ListMarkers && chore.problem == null) {
+        listedIn(context.since(chore.askedAtMs));
+      }
       chore.then.accept(result);
+    }
+  }
+
+  private void listedIn(long millis) {
+    if (millis >= slowestListingMs || context.since(slowestListingAtMs) > SLOWEST_KEPT_MS) {
+      slowestListingMs = millis;
+      slowestListingAtMs = context.nowMs();
     }
   }
 
@@ -92,9 +110,10 @@ public final class Chores {
 
   /** Why storage is of no use at all, going by the one chore that is always quick when it is. */
   public Optional<String> outage() {
+    long patienceMs = Math.clamp(SLOWEST_TIMES * slowestListingMs, SILENCE_MS, LONGEST_SILENCE_MS);
     return Stream.concat(running.values().stream(), paused.stream())
         .filter(chore -> chore.work instanceof Effect.ListMarkers)
-        .filter(chore -> context.since(chore.askedAtMs) >= SILENCE_MS)
+        .filter(chore -> context.since(chore.askedAtMs) >= patienceMs)
         .min(Comparator.comparingLong(chore -> chore.askedAtMs))
         .map(
             chore ->
