@@ -16,6 +16,7 @@ import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.OutputPaths;
+import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
@@ -26,13 +27,17 @@ import java.io.InputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Finds a job's inputs in a bucket. A location names one key, a whole folder or a glob, and never
@@ -53,6 +58,9 @@ public final class StoreCatalog implements Catalog {
 
   /** A hash of the files of each location that planning has read. */
   private final NavigableSet<String> locationsRead = new ConcurrentSkipListSet<>();
+
+  /** The outputs of each location that planning has read, newest first. */
+  private final Map<String, List<String>> outputsRead = new ConcurrentSkipListMap<>();
 
   public StoreCatalog(ObjectStore store, int slots) {
     this(store, slots, _ -> {});
@@ -111,6 +119,19 @@ public final class StoreCatalog implements Catalog {
   /** The oldest version of its own output path that the job read, or zero if it found none. */
   public Optional<Long> versionRead() {
     return versionsRead.stream().findFirst();
+  }
+
+  /**
+   * As many of the outputs that the plan reads as a reservation takes. Each location's newest come
+   * first, since a job's own result can only come back to it in outputs that are newer than it.
+   */
+  public List<String> outputsRead() {
+    return IntStream.range(0, ReserveRequest.MOST_READS)
+        .boxed()
+        .flatMap(age -> outputsRead.values().stream().flatMap(all -> all.stream().skip(age).limit(1)))
+        .distinct()
+        .limit(ReserveRequest.MOST_READS)
+        .toList();
   }
 
   /** Equal for two plannings only if they found the same files, unchanged. */
@@ -184,6 +205,7 @@ public final class StoreCatalog implements Catalog {
     output.ifPresent(path -> requireOutside(path, name, place, found));
     Optional<ManifestKey> version = ManifestKey.parse(name);
     if (version.isPresent() && !isGlob) {
+      outputsRead.put(name, List.of(version.get().path()));
       return dataFiles(new Manifests(store).read(version.get()));
     }
     List<ObjectInfo> data =
@@ -260,9 +282,18 @@ public final class StoreCatalog implements Catalog {
     }
     List<InputFile> pinned = new ArrayList<>();
     members.files().forEach(file -> pinned.add(pin(file)));
+    Map<String, Long> sealedAt = new HashMap<>();
     for (String path : members.outputs()) {
-      pinned.addAll(dataFiles(Downloads.newest(store, path)));
+      Manifest newest = Downloads.newest(store, path);
+      sealedAt.put(path, newest.sealedAt());
+      pinned.addAll(dataFiles(newest));
     }
+    outputsRead.put(
+        name,
+        sealedAt.entrySet().stream()
+            .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+            .map(Map.Entry::getKey)
+            .toList());
     return pinned;
   }
 

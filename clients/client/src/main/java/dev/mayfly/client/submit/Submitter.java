@@ -122,7 +122,8 @@ public final class Submitter {
             submission.retry(),
             catalog.inputHash(),
             false,
-            encoded.workersToStart());
+            encoded.workersToStart(),
+            catalog.outputsRead());
     try {
       JobStatus job = api.reserve(reservation);
       return job.state() == JobState.RESERVED ? start(job.id(), tryId, encoded, submission) : job;

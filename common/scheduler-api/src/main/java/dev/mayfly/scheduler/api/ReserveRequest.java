@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.api;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param inputHash identifies the files that the plan reads
  * @param remove asks for a job that starts at once, and removes {@code readVersion} of the output
  * @param workers how many tasks can start at once. They are invoked while the client uploads
+ * @param reads up to {@link #MOST_READS} paths of outputs that the plan reads. A retry never
+ *     repeats a success whose output has flowed back into one of them
  */
 public record ReserveRequest(
     String key,
@@ -29,7 +32,10 @@ public record ReserveRequest(
     boolean retry,
     @Nullable String inputHash,
     boolean remove,
-    int workers) {
+    int workers,
+    @Nullable List<String> reads) {
+  public static final int MOST_READS = 20;
+
   /** For a client that does not say how many workers it needs. */
   public ReserveRequest(
       String key,
@@ -53,7 +59,8 @@ public record ReserveRequest(
         retry,
         inputHash,
         remove,
-        0);
+        0,
+ null);
   }
 
   /** For a job whose key never starts another. */

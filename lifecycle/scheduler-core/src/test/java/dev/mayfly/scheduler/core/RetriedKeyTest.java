@@ -12,6 +12,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +99,29 @@ class RetriedKeyTest {
     rig.failOver();
     assertThat(refusalOf(rig.reserve(ANA, attempt("append", "monday", 1L))).message())
         .contains(job, "already appended");
+  }
+
+  private ReserveRequest step(String output, String input, String... reads) {
+    return new ReserveRequest(output, "query", rig.now.toEpochMilli(), output, true, null, "try" + rig.nextNumber(), true, input, false, 0, List.of(reads));
+  }
+
+  @Test
+  void anAppendThatIsMadeOfSeveralJobsIsAppliedOnce() {
+    String add = succeed(step("staged", "monday", "total", "day"));
+    String check = succeed(step("checked", "monday", "staged"));
+    String copy = succeed(step("total", "monday", "checked"));
+    String report = succeed(step("report", "monday", "total"));
+    rig.failOver();
+
+    assertThat(idOf(rig.reserve(ANA, step("staged", "added", "total", "day")))).isEqualTo(add);
+    assertThat(idOf(rig.reserve(ANA, step("checked", "tuesday", "staged")))).isEqualTo(check);
+    assertThat(idOf(rig.reserve(ANA, step("total", "tuesday", "checked")))).isEqualTo(copy);
+    assertThat(succeed(step("report", "tuesday", "total"))).isNotEqualTo(report);
+
+    rig.now = rig.now.plus(Duration.ofDays(8));
+    rig.passSeconds(5);
+    assertThat(refusalOf(rig.reserve(ANA, step("staged", "added", "total", "day"))).message())
+        .contains(add, "already appended");
   }
 
   @Test

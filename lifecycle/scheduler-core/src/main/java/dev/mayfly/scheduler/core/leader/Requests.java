@@ -20,6 +20,7 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Verdict;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -77,6 +78,7 @@ final class Requests {
             .setTryId(Objects.requireNonNullElse(body.tryId(), ""))
             .setRetry(body.retry())
             .setInputHash(Objects.requireNonNullElse(body.inputHash(), ""))
+            .addAllReads(Objects.requireNonNullElse(body.reads(), List.of()))
             .setRemove(body.remove())
             .setSeen(request.seen())
             .setExpiresAtMs(context.wallMs() + context.settings.reservation().toMillis())

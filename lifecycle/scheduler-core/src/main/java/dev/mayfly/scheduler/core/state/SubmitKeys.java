@@ -3,14 +3,19 @@ package dev.mayfly.scheduler.core.state;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.SpentKey;
 import dev.mayfly.scheduler.api.JobState;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 
 /** Which job a submit key stands for. */
 final class SubmitKeys {
@@ -50,9 +55,37 @@ final class SubmitKeys {
   }
 
   /** A pipeline's first run may start the output that its retry then finds, and would add to. */
-  private static boolean wouldAppendTwice(Job job, ReserveJob request) {
-    return job.state == JobState.SUCCEEDED
-        && (job.reservation.hasReadVersion() || request.hasReadVersion());
+  private boolean wouldAppendTwice(Job job, ReserveJob request) {
+    return job.state == JobState.SUCCEEDED && (appends(job.reservation) || appends(request));
+  }
+
+  /** Whether a job reads its own output, or one that other jobs in the history make from that. */
+  private boolean appends(ReserveJob request) {
+    return request.hasReadVersion()
+        || (request.getReadsCount() > 0
+            && !Collections.disjoint(madeFrom(request.getOutput()), request.getReadsList()));
+  }
+
+  private Set<String> madeFrom(String output) {
+    Map<String, Set<String>> products = new HashMap<>();
+    jobs.values().stream()
+        .flatMap(List::stream)
+        .filter(job -> job.state == JobState.SUCCEEDED || !job.state.ended())
+        .forEach(
+            job ->
+                job.reservation
+                    .getReadsList()
+                    .forEach(
+                        read ->
+                            products.computeIfAbsent(read, _ -> new HashSet<>()).add(job.output())));
+    Set<String> reached = new HashSet<>();
+    for (Deque<String> next = new ArrayDeque<>(List.of(output)); !next.isEmpty(); ) {
+      String path = next.pop();
+      if (reached.add(path)) {
+        next.addAll(products.getOrDefault(path, Set.of()));
+      }
+    }
+    return reached;
   }
 
   private static boolean stillServes(Job job, ReserveJob request) {

@@ -93,6 +93,10 @@ final class JobRoutes {
     Json.check(body.firstTriedAt() > 0, "firstTriedAt must be a time in Unix milliseconds");
     Json.check(
         !body.retry() || (body.tryId() != null && !body.tryId().isEmpty()), "retry needs a tryId");
+    List<String> reads = Objects.requireNonNullElse(body.reads(), List.of());
+    Json.check(
+        reads.size() <= ReserveRequest.MOST_READS,
+        "reads may have " + ReserveRequest.MOST_READS + " paths at most");
     return new ReserveRequest(
         body.key(),
         Json.text(body.requestHash(), "requestHash", KEY_CHARACTERS),
@@ -104,7 +108,8 @@ final class JobRoutes {
         body.retry(),
         body.inputHash() == null ? null : Json.text(body.inputHash(), "inputHash", KEY_CHARACTERS),
         body.remove(),
-        body.workers());
+        body.workers(),
+        reads.stream().map(JobRoutes::outputPath).toList());
   }
 
   private static String outputPath(String output) {
