@@ -70,6 +70,20 @@ public sealed interface WindowCall extends Serializable {
   }
 
   /**
+   * An aggregate of the frame's different values, which must be one that can take a value back.
+   *
+   * @param previous a column with the place in the partition, from 0, of the nearest earlier row
+   *     that has the same value, or null
+   * @param next the same for the nearest later row
+   */
+  record Distinct(Aggregate ofAll, int previous, int next) implements WindowCall {
+    @Override
+    public Type type() {
+      return ofAll.type();
+    }
+  }
+
+  /**
    * The frame's texts that are not null, with a separator between them.
    *
    * @param once whether only the partition's last row gets it, and the others get null

@@ -134,6 +134,8 @@ final class QueryShapesTest {
     SELECT 5, count(*) FROM e GROUP BY ALL
     SELECT try_strptime(x, '%Y-%m-%d'), try_strptime(x, '%Y%m%d'), try_strptime(x, '%y'), try_strptime(x, '%I:%M %p'), try_strptime(x, '%S.%f'), try_strptime(x, '%b %-d'), try_strptime(x, '%Y %j') FROM (VALUES (' 2024-1-5 '), ('20240105'), ('2024-02-30'), ('69'), ('68'), ('12:05 am'), ('13:05 PM'), ('1.5'), ('Jan  5'), ('2024 60'), ('')) AS a (x)
     SELECT count(DISTINCT s) OVER w = count(DISTINCT s || '') OVER w, row_number() OVER w, count(DISTINCT 1) OVER w FROM t WINDOW w AS (ORDER BY b ROWS UNBOUNDED PRECEDING)
+    SELECT count(DISTINCT s) OVER w = count(DISTINCT s || '') OVER w, count(DISTINCT 1) OVER w, count(DISTINCT b) OVER (PARTITION BY b ROWS 2 PRECEDING) FROM t WINDOW w AS (ORDER BY b ROWS 3 PRECEDING)
+    SELECT k, count(DISTINCT n) OVER (ORDER BY k RANGE 1 PRECEDING), count(DISTINCT n) OVER (ORDER BY k), sum(DISTINCT k) OVER (ORDER BY k RANGE BETWEEN 1 FOLLOWING AND 2 FOLLOWING) FROM t
     SELECT day + 1 > day, date_diff('day', day, day + INTERVAL 1 YEAR) FROM (VALUES (DATE '9999-12-31')) AS v (day)
     SELECT trim(s, 'a '), trim(trim(s), left(s, 1)), trim(BOTH 'a' FROM replace(s, 'b', 'a')) FROM t
     SELECT json_extract(j, '$')::VARCHAR, j->>'a', j->'b'->>1, j->>('$.b[' || 2 || ']') FROM (VALUES ('{"a" : "\\/\\u00e9\\u001f", "b": [1.0, 1.50, 1e2, 1E-7, -0, 1e21, 0.000001, 0.00000012, -12.5]}')) AS v (j)

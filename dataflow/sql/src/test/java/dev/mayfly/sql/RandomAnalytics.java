@@ -178,13 +178,23 @@ final class RandomAnalytics {
     String total = partition + (oneIn(3) ? " ORDER BY id" : order + ", id");
     String nulls = oneIn(3) ? " IGNORE NULLS" : "";
     Kind kind = expressions.kind();
-    return switch (random.nextInt(11)) {
+    return switch (random.nextInt(13)) {
       case 10 ->
           pick("count(DISTINCT " + any(), "sum(DISTINCT " + number())
               + ")"
               + filter()
               + " OVER ("
               + pick(partition, partition + order, total + " ROWS UNBOUNDED PRECEDING")
+              + ")";
+      case 11, 12 ->
+          pick(
+                  "count(DISTINCT " + any(),
+                  pick("sum", "avg") + "(DISTINCT " + number(),
+                  "max(DISTINCT " + any())
+              + ")"
+              + filter()
+              + " OVER ("
+              + pick(partition + range(), total + frame("ROWS", this::rows))
               + ")";
       case 0 ->
           pick("rank", "dense_rank", "percent_rank", "cume_dist")

@@ -35,7 +35,7 @@ final class RefusalTest {
     SELECT ^abs(k) OVER () FROM t => The window function ABS
     SELECT rank() OVER ^w FROM t => no window w
     SELECT rank() OVER (^w ORDER BY n) FROM t WINDOW w AS (ORDER BY k) => if it lacks them
-    SELECT ^count(DISTINCT k) OVER (ROWS 1 PRECEDING) FROM t => must start at UNBOUNDED
+    SELECT ^string_agg(DISTINCT s) OVER (ROWS 1 PRECEDING) FROM t => must start at UNBOUNDED
     SELECT ^lag(DISTINCT k) OVER () FROM t => DISTINCT with LAG
     SELECT ^strptime(s, '%Y-%Q') FROM t => no field %Q
     SELECT ^median(k) OVER () FROM t => not supported with OVER

@@ -190,8 +190,7 @@ public final class JobText {
   }
 
   /**
-   * What the job read and set aside, what it waited for, what its attempts did, and what they
-   * cost.
+   * What the job read and set aside, what it waited for, what its attempts did, and what they cost.
    */
   public static List<String> account(JobStatus job) {
     List<String> lines = new ArrayList<>();

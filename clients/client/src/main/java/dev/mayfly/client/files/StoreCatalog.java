@@ -128,7 +128,8 @@ public final class StoreCatalog implements Catalog {
   public List<String> outputsRead() {
     return IntStream.range(0, ReserveRequest.MOST_READS)
         .boxed()
-        .flatMap(age -> outputsRead.values().stream().flatMap(all -> all.stream().skip(age).limit(1)))
+        .flatMap(
+            age -> outputsRead.values().stream().flatMap(all -> all.stream().skip(age).limit(1)))
         .distinct()
         .limit(ReserveRequest.MOST_READS)
         .toList();

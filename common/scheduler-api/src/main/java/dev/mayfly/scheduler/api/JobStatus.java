@@ -137,7 +137,7 @@ public record JobStatus(
       long fenced,
       long rollbacks,
       long badRecords,
- long inputBytes) {}
+      long inputBytes) {}
 
   /**
    * What was billed, at {@link Prices}. A job's cost includes the time in which its workers

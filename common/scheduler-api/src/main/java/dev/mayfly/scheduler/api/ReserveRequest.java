@@ -60,7 +60,7 @@ public record ReserveRequest(
         inputHash,
         remove,
         0,
- null);
+        null);
   }
 
   /** For a job whose key never starts another. */

@@ -51,6 +51,11 @@ final class WindowColumns {
       case WindowCall.Aggregate(WindowCall.Frame frame, Aggregation of) ->
           new WindowCall.Aggregate(
               move(frame), of.withArgument(Plans.renumber(of.argument(), change)));
+      case WindowCall.Distinct c ->
+          new WindowCall.Distinct(
+              (WindowCall.Aggregate) move(c.ofAll()),
+              change.applyAsInt(c.previous()),
+              change.applyAsInt(c.next()));
       case WindowCall.Concatenation c ->
           new WindowCall.Concatenation(
               move(c.frame()), change.applyAsInt(c.column()), c.separator(), c.once());

@@ -10,8 +10,8 @@ abstract class Sliding implements Computation {
   final Partition partition;
   private final Frame frame;
   private final int column;
-  private final Tape.Cursor entering;
-  private final Tape.Cursor leaving;
+  final Tape.Cursor entering;
+  final Tape.Cursor leaving;
 
   /** It holds the rows {@code [left, entered)}. */
   private long left;
@@ -26,6 +26,11 @@ abstract class Sliding implements Computation {
     this.leaving = partition.newCursor();
     this.left = Computation.savedNumber(setup);
     this.entered = Computation.savedNumber(setup);
+  }
+
+  /** Whether a row has entered the frame, and not yet left it. */
+  final boolean holds(long row) {
+    return row >= left && row < entered;
   }
 
   /** Forgets every value. */

@@ -9,7 +9,7 @@ import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 
 /** An aggregate that can take values back, or whose frame starts with the partition. */
-final class SlidingAggregate extends Sliding {
+sealed class SlidingAggregate extends Sliding permits SlidingDistinct {
   private final MovingAggregate aggregate;
 
   SlidingAggregate(Aggregation aggregation, Frame frame, Partition partition, Setup setup)

@@ -67,6 +67,8 @@ public final class Window implements Operator {
           new Positions.PickNotNull(pick, frame(pick.frame(), setup), partition, setup);
       case WindowCall.Concatenation text ->
           new SlidingText(text, frame(text.frame(), setup), partition, setup);
+      case WindowCall.Distinct distinct ->
+          new SlidingDistinct(distinct, frame(distinct.ofAll().frame(), setup), partition, setup);
       case WindowCall.Aggregate(WindowCall.Frame frame, Aggregation aggregation) -> {
         boolean extreme =
             aggregation.function() == Aggregation.Function.MIN

@@ -150,20 +150,26 @@ public final class WindowFunctions {
                   windows.column(Exprs.cast(value, Type.VARCHAR)).index(),
                   separator,
                   false));
-      case SqlAggregate.Distinct(SqlAggregate ofAll) -> measure(ofAll.of(once(ofAll.value())));
+      case SqlAggregate.Distinct(SqlAggregate ofAll) -> distinct(ofAll);
       case SqlAggregate.Percentile _ ->
           throw new IllegalArgumentException(
               "It is not supported with OVER; use GROUP BY, and join the result");
     };
   }
 
-  /** A frame from the partition's start holds a value if it holds the first row that has it. */
-  private Expr once(Expr value) {
-    if (!frame.start().equals(Edge.FIRST)) {
-      throw new IllegalArgumentException(
-          "With DISTINCT, the frame must start at UNBOUNDED PRECEDING");
+  private Expr distinct(SqlAggregate ofAll) {
+    if (frame.start().equals(Edge.FIRST)) {
+      // Such a frame holds a value if it holds the first row that has it.
+      return measure(ofAll.of(windows.firstOnly(layout, ofAll.value())));
     }
-    return windows.firstOnly(layout, value);
+    if (!(ofAll instanceof SqlAggregate.Plain(Aggregation aggregation))) {
+      throw new IllegalArgumentException(
+          "With DISTINCT, its frame must start at UNBOUNDED PRECEDING");
+    }
+    return switch (aggregation.function()) {
+      case MIN, MAX -> measure(ofAll);
+      default -> windows.distinct(layout, frame, aggregation);
+    };
   }
 
   private Expr rowsBefore(Edge edge) {

@@ -12,9 +12,12 @@ import dev.mayfly.sql.subquery.Relations;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -24,6 +27,9 @@ import java.util.TreeMap;
  */
 public final class Windows {
   private static final String PLACEHOLDER = "window ";
+  private static final String PLACE = "place ";
+  private static final WindowCall.Size ROWS_BEFORE =
+      new WindowCall.Size(new WindowCall.Frame(WindowCall.Edge.FIRST, new WindowCall.Rows(0)));
 
   /** The partitions and their order, as in {@link Plan.Window}. */
   record Layout(List<Integer> keys, List<SortKey> order, List<SortKey> ties) {}
@@ -37,6 +43,14 @@ public final class Windows {
 
   /** The columns that keep only the first of equal values, and the layout in which it is first. */
   private final SortedMap<Integer, Layout> firstOnly = new TreeMap<>();
+
+  /** The column that numbers a layout's rows in each partition, if a sliding DISTINCT needs one. */
+  private final Map<Layout, Integer> places = new LinkedHashMap<>();
+
+  /** Columns for the places of the nearest rows before and after that have the same value. */
+  private record Repeats(Layout layout, int value, int previous, int next) {}
+
+  private final Set<Repeats> repeats = new LinkedHashSet<>();
 
   /** Whether an expression reads the result of a window call. */
   public static boolean anyIn(Expr expr) {
@@ -87,6 +101,73 @@ public final class Windows {
     return marked;
   }
 
+  /** A column that {@link #withPlaces} fills. */
+  private int placeColumn(String name) {
+    return column(new Expr.Call(PLACE + name, List.of(), Type.BIGINT)).index();
+  }
+
+  /** Returns the placeholder of an aggregate of the different values in a frame that slides. */
+  Expr distinct(Layout layout, WindowCall.Frame frame, Aggregation aggregation) {
+    Expr.Column value = column(aggregation.argument());
+    places.put(layout, placeColumn("in " + layout));
+    int previous = placeColumn("before " + value + " in " + layout);
+    int next = placeColumn("after " + value + " in " + layout);
+    repeats.add(new Repeats(layout, value.index(), previous, next));
+    return add(
+        layout,
+        new WindowCall.Distinct(
+            new WindowCall.Aggregate(frame, aggregation.withArgument(value)), previous, next));
+  }
+
+  private Plan withPlaces(Plan input) {
+    Plan plan = input;
+    for (Map.Entry<Layout, Integer> each : places.entrySet()) {
+      Layout layout = each.getKey();
+      plan =
+          into(
+              List.of(each.getValue()),
+              new Plan.Window(
+                  plan,
+                  layout.keys(),
+                  layout.order(),
+                  ties(layout, columns.size()),
+                  List.of(ROWS_BEFORE)));
+    }
+    WindowCall.Frame later = new WindowCall.Frame(new WindowCall.Rows(1), WindowCall.Edge.LAST);
+    for (Repeats each : repeats) {
+      int place = Objects.requireNonNull(places.get(each.layout()));
+      plan =
+          into(
+              List.of(each.previous(), each.next()),
+              new Plan.Window(
+                  plan,
+                  Relations.concat(each.layout().keys(), List.of(each.value())).stream()
+                      .distinct()
+                      .toList(),
+                  List.of(new SortKey(place, false, false)),
+                  List.of(),
+                  List.of(
+                      new WindowCall.Pick(ROWS_BEFORE.frame(), place, Type.BIGINT, -1),
+                      new WindowCall.Pick(later, place, Type.BIGINT, 0))));
+    }
+    return plan;
+  }
+
+  /** Puts a window's results into columns that its input already has. */
+  private static Plan into(List<Integer> targets, Plan.Window window) {
+    List<Expr> row = new ArrayList<>(Relations.columns(window.input()));
+    for (int call = 0; call < targets.size(); call++) {
+      row.set(targets.get(call), new Expr.Column(row.size() + call, Type.BIGINT));
+    }
+    return Relations.project(window, row);
+  }
+
+  /** Rows that have been numbered must come in that order again. */
+  private List<SortKey> finalTies(Layout layout) {
+    Integer place = places.get(layout);
+    return place == null ? ties(layout, columns.size()) : List.of(new SortKey(place, false, false));
+  }
+
   /**
    * A layout's ties, and then its masked columns before this one. A row that kept its value so
    * stays ahead of those that lost it, whatever other columns each window has.
@@ -105,9 +186,12 @@ public final class Windows {
     firstOnly
         .keySet()
         .forEach(column -> values.set(column, Exprs.children(values.get(column)).getFirst()));
+    values.replaceAll(
+        value ->
+            value instanceof Expr.Call call && call.name().startsWith(PLACE)
+                ? new Expr.Literal(null, Type.BIGINT)
+                : value);
     Plan plan = Relations.project(input, values);
-    WindowCall earlier =
-        new WindowCall.Size(new WindowCall.Frame(WindowCall.Edge.FIRST, new WindowCall.Rows(0)));
     for (Map.Entry<Integer, Layout> each : firstOnly.entrySet()) {
       Layout layout = each.getValue();
       List<Expr> row = new ArrayList<>(Relations.columns(plan));
@@ -119,7 +203,7 @@ public final class Windows {
       plan =
           Relations.project(
               new Plan.Window(
-                  plan, keys, layout.order(), ties(layout, each.getKey()), List.of(earlier)),
+                  plan, keys, layout.order(), ties(layout, each.getKey()), List.of(ROWS_BEFORE)),
               row);
     }
     return plan;
@@ -150,7 +234,7 @@ public final class Windows {
       return Relations.project(input, exprs);
     }
     List<Expr> moved = exprs.stream().map(this::overColumns).toList();
-    Plan plan = withColumns(input);
+    Plan plan = withPlaces(withColumns(input));
     Map<Expr, Expr> results = new HashMap<>();
     for (Layout layout : layouts()) {
       List<WindowCall> here = new ArrayList<>();
@@ -162,8 +246,7 @@ public final class Windows {
           here.add(call);
         }
       }
-      plan =
-          new Plan.Window(plan, layout.keys(), layout.order(), ties(layout, columns.size()), here);
+      plan = new Plan.Window(plan, layout.keys(), layout.order(), finalTies(layout), here);
     }
     return Relations.project(plan, moved.stream().map(each -> replace(each, results)).toList());
   }

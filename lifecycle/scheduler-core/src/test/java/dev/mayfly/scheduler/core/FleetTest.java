@@ -86,7 +86,8 @@ class FleetTest {
             false,
             null,
             false,
-            workers));
+            workers,
+            null));
   }
 
   @Test

@@ -102,7 +102,19 @@ class RetriedKeyTest {
   }
 
   private ReserveRequest step(String output, String input, String... reads) {
-    return new ReserveRequest(output, "query", rig.now.toEpochMilli(), output, true, null, "try" + rig.nextNumber(), true, input, false, 0, List.of(reads));
+    return new ReserveRequest(
+        output,
+        "query",
+        rig.now.toEpochMilli(),
+        output,
+        true,
+        null,
+        "try" + rig.nextNumber(),
+        true,
+        input,
+        false,
+        0,
+        List.of(reads));
   }
 
   @Test

@@ -45,6 +45,8 @@ final class Rig {
   final List<Effect.Applied> applied = new ArrayList<>();
   final List<ScriptedWorker> workers = new ArrayList<>();
   PublishedVersion published = PublishedVersion.getDefaultInstance();
+  boolean storageIsSilent;
+  private final List<Effect.Chore> unanswered = new ArrayList<>();
   Predicate<Effect.StorageWork> storageFails = _ -> false;
   boolean logStalled;
   SchedulerCore core;
@@ -242,10 +244,19 @@ final class Rig {
       case Effect.Vouched vouched -> answers.put(vouched.request(), vouched);
       case Effect.Refuse refuse -> answers.put(refuse.request(), refuse);
       case Effect.Applied record -> applied.add(record);
+      case Effect.Chore chore when storageIsSilent -> unanswered.add(chore);
       case Effect.Chore chore ->
           core.handle(new Event.ChoreEnded(chore.chore(), work(chore.work())), now);
       case Effect.JobEnded _, Effect.Measured _ -> {}
     }
+  }
+
+  /** Storage answers what it has been asked while it was silent. */
+  void answerLate() {
+    List<Effect.Chore> asked = List.copyOf(unanswered);
+    unanswered.clear();
+    asked.forEach(
+        chore -> core.handle(new Event.ChoreEnded(chore.chore(), work(chore.work())), now));
   }
 
   private Stream<ScriptedWorker> on(long connection) {

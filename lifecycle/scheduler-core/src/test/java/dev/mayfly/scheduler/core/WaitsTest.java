@@ -31,6 +31,26 @@ class WaitsTest {
   }
 
   @Test
+  void aStoreThatIsKnownToBeSlowIsDownOnlyOnceItIsFarSlower() {
+    rig.submit(ANA, stage(1));
+    rig.dial(1, 1);
+    rig.storageIsSilent = true;
+    rig.passSeconds(9);
+    assertThat(rig.core.cluster().storageProblem()).startsWith("it has not answered");
+    rig.answerLate();
+
+    for (int second = 1; second <= 30; second++) {
+      rig.passSeconds(1);
+      assertThat(rig.core.cluster().storageProblem()).isNull();
+      if (second % 5 == 0) {
+        rig.answerLate();
+      }
+    }
+    rig.passSeconds(21);
+    assertThat(rig.core.cluster().storageProblem()).startsWith("it has not answered");
+  }
+
+  @Test
   void anOutageOfStorageIsNoticedWithNobodyAskingAndLeavesNoTimeToGoBy() {
     String job = rig.submit(ANA, stage(1));
     rig.dial(1, 1);

@@ -103,6 +103,6 @@ public final class Reports {
         job.tally(Tally.FENCED),
         job.tally(Tally.ROLLBACKS),
         job.badRecords(),
- job.tally(Tally.INPUT_BYTES));
+        job.tally(Tally.INPUT_BYTES));
   }
 }

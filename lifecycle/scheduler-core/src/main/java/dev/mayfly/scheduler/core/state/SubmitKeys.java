@@ -77,7 +77,9 @@ final class SubmitKeys {
                     .getReadsList()
                     .forEach(
                         read ->
-                            products.computeIfAbsent(read, _ -> new HashSet<>()).add(job.output())));
+                            products
+                                .computeIfAbsent(read, _ -> new HashSet<>())
+                                .add(job.output())));
     Set<String> reached = new HashSet<>();
     for (Deque<String> next = new ArrayDeque<>(List.of(output)); !next.isEmpty(); ) {
       String path = next.pop();
