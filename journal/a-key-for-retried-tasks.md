@@ -30,3 +30,23 @@ None was timed.
 - **The history lasts a week, and a backfill does not wait for that.** A forgotten append leaves its key in
   the state, for the latest 100,000. Keeping the keys in the manifest would last longer, but every version
   would have to carry all the earlier ones.
+
+## An append of several jobs
+
+One job adds a day to `total` and publishes `staged`, and a second copies `staged` to `total`. Neither reads
+its own output. A retry of the first found its input changed, took that for late data, and added the day again.
+
+| Option, weighed on paper | |
+|---|---|
+| An option that declares an append | Whoever forgets it gets a wrong total, with no message |
+| Never run again because an output changed, only because files did | Late data would not reach the second step of an ordinary pipeline |
+| Each manifest lists every output that it came from | It outlasts the history, but every manifest grows, and the format changes |
+| Follow the ids of the jobs whose results were read | Exact, but the chain breaks as jobs leave the history, just when a key must be marked as spent |
+| **The reservation names the outputs that it reads, and the log looks for a loop among paths** | Chosen. It searches only when a key that has succeeded is retried or forgotten |
+
+A reservation has room for 20 paths, and a folder may have thousands of outputs. Naming the folder instead
+would make a job that reads the last seven days and writes the eighth look like an append. So each location
+gives its newest outputs, since a result can only come back in something newer than itself.
+
+The price is that any loop counts. If a daily job reads a table of users that is itself updated from that job's
+result, its retry is returned as a repeat, and late data needs a new key.

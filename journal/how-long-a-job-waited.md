@@ -21,7 +21,10 @@ a second. Time with no leader is not counted, and neither is time on fewer slots
 Nobody reported an outage because everybody was patient: workers and the leader both try for 90 s
 before they fail. Less patience would fail work that an outage need only delay. So the leader goes by
 silence instead. A listing of the markers is always quick, and one that is 1.5 s old counts as an outage.
-That changes reports alone, so a false alarm on an overloaded store costs nothing.
+That changes reports alone. But on a store that always takes 2 s, the notice would come and go all night,
+and the time would be counted as every job's wait. A fixed 15 s would make every real outage that late. So
+the leader allows three times the slowest listing of the last ten minutes, between 1.5 and 15 s. The first
+slow listing still raises the notice, which therefore says "down or very slow".
 
 A request for a status already starts such a listing, and waits 2 s for it, so the first answer knows.
 With nobody asking, the leader lists every 5 s while a job runs, or the night's outages would not be in

@@ -29,6 +29,19 @@ else is an expression over those: `rank()` is one more than the size of the fram
 Calcite never learns that a window is there. Each call is an opaque scalar whose operands are its
 arguments, keys and offsets, so Calcite resolves the names and checks the grouping, and no more.
 
+## DISTINCT in a frame
+
+A frame from the partition's start holds a value if it holds the first row that has it. So an earlier window
+blanks the repeats, and the plain aggregate does the rest. That fails once the start moves, and "visitors in
+the last seven days" was refused.
+
+A table of counts for each value in the frame would need no more sorting. But it must fit in memory or be read
+at random, and every checkpoint would hold it. Instead one window numbers the rows, and a second gives each row
+the numbers of the nearest rows before and after with its value. A value then enters only if the one before is
+outside the frame, and leaves only if the one after is. The operator has no new state, and the price is two more
+sorts. Only this way was built, and it was not timed. The last sort breaks ties by the row's number, so that the
+numbers stay true. `string_agg(DISTINCT x)` is still refused there, since a value's place in the text would move.
+
 ## Ties
 
 A query that is used twice is computed twice, and both runs must number tied rows alike. The sort
