@@ -110,7 +110,8 @@ final class EarlyExtractionTest {
             () ->
                 engines.tester.run(
                     new Output(engines.compile(FIRST + query), "csv", Map.of(), PARTITIONED)))
-        .hasMessageFindingMatch("(Cannot cast 'n/a'|is not valid JSON).* t/[\\w.-]+\\.csv");
+        .hasMessageFindingMatch("(Cannot cast 'n/a'|is not valid JSON).* t/[\\w.-]+\\.csv")
+        .hasMessageNotContaining("\n");
   }
 
   @Test

@@ -27,6 +27,15 @@ public final class Attempts {
   /** Takes what those two gave and the number, and gives the value or fails. */
   public static final String RESULT = "result of attempt";
 
+  /** A failure that says where it arose. The row that carried its note would only mislead. */
+  static final class NotedFailure extends ArithmeticException {
+    private static final long serialVersionUID = 1;
+
+    NotedFailure(String note) {
+      super(note);
+    }
+  }
+
   private final Map<Expr, Attempt> attempts = new LinkedHashMap<>();
   private final Supplier<@Nullable String> file;
 
@@ -106,7 +115,7 @@ public final class Attempts {
         String label = label(in[2].getLong(row));
         String notes = in[1].getString(row);
         if (notes.contains(label)) {
-          throw new ArithmeticException(
+          throw new NotedFailure(
               notes.substring(notes.indexOf(label) + label.length()).split("\n", 2)[0]);
         }
       }

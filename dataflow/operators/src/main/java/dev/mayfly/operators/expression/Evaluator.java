@@ -29,7 +29,8 @@ public interface Evaluator {
         try {
           evaluate(single);
         } catch (ArithmeticException e) {
-          throw new BadInputException(e.getMessage() + ", at " + place.apply(row), e);
+          String where = e instanceof Attempts.NotedFailure ? "" : ", at " + place.apply(row);
+          throw new BadInputException(e.getMessage() + where, e);
         }
       }
       throw whole;
