@@ -80,6 +80,19 @@ def test_a_key_joins_a_job_and_starts_anew_after_a_cancel(
     assert cluster.sql("SELECT 1 n", "retried", key="retried").read().to_pylist() == [{"n": 1}]
 
 
+def test_an_append_of_two_jobs_is_applied_once(cluster: mayfly.Cluster) -> None:
+    def add(day: str) -> list[dict[str, int]]:
+        for source, output, value in (("sum", "staged", "n + 1"), ("staged", "sum", "n")):
+            query = f"CREATE EXTERNAL TABLE t LOCATION '{source}'; SELECT {value} AS n FROM t"
+            job = cluster.sql(query, output, key=f"{output}/{day}", replace=True)
+            assert job.wait()["counts"]["inputBytes"] > 0
+        return cluster.read("sum").to_pylist()
+
+    cluster.sql("SELECT 0 AS n", "sum").wait()
+    assert add("monday") == add("monday") == [{"n": 1}]
+    assert add("tuesday") == add("monday") == [{"n": 2}]
+
+
 def test_the_daily_example_can_be_run_again(home: Path) -> None:
     def run(day: str, rows: str) -> list[str]:
         (home / "sales.csv").write_text("city,amount\n" + rows)
