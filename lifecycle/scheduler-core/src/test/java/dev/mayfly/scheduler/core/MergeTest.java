@@ -102,6 +102,16 @@ class MergeTest {
   }
 
   @Test
+  void mergesAreNotShownAsDoneBeforeTheStageThatTheyMerge() {
+    startAMerge();
+    commit(working(1).getFirst(), Commit.Kind.FINISHED, 30 * MB);
+
+    var stages = rig.status(job).stages();
+    assertThat(stages.get(1).finished()).isEqualTo(stages.get(1).tasks());
+    assertThat(stages.get(1).done()).isEqualTo(stages.getFirst().done()).isLessThan(0.5);
+  }
+
+  @Test
   void aLostMergeGivesWayToItsInputsWithoutARescan() {
     List<String> expected = startAMerge();
     String merged = commit(working(1).getFirst(), Commit.Kind.FINISHED, 30 * MB);

@@ -18,7 +18,7 @@ public final class Reports {
   /** Reports on a job as of {@code nowMs}. */
   public static JobStatus job(Job job, LiveView live, int slots, long nowMs) {
     List<JobStatus.Stage> stages =
-        job.stages().stream().map(stage -> stage(stage, live.progress(stage), nowMs)).toList();
+        job.stages().stream().map(stage -> stage(stage, live, nowMs)).toList();
     LiveView.Wait wait = live.waitOf(job);
     JobStatus.Progress progress = Forecast.of(job, stages, slots);
     return new JobStatus(
@@ -56,15 +56,21 @@ public final class Reports {
         spec.getPriority());
   }
 
-  private static JobStatus.Stage stage(Stage stage, LiveView.Progress progress, long nowMs) {
+  private static JobStatus.Stage stage(Stage stage, LiveView live, long nowMs) {
+    LiveView.Progress progress = live.progress(stage);
     boolean finished = stage.finishedCount() == stage.taskCount();
     double left = finished ? 0 : Math.max(0, stage.weight() - stage.covered() - progress.unsaved());
+    double done = finished ? 1 : Math.clamp(1 - left / stage.weight(), 0, Forecast.NEARLY);
+    if (stage.spec().hasMerges()) {
+      // It gains tasks for as long as the stage that it merges runs.
+      done = Math.min(done, stage(stage.job().stages().get(stage.index() - 1), live, nowMs).done());
+    }
     return new JobStatus.Stage(
         stage.spec().getName(),
         stage.taskCount(),
         stage.leases().size(),
         stage.finishedCount(),
-        finished ? 1 : Math.clamp(1 - left / stage.weight(), 0, Forecast.NEARLY),
+        done,
         progress.speed() > 0 ? Double.valueOf(left / progress.speed()) : null,
         stage.startedAtMs(),
         finished || stage.job().state().ended() ? stage.lastEndedAtMs() : 0,
