@@ -11,10 +11,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Wherever a range is cut or resumed, the rows are the same. */
+@Execution(ExecutionMode.CONCURRENT)
 class SplitAndResumeTest {
   private static final String COLUMNS = "a VARCHAR, b VARCHAR";
   private static final String[] LINE_BREAKS = {"\n", "\r\n", "\r"};
