@@ -39,6 +39,11 @@ public interface ObjectStore {
   /** Describes an object, if it exists. */
   Optional<ObjectInfo> head(String key) throws IOException;
 
+  /** Whether an object exists. It may be quicker than {@link #head} if it does not. */
+  default boolean has(String key) throws IOException {
+    return head(key).isPresent();
+  }
+
   /**
    * Has the store read an object from its own disk, and returns the unsigned CRC32C of what it
    * found. The bundled store does this. It is empty if the object is missing, and for stores such

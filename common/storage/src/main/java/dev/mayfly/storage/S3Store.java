@@ -165,6 +165,18 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     }
   }
 
+  /** A read finds that a key is missing in one request, and a HEAD in two. */
+  @Override
+  public boolean has(String key) throws IOException {
+    try (InputStream first = read(key, 0, 1, null)) {
+      return first.read() >= 0;
+    } catch (NoSuchObjectException missing) {
+      return false;
+    } catch (ObjectChangedException empty) {
+      return true;
+    }
+  }
+
   @Override
   public OptionalLong checksumOnDisk(String key, long size) throws IOException {
     S3Request request = new S3Request("HEAD", Keys.check(key)).header(DISK_CHECKSUM, "wanted");

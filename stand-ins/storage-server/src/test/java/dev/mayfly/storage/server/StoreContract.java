@@ -36,6 +36,15 @@ abstract class StoreContract {
   }
 
   @Test
+  void itHasAnEmptyObjectAndNoFolder() throws IOException {
+    store().put("has/empty", new byte[0]);
+    store().put("has/full", new byte[3]);
+    assertThat(store().has("has/empty")).isTrue();
+    assertThat(store().has("has/full")).isTrue();
+    assertThat(store().has("has")).isFalse();
+  }
+
+  @Test
   void aStagedUploadOfAnySizeAppearsOnlyOnCommit() throws IOException {
     for (int size : new int[] {0, 5}) {
       try (ObjectStore.Upload upload = store().upload("staged/" + size)) {

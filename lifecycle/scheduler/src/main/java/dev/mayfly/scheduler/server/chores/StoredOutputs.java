@@ -11,11 +11,9 @@ import dev.mayfly.protocol.OutputSites;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.storage.KeyRefusals;
 import dev.mayfly.storage.NoSuchObjectException;
-import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -126,16 +124,9 @@ public final class StoredOutputs {
       return store.listSome(prefix).stream().map(ObjectInfo::key).toList();
     }
 
-    /** The key is nearly always missing, which a read finds in one request and a HEAD in two. */
     @Override
     public boolean has(String key) throws IOException {
-      try (InputStream first = store.read(key, 0, 1, null)) {
-        return first.read() >= 0;
-      } catch (NoSuchObjectException missing) {
-        return false;
-      } catch (ObjectChangedException empty) {
-        return true;
-      }
+      return store.has(key);
     }
 
     @Override

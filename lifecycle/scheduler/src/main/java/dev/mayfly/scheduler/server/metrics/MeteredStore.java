@@ -55,6 +55,11 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
+  public boolean has(String key) throws IOException {
+    return call("head", () -> store.has(key));
+  }
+
+  @Override
   public OptionalLong checksumOnDisk(String key, long size) throws IOException {
     return call("head", () -> store.checksumOnDisk(key, size));
   }
