@@ -197,6 +197,19 @@ class MergeTest {
   }
 
   @Test
+  void aStageDoesNotWaitForMergesThatOnlySaveRequests() {
+    scan(WIDTH, false);
+    IntStream.range(0, 20).forEach(_ -> allCommit(Commit.Kind.PERIODIC, 1000));
+    rig.passSeconds(1);
+    assertThat(rig.status(job).stages().get(1).tasks()).isOne();
+    while (!working(0).isEmpty()) {
+      allCommit(Commit.Kind.FINISHED, 1000);
+    }
+
+    assertThat(working(2)).hasSize(1);
+  }
+
+  @Test
   void mergesStopIfTheFirstDoesNotShrink() {
     startAMerge();
     commit(working(1).getFirst(), Commit.Kind.FINISHED, 300 * MB);

@@ -68,6 +68,10 @@ final class Batches {
     return bytesOf(candidates);
   }
 
+  boolean shrinks() {
+    return shrinks;
+  }
+
   /** Whether merges are being tried, and none has yet shown that it shrinks its rows. */
   boolean onTrial() {
     return shrinks && done == 0;

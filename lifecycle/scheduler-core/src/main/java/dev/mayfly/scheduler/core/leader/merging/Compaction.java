@@ -207,12 +207,14 @@ public final class Compaction {
       long deadline =
           deadlines.computeIfAbsent(merges, _ -> context.nowMs() + (long) (1000 * patience));
       boolean overdue = context.nowMs() > deadline;
+      // Rows that don't shrink are better left to the planner's level, which has every slot.
+      boolean needed = tooMany && batches.shrinks();
       for (Merge merge : merges.open()) {
-        if (overdue || (!tooMany && !merge.tasks().stream().allMatch(this::isWellUnderWay))) {
+        if (overdue || (!needed && !merge.tasks().stream().allMatch(this::isWellUnderWay))) {
           context.dropMerge(merge.tasks().getFirst(), false);
         }
       }
-      return overdue || !tooMany;
+      return overdue || !needed;
     }
 
     boolean isWellUnderWay(Task task) {
