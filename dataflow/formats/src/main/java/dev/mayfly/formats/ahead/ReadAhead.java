@@ -128,7 +128,9 @@ public final class ReadAhead implements AutoCloseable {
     if (delivered - deliveredAtLastWait < window) {
       Runtime heap = Runtime.getRuntime();
       long free = heap.maxMemory() - heap.totalMemory() + heap.freeMemory();
-      extra = Math.max(extra, Math.min(LARGEST_EXTRA, Math.min(4 * window, free / 4)));
+      long most = Math.min(LARGEST_EXTRA, Math.min(4 * window, free / 4));
+      // One that has read little may be slow, and be stopped before it has used so much.
+      extra = Math.max(extra, delivered == 0 ? most : Math.min(most, delivered / TAKEN_PER_EXTRA));
       away = true;
       grantMore();
     }
