@@ -4,6 +4,7 @@ import dev.mayfly.benchmarks.harness.Report;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -22,7 +23,7 @@ public final class StragglerComparison {
         "Seconds added at the median (and p95), the change of the bill, attempts and bytes"
             + " written");
     for (String name : named(JobShape.NAMED.keySet().toArray(String[]::new), arguments)) {
-      JobShape shape = JobShape.NAMED.get(name);
+      JobShape shape = Objects.requireNonNull(JobShape.NAMED.get(name));
       List<ModelledJob.Result> calm = run(shape, Trouble.NONE, Rival.PRODUCT, seeds);
       System.out.printf(
           Locale.ROOT,
