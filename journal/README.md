@@ -82,6 +82,7 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 | [when-aggregating-early-does-not-pay](when-aggregating-early-does-not-pay.md) | Rows skip the early table where keys hardly repeat |
 | [grouping-below-the-join](grouping-below-the-join.md) | The large side is totalled before it is joined |
 | [join-order](join-order.md) | File sizes order the joins, and measured sizes may swap sides |
+| [joining-hot-keys](joining-hot-keys.md) | Rows with hot keys are joined where they are scanned, and only the rest are shuffled |
 | [counting-distinct-values](counting-distinct-values.md) | Distinct numbers are kept as lists or bitmaps |
 | [extracting-before-a-shuffle](extracting-before-a-shuffle.md) | Fields leave their text before an exchange, and failures travel as notes |
 | [computing-a-query-once](computing-a-query-once.md) | A repeated step is planned both ways |
