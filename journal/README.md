@@ -45,6 +45,8 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 |---|---|
 | [sharing-slots](sharing-slots.md) | Analysts share evenly, and small jobs borrow a head start |
 | [the-price-of-stopping](the-price-of-stopping.md) | One class takes tasks away, by a price that the worker measures |
+| [what-a-bad-night-loses](what-a-bad-night-loses.md) | A job's own losses pace its checkpoints, and a successor waits for its hand-off |
+| [what-cheap-checkpoints-made-needless](what-cheap-checkpoints-made-needless.md) | Each rule was switched off again. Two went, and the rehearsal stays |
 | [slow-and-lost-workers](slow-and-lost-workers.md) | One estimate chooses between waiting, moving, a backup and giving up |
 | [stragglers-on-real-processes](stragglers-on-real-processes.md) | A move's cost includes the wait to write |
 | [a-race-that-nobody-wins](a-race-that-nobody-wins.md) | A backup ends when it falls behind as its holder did |
