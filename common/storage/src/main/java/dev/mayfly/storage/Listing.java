@@ -165,7 +165,7 @@ final class Listing {
   private Page fetch(Stretch stretch) throws IOException {
     S3Request request = request(stretch);
     request.quorumKeys = quorumKey == null ? List.of() : List.of(quorumKey);
-    request.readsEverySet = transport.hasSeveralNodes();
+    request.listsObjects = true;
     String page = transport.call(request).text();
     boolean encoded = S3Store.isUrlEncoded(page);
     List<ObjectInfo> objects = new ArrayList<>();

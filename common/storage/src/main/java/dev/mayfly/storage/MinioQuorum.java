@@ -13,10 +13,10 @@ import java.util.concurrent.Future;
 
 /**
  * A MinIO node that reaches too few disks, as just after a restart, refuses writes. But it
- * acknowledges deletes that it has not made, and lists objects that were deleted long ago. So those
- * requests count only at a node that can begin an upload. Its health check is no use, since that
- * passes sooner. A node may reach one erasure set and not another, and only the store knows which
- * set holds a key, so each key is asked about. Thread-safe.
+ * acknowledges deletes that it has not made, lists objects that were deleted long ago, and leaves
+ * out live ones. So those requests count only at a node that passes two checks. Beginning an upload
+ * is exact, but only for the erasure set of its key. The health check covers every set, but passes
+ * too soon after a restart. Thread-safe.
  */
 final class MinioQuorum {
   /** A listing rests on a check that is at most this old. */
@@ -25,7 +25,8 @@ final class MinioQuorum {
   /** About ten seconds. A store that has lost its quorum for longer can still be read. */
   private static final int MOST_FAILURES_OF_A_LISTING = 12;
 
-  private static final String READ_HEALTH = "minio/health/cluster/read";
+  private static final String WRITE_HEALTH = "minio/health/cluster";
+  private static final String READ_HEALTH = WRITE_HEALTH + "/read";
 
   private static final int CHECKS_AT_ONCE = 16;
 
@@ -35,44 +36,61 @@ final class MinioQuorum {
         throws IOException;
   }
 
-  private final Asker asker;
-  private final Map<Endpoint, Long> confirmedAtNanos = new ConcurrentHashMap<>();
+  private record Confirmed(List<String> keys, long atNanos) {
+    boolean covers(List<String> wanted) {
+      return keys.equals(wanted) && System.nanoTime() - atNanos <= TRUSTED_NANOS;
+    }
+  }
 
-  MinioQuorum(Asker asker) {
+  private final Asker asker;
+  private final boolean severalNodes;
+  private final Map<Endpoint, Confirmed> confirmed = new ConcurrentHashMap<>();
+
+  MinioQuorum(Asker asker, boolean severalNodes) {
     this.asker = asker;
+    this.severalNodes = severalNodes;
   }
 
   /** Throws if the endpoint may not have the request. */
   void before(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
-    if (needsQuorum(request, retries)) {
-      Long at = confirmedAtNanos.get(endpoint);
-      if (request.isDelete() || at == null || System.nanoTime() - at > TRUSTED_NANOS) {
-        require(endpoint, request, retries);
-      }
+    if (request.quorumKeys.isEmpty()) {
+      return;
+    }
+    Confirmed last = confirmed.get(endpoint);
+    if (request.isDelete()) {
+      requireHealth(endpoint, WRITE_HEALTH, retries);
+      require(endpoint, request, retries);
+    } else if (insists(retries) && (last == null || !last.covers(request.quorumKeys))) {
+      require(endpoint, request, retries);
     }
   }
 
   /** Throws if the endpoint's success does not stand, since its peers may have gone meanwhile. */
   void after(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
-    if (needsQuorum(request, retries) && request.isDelete()) {
+    if (request.listsObjects) {
+      // A node that can't reach a set fails most listings, and now and then just leaves it out.
+      requireHealth(endpoint, insists(retries) ? WRITE_HEALTH : READ_HEALTH, retries);
+    } else if (!request.quorumKeys.isEmpty()) {
       require(endpoint, request, retries);
-    } else if (request.readsEverySet) {
-      requireEverySet(endpoint, retries);
     }
   }
 
-  /**
-   * A node that can't reach a set fails most listings, and now and then just leaves the set out.
-   */
-  private void requireEverySet(Endpoint endpoint, Retries retries) throws IOException {
-    S3Request health = new S3Request("GET", READ_HEALTH);
-    health.ownPath = "/" + READ_HEALTH;
+  private static boolean insists(Retries retries) {
+    return retries.failures() < MOST_FAILURES_OF_A_LISTING;
+  }
+
+  private void requireHealth(Endpoint endpoint, String path, Retries retries) throws IOException {
+    if (!severalNodes) {
+      return;
+    }
+    S3Request health = new S3Request("GET", path);
+    health.ownPath = "/" + path;
     try {
       var _ = ask(endpoint, health, retries);
     } catch (S3Exception refusal) {
       // Any other answer is from a store that is not MinIO.
       if (refusal.status() == 503) {
-        throw new IOException("the node can't read all of the store, so it may list too little");
+        throw new IOException("the node reaches too few of the store's disks", refusal);
       }
     }
   }
@@ -82,21 +100,16 @@ final class MinioQuorum {
     return asker.call(endpoint, request, retries).text();
   }
 
-  private static boolean needsQuorum(S3Request request, Retries retries) {
-    return !request.quorumKeys.isEmpty()
-        && (request.isDelete() || retries.failures() < MOST_FAILURES_OF_A_LISTING);
-  }
-
   private void require(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
     long askedAt = System.nanoTime();
-    confirmedAtNanos.remove(endpoint);
+    confirmed.remove(endpoint);
     List<String> keys = request.quorumKeys;
     if (keys.size() == 1) {
       check(endpoint, keys.getFirst(), retries);
     } else {
       checkAll(endpoint, keys, retries);
     }
-    confirmedAtNanos.put(endpoint, askedAt);
+    confirmed.put(endpoint, new Confirmed(keys, askedAt));
   }
 
   /** The checks only read {@code retries}, so they may share it. */

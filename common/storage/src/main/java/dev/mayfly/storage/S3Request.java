@@ -30,8 +30,8 @@ final class S3Request {
   /** The request counts on MinIO only at a node that could write each of these keys. */
   List<String> quorumKeys = List.of();
 
-  /** Whether it counts on MinIO only at a node that can read every erasure set. */
-  boolean readsEverySet;
+  /** Whether it lists objects, and so counts on MinIO only at a node that reaches every set. */
+  boolean listsObjects;
 
   /** Whether it asks about the node that it is sent to, so that no other may answer. */
   boolean isAboutNode;

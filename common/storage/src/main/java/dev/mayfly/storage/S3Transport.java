@@ -24,7 +24,8 @@ final class S3Transport {
   final Patience patience;
   final StoreKind kind;
 
-  private final MinioQuorum quorum = new MinioQuorum(this::callOnce);
+  private final MinioQuorum quorum;
+
   private final StorageSettings settings;
   private final SigV4 signer;
   private final EndpointDialer dialer;
@@ -48,6 +49,7 @@ final class S3Transport {
   record Answer(Reply reply, String text) {}
 
   S3Transport(StorageSettings settings, Patience patience) {
+    this.quorum = new MinioQuorum(this::callOnce, settings.endpoints().size() > 1);
     this.settings = settings;
     this.patience = patience;
     this.kind = settings.kind();
@@ -91,10 +93,6 @@ final class S3Transport {
       }
       throw e;
     }
-  }
-
-  boolean hasSeveralNodes() {
-    return endpoints.size() > 1;
   }
 
   void close() {
@@ -141,7 +139,11 @@ final class S3Transport {
   }
 
   private boolean isListed(String key) throws IOException {
-    String page = call(S3Store.listing(key).parameter("max-keys", "1")).text();
+    S3Request request = S3Store.listing(key).parameter("max-keys", "1");
+    request.listsObjects = true;
+    // A false miss of the engine's own object redoes committed work, so it is worth an upload.
+    request.quorumKeys = key.startsWith("_mayfly/") ? List.of(key) : List.of();
+    String page = call(request).text();
     for (String entry : Xml.all(page, "Contents")) {
       if (S3Store.key(entry, "Key", S3Store.isUrlEncoded(page)).equals(key)) {
         return true;
