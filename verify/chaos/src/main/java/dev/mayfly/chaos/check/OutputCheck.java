@@ -65,6 +65,7 @@ final class OutputCheck {
     successes.values().forEach(this::success);
     history.all(Left.class).forEach(this::leftovers);
     history.all(Event.Entries.class).forEach(this::appends);
+    history.all(Event.Retried.class).forEach(this::retry);
     history.all(Event.Undeleted.class).forEach(this::undeleted);
   }
 
@@ -81,15 +82,16 @@ final class OutputCheck {
     }
     findings.require(
         EXACT_OUTPUT, unexplained.isEmpty(), "refused or doubled appends: %s", unexplained);
-    for (Event.Retried retry : history.all(Event.Retried.class)) {
-      findings.require(
-          DURABLE_JOBS,
-          retry.answer().equals(retry.succeeded()),
-          "the append %s had succeeded, and its retry got %s",
-          retry.succeeded(),
-          retry.answer());
-      findings.count("appends retried");
-    }
+  }
+
+  private void retry(Event.Retried retry) {
+    findings.require(
+        DURABLE_JOBS,
+        retry.answer().equals(retry.succeeded()),
+        "the append %s had succeeded, and its retry got %s",
+        retry.succeeded(),
+        retry.answer());
+    findings.count("appends retried");
   }
 
   private void undeleted(Event.Undeleted left) {
