@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class Listing {
   private static final int WIDTH = 24;
+
+  /** More nodes than this may form several erasure sets. */
+  private static final int SMALLEST_SET = 4;
+
+  /** So many keys miss a given set once in 65,000 stores of two sets, and once in 100 of four. */
+  private static final int SAMPLED_KEYS = 16;
 
   /** A store refuses requests from a clock that is further off. */
   private static final Duration CLOCK_SKEW = Duration.ofMinutes(15);
@@ -162,9 +169,17 @@ final class Listing {
     return rules;
   }
 
+  /** A deleted object that is listed among the engine's own does no harm. */
+  private List<String> quorumKeys() {
+    boolean everySet = transport.nodes() > SMALLEST_SET && !prefix.startsWith("_mayfly/");
+    return quorumKey == null
+        ? List.of()
+        : IntStream.range(0, everySet ? SAMPLED_KEYS : 1).mapToObj(i -> quorumKey + i).toList();
+  }
+
   private Page fetch(Stretch stretch) throws IOException {
     S3Request request = request(stretch);
-    request.quorumKeys = quorumKey == null ? List.of() : List.of(quorumKey);
+    request.quorumKeys = quorumKeys();
     request.listsObjects = true;
     String page = transport.call(request).text();
     boolean encoded = S3Store.isUrlEncoded(page);

@@ -38,7 +38,7 @@ final class MinioQuorum {
 
   private record Confirmed(List<String> keys, long atNanos) {
     boolean covers(List<String> wanted) {
-      return keys.equals(wanted) && System.nanoTime() - atNanos <= TRUSTED_NANOS;
+      return keys.containsAll(wanted) && System.nanoTime() - atNanos <= TRUSTED_NANOS;
     }
   }
 

@@ -95,6 +95,10 @@ final class S3Transport {
     }
   }
 
+  int nodes() {
+    return endpoints.size();
+  }
+
   void close() {
     endpoints.forEach(Endpoint::close);
   }
