@@ -125,6 +125,7 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 | [s3-client](s3-client.md) | The client uses plain sockets |
 | [slow-but-moving](slow-but-moving.md) | A transfer that still moves is not sent again |
 | [deletes-on-minio](deletes-on-minio.md) | Deletes go only to a node that has just shown that it can write |
+| [erasure-sets](erasure-sets.md) | Deletes and listings on MinIO are checked in every erasure set |
 | [listing-minio](listing-minio.md) | MinIO is listed with version 1 of the call, and the kind of store is a setting |
 | [bundled-store-layout](bundled-store-layout.md) | An object is a file named by its key's hash |
 
@@ -159,6 +160,7 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 | [simulator](simulator.md) | The real core runs in simulated time, against an oracle |
 | [chaos-checker](chaos-checker.md) | The promises are checked from outside, on real processes |
 | [promise-check](promise-check.md) | A second check of the promises, by a model that wrote none of the code |
+| [checking-merges](checking-merges.md) | Early merges, removals and retries are checked on real processes |
 | [review-findings](review-findings.md) | What a reading of the code found |
 | [outside-world](outside-world.md) | The code, read against Lambda, S3 and Ratis |
 | [testing-with-gates](testing-with-gates.md) | Tests aim their faults with files and proxies |
