@@ -1,5 +1,7 @@
 # One task for each slot
 
+The saved table below was later replaced by [checkpoints that pass their groups on](early-merges.md).
+
 ## Problem
 
 A scan was cut into tasks of 2 GB, and each wrote its own partial totals: 48 MB a task, 1 TB for the

@@ -1,5 +1,7 @@
 # Smaller partial results
 
+The early end of the last segment was later replaced by [early merges](early-merges.md).
+
 ## Problem
 
 A group of the main job took 6.4 bytes in an exchange: 20 bits of account, 3 of day, and a count and a

@@ -1,5 +1,7 @@
 # A task is split only while nobody holds it
 
+A holder's checkpoint has since come to [carry the cuts](early-merges.md#splits), so a split needs no yield.
+
 ## Problem
 
 The end of a stage waits for its slowest task while other slots are idle. Splitting the unread
