@@ -114,6 +114,9 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 | [split-boundaries](split-boundaries.md) | A scan can be cut at any byte |
 | [resuming-gzip](resuming-gzip.md) | An inflater of our own stops and resumes anywhere |
 | [reading-ahead](reading-ahead.md) | One window reads ahead over all ranges, and late requests are sent again |
+| [one-connection](one-connection.md) | Two requests at a time fill a link that one connection can't |
+| [scan-width](scan-width.md) | A scan gets the workers that its share of requests keeps busy |
+| [wide-logs](wide-logs.md) | Text keys are numbered by themselves, and stored once in an exchange |
 | [reading-into-the-next-task](reading-into-the-next-task.md) | A hint lets a worker read for its next task |
 | [nested-values](nested-values.md) | Nested values are JSON text |
 | [hidden-files](hidden-files.md) | The catalog decides which files are data |
