@@ -15,7 +15,7 @@ All runs shared a machine at a load average of 50 to 130. "Own cores" means twel
 |---|---|---|---|
 | 0.2.0, on busy cores | 1.73 | 5.7 | 6.3 |
 | Now, on busy cores, twice | 1.36; 1.44 | 2.4; 4.0 | 1.5; 3.1 |
-| Now, on own cores | 1.26 | 2.4 | 1.6 |
+| Now, on own cores | 1.26; 1.24 with another seed | 2.4 | 1.6 |
 
 The leader's death ends no lease. The gain is at the start, where workers are now invoked while the client uploads. What is left is
 the hashing and upload of 1.2 GB, and the slowest cold start, since the last slot's three tasks can't be split.
@@ -52,3 +52,5 @@ that the rule backs off, as it is meant to.
 
 The bill still misses its goal of 1.5. Leases take 1.2 times the work, and most of the rest is workers that are frozen or cut off.
 The fold still has seven starts of a worker, each with a cold start and a restore.
+
+Side by side on own cores with seeds 1 and 2, the fold took 1.37 and 1.38 without the worker's half, and 1.27 and 1.23 with it.
