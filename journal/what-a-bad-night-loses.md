@@ -40,7 +40,7 @@ divided by the square of those. I rejected the mean of the last eight gaps. A cu
 tasks that were granted just then would flush every second for the rest of their attempts.
 
 The other half is the worker's: a floor of 1 s under Young's interval, and a task that runs alone counts only its pause as a
-checkpoint's cost. That half was measured, and is not in the product. These runs were on own cores:
+checkpoint's cost. These runs were on own cores:
 
 | | 40% faults: time | Its bill | The fold: time |
 |---|---|---|---|

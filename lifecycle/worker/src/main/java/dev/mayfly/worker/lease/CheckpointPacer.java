@@ -7,8 +7,10 @@ import java.util.random.RandomGenerator;
 
 /** Learns what one attempt's checkpoints cost, and from that how often to take them. */
 final class CheckpointPacer {
-  /** Holds 3,000 workers to 600 checkpoints a second. */
+  /** Holds 3,000 workers to 600 checkpoints a second, unless workers are being lost often. */
   private static final Duration FLOOR = Duration.ofSeconds(5);
+
+  private static final Duration SHORTEST = Duration.ofSeconds(1);
 
   /** The work that a log record, or an object that others must read, is worth. */
   private static final Duration REQUEST_COST = Duration.ofMillis(25);
@@ -36,12 +38,18 @@ final class CheckpointPacer {
   private final Duration timeToLoss;
   private final boolean hasSlack;
   private final boolean whole;
+  private final boolean alone;
   private final Duration floor;
   private final Duration ceiling;
   private final RandomGenerator random;
   private long bytes;
   private Duration cost;
   private Duration saveTime;
+  private Duration lastPause = LONGEST_REDO;
+
+  /** The shorter of the last two pauses, since one may have met a collection or a compiler. */
+  private Duration usualPause;
+
   private Duration lastSaveTook = Duration.ZERO;
   private Duration measuredAt = Duration.ZERO;
 
@@ -49,6 +57,9 @@ final class CheckpointPacer {
     this.random = random;
     hasSlack = grant.getHasSlack();
     whole = grant.getWhole();
+    alone = grant.getAlone();
+    // A first attempt may be short, and must not stop early for a pause of unknown length.
+    usualPause = grant.hasHead() ? Duration.ZERO : LONGEST_REDO;
     long told = grant.getMeanTimeToLossMs();
     timeToLoss = told > 0 ? Duration.ofMillis(told) : ASSUMED_TIME_TO_LOSS;
     // A few checkpoints in each life keep the estimate for its hand-off current.
@@ -109,6 +120,8 @@ final class CheckpointPacer {
             .pause()
             .plus(transferTime(saved.bytes()))
             .plus(DurationMath.scale(REQUEST_COST, saved.objects() + 1));
+    usualPause = DurationMath.min(lastPause, saved.pause());
+    lastPause = saved.pause();
     lastSaveTook = now.minus(askedAt);
     Duration due = DurationMath.max(askedAt.plus(saved.pause()).plus(interval()), now);
     double grown = Math.max(0, saved.bytes() - bytes) / (saved.bytes() + 1.0);
@@ -130,8 +143,16 @@ final class CheckpointPacer {
     Duration bearable =
         DurationMath.max(DurationMath.part(cheap, 10), DurationMath.scale(lastSaveTook, 5));
     Duration affordable = whole ? DurationMath.clamp(LONGEST_REDO, bearable, cheap) : cheap;
-    Duration best = hasSlack ? young : DurationMath.min(young, affordable);
+    Duration usual = DurationMath.max(affordable, FLOOR);
+    // With the store to itself, it pays only for its pause and for its link's time.
+    Duration paid =
+        DurationMath.max(
+            DurationMath.scale(DurationMath.max(usualPause, REQUEST_COST), AFFORDABLE_PARTS),
+            DurationMath.scale(saveTime, 3));
+    Duration last = alone ? DurationMath.min(usual, paid) : usual;
+    Duration best = hasSlack ? young : DurationMath.min(young, last);
     return DurationMath.scale(
-        DurationMath.clamp(best, floor, ceiling), 1 + 0.25 * random.nextDouble());
+        DurationMath.min(DurationMath.max(best, SHORTEST), ceiling),
+        1 + 0.25 * random.nextDouble());
   }
 }

@@ -152,6 +152,30 @@ class LeaseKeeperTest {
   }
 
   @Test
+  void cheapCheckpointsComeWithinSecondsWhileWorkersAreLostOften() {
+    Rig rig = new Rig(LIFE, 1).welcome();
+    rig.grant(Grant.newBuilder().setMeanTimeToLossMs(25_000), 1);
+    rig.keeper.restored(1, rig.now);
+    workUntilHandOff(rig, Duration.ZERO);
+    assertThat(rig.commits()).hasSizeBetween(600 / 3, 600);
+  }
+
+  @Test
+  void aTaskThatRunsAloneSavesOftenUnlessThatPausesIt() {
+    Rig quick = new Rig(LIFE, 1).welcome();
+    quick.grant(Grant.newBuilder().setWhole(true).setAlone(true), 1);
+    quick.keeper.restored(1, quick.now);
+    workUntilHandOff(quick, Duration.ZERO);
+    assertThat(quick.commits()).hasSizeBetween(600 / 4, 600 / 2);
+
+    Rig paused = new Rig(LIFE, 1).welcome();
+    paused.grant(Grant.newBuilder().setWhole(true).setAlone(true), 1);
+    paused.keeper.restored(1, paused.now);
+    workUntilHandOff(paused, ofMillis(800));
+    assertThat(paused.commits()).hasSizeBetween(600 / 15, 600 / 10);
+  }
+
+  @Test
   void aTaskThatCannotBeSplitRisksUnderFifteenSecondsOfWork() {
     Rig rig = new Rig(LIFE, 1).welcome();
     rig.grant(Grant.newBuilder().setWhole(true), 1);

@@ -19,6 +19,8 @@ record Grants(LeaderContext context, StageOpener stages, FairQueue queue, WriteA
   /** Until a job has lost a worker, assume that one lasts this long. */
   private static final long ASSUMED_TIME_TO_LOSS_MS = 3_600_000;
 
+  private static final int FEW_TASKS = 4;
+
   void send(ExecutorProxy proxy, LiveAttempt attempt) {
     if (!proxy.connected()) {
       return;
@@ -41,6 +43,7 @@ record Grants(LeaderContext context, StageOpener stages, FairQueue queue, WriteA
             .setFastestBytesPerSecond(writes.fastestBytesPerSecond())
             .setSpeeds(speedsFor(task.job()))
             .setWhole(!task.canBeCut())
+            .setAlone(!task.canBeCut() && task.stage().taskCount() <= FEW_TASKS)
             .setMeanTimeToLossMs(meanTimeToLossMs(task.job()));
     if (task.head() != null) {
       grant.setHead(task.head());
