@@ -77,7 +77,7 @@ public final class MayflyClient implements AutoCloseable {
 
   /** The bucket as planning sees it. */
   public StoreCatalog catalog() throws IOException {
-    return StoreCatalog.open(store, api::cluster, notices);
+    return StoreCatalog.open(store, api::cluster, false, notices);
   }
 
   /** Plans a {@code Job} or a {@code TaskJob} without submitting it. */
@@ -87,7 +87,9 @@ public final class MayflyClient implements AutoCloseable {
 
   /** Returns once the job is durable, or with the job that an earlier submit of its key made. */
   public JobStatus submit(Submission submission) throws IOException {
-    return submitter.submit(submission, catalog());
+    // With no source, a repeat of the key is recognised by its plan, which must not vary.
+    boolean byLoad = !submission.source().isEmpty();
+    return submitter.submit(submission, StoreCatalog.open(store, api::cluster, byLoad, notices));
   }
 
   /** Frees the output paths of submits that are still uploading, for a process that is ending. */

@@ -27,6 +27,7 @@ import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -60,7 +61,11 @@ final class RequestBudgetTest {
   private final Map<Segment, byte[]> notes = new HashMap<>();
   private long requests;
 
-  private record Sized(long bytes, int slots) implements Catalog {
+  private record Sized(long bytes, int slots, Speeds speeds) implements Catalog {
+    Sized(long bytes, int slots) {
+      this(bytes, slots, Speeds.CLOUD);
+    }
+
     @Override
     public List<InputFile> resolve(String location) {
       return location.equals("billing/")
@@ -125,6 +130,17 @@ final class RequestBudgetTest {
 
     assertThat(stages).allMatch(stage -> stage.tasks().size() < 256);
     assertThat(((PlanningTask) stages.getLast().code()).expectedWidth()).isEqualTo(256);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, 643", "1, 0.1, 300", "1, 0.01, 80", "100, 0.01, 3000"})
+  void aBusyClusterGetsNoTinyTasksThatWouldWaitInLine(int files, double share, int tasks)
+      throws Exception {
+    String sql = "CREATE EXTERNAL TABLE c (url VARCHAR) LOCATION 'clicks/'; SELECT url FROM c";
+    var speeds = new Speeds(78e6, Double.POSITIVE_INFINITY, 4400, 2800, Duration.ZERO, share);
+    Catalog busy = new Sized(files * FILE_BYTES, 3000, speeds);
+    assertThat(Planner.plan(new Output(Sql.compile(sql), "csv"), busy).stages().getFirst().tasks())
+        .hasSize(tasks);
   }
 
   private void run(TaskGraph.Stage stage) throws Exception {

@@ -71,25 +71,38 @@ public final class StoreCatalog implements Catalog {
     this(store, new PutJournal(store), slots, Speeds.CLOUD, Optional.empty(), notices);
   }
 
-  /** The same, for a cluster's own slots and speeds. Storage is asked while those are fetched. */
+  /**
+   * The same, for a cluster's own slots and speeds. Storage is asked while those are fetched.
+   *
+   * @param byLoad whether plans may depend on what other jobs use at the moment
+   */
   public static StoreCatalog open(
-      ObjectStore store, Parallel.Call<ClusterStatus> fetch, Consumer<String> notices)
+      ObjectStore store,
+      Parallel.Call<ClusterStatus> fetch,
+      boolean byLoad,
+      Consumer<String> notices)
       throws IOException {
     PutJournal puts = new PutJournal(store);
     puts.lookAhead();
     ClusterStatus cluster = fetch.run();
-    return new StoreCatalog(
-        store, puts, cluster.slots(), speedsOf(cluster.speeds()), Optional.empty(), notices);
+    Speeds speeds = speedsOf(cluster.speeds(), byLoad ? shareOfANewJob(cluster) : 1);
+    return new StoreCatalog(store, puts, cluster.slots(), speeds, Optional.empty(), notices);
   }
 
-  static Speeds speedsOf(ClusterSpeeds set) {
+  /** The slots that are free, or an even part of all if that is more. */
+  private static double shareOfANewJob(ClusterStatus cluster) {
+    double taken = (double) (cluster.busy() + cluster.queuedTasks()) / Math.max(1, cluster.slots());
+    return Math.max(1 - taken, 1.0 / (cluster.activeJobs() + 1));
+  }
+
+  static Speeds speedsOf(ClusterSpeeds set, double share) {
     return new Speeds(
         set.linkBytesPerSecond(),
         set.storeBytesPerSecond(),
         set.readsPerSecond(),
         set.writesPerSecond(),
         Duration.ofMillis(set.latencyMs()),
-        1);
+        share);
   }
 
   private StoreCatalog(

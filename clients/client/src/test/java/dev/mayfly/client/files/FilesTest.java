@@ -11,6 +11,7 @@ import dev.mayfly.api.task.Speeds;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
+import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.storage.MemoryStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +54,18 @@ class FilesTest {
 
   @Test
   void aClustersDefaultSpeedsAreThoseThatATestPlansWith() {
-    assertThat(StoreCatalog.speedsOf(ClusterSpeeds.DEFAULTS)).isEqualTo(Speeds.CLOUD);
+    assertThat(StoreCatalog.speedsOf(ClusterSpeeds.DEFAULTS, 1)).isEqualTo(Speeds.CLOUD);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, true, 1", "2, 1, true, 0.75", "8, 3, true, 0.25", "8, 3, false, 1"})
+  void aNewJobCountsOnTheFreeSlotsOrAnEvenShare(int busy, int jobs, boolean byLoad, double share)
+      throws IOException {
+    var cluster =
+        new ClusterStatus(
+            8, busy, busy, 0, jobs, 0, 0, 0, 0, null, null, List.of(), ClusterSpeeds.DEFAULTS);
+    assertThat(StoreCatalog.open(store, () -> cluster, byLoad, _ -> {}).speeds().share())
+        .isEqualTo(share);
   }
 
   @Test

@@ -35,6 +35,9 @@ final class Scans implements Serializable {
 
   private static final long LEAST_TASK_BYTES = 4 << 20;
 
+  /** A task holds its slot for about 0.2 s besides its reading, and reads this in twice that. */
+  private static final long THRIFTY_TASK_BYTES = 32 << 20;
+
   /** More slots than this get their share by splits. */
   private static final int MOST_TASKS = 4096;
 
@@ -240,10 +243,15 @@ final class Scans implements Serializable {
     if (bytesPerTask == Tuning.TASK_PER_FILE) {
       return files.taskPerFile();
     }
-    return bytesPerTask > 0
-        ? files.tasks(bytesPerTask)
-        : files.evenTasks(
-            Math.clamp(files.weight() / LEAST_TASK_BYTES, 1, Math.min(width(files), MOST_TASKS)));
+    return bytesPerTask > 0 ? files.tasks(bytesPerTask) : files.evenTasks(count(files));
+  }
+
+  /** Small tasks save time only if they run at once, and other jobs may leave few slots. */
+  private int count(TableFiles files) {
+    long atOnce = (long) Math.ceil(slots * listings.speeds().share());
+    long wanted =
+        Math.clamp(atOnce, files.weight() / THRIFTY_TASK_BYTES, files.weight() / LEAST_TASK_BYTES);
+    return Math.clamp(wanted, 1, Math.min(width(files), MOST_TASKS));
   }
 
   /** Workers beyond these would only wait for the store's request rate. */
