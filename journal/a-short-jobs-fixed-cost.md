@@ -13,7 +13,7 @@ I logged every request at the benchmark's front, and merged that with the job's 
 | Seconds | Measured | Floor | What sets the floor |
 |---|---|---|---|
 | From the command's launch to its first request | 0.8 | 0.45 | A JVM and Calcite |
-| Listing, reserving and submitting | 0.5 | 0.2 | Four requests in turn, of which there were ten |
+| Listing, reserving and submitting | 0.5 | 0.2 | Four requests in turn, where there were seven or more |
 | Until the last worker scans | 1.0 | 1.0 | Cold starts of up to 1 s, and a JVM |
 | The scan, beyond its links' time | 0.45 | 0.15 | A first byte and a last write |
 | The last stage | 0.9 | 0.5 | A read, and a write of 14 MB |
@@ -33,7 +33,7 @@ So the aim leaves under a second for two things that this run did not have.
 | Change | Its own gain |
 |---|---|
 | The client asks for the workers of the job's widest stage, and not only of its first | In `distinct` on 12 workers, the last one began to scan 1.2 to 1.6 s after the submit, instead of 2.3 to 2.7 s (three runs each) |
-| The look at an output path sends the listing that it will need, and finds a missing key with one read instead of a HEAD and a read | One round of requests instead of three, before the workers are invoked and again before the seal |
+| The look at an output path sends the listing that it will need, and finds a missing key with one read instead of a HEAD and a read | One round of requests instead of two, before the workers are invoked and again before the seal |
 | The check of large output asks for the disk's checksums beside the sizes | One round fewer. Counted, not timed |
 | The client lists the puts under way while it fetches the cluster's speeds | One round fewer. Counted, not timed |
 
