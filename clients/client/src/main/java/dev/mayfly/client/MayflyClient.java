@@ -87,8 +87,8 @@ public final class MayflyClient implements AutoCloseable {
 
   /** Returns once the job is durable, or with the job that an earlier submit of its key made. */
   public JobStatus submit(Submission submission) throws IOException {
-    // With no source, a repeat of the key is recognised by its plan, which must not vary.
-    boolean byLoad = !submission.source().isEmpty();
+    // With no source, a repeat of a key is recognised by its plan, which must not vary.
+    boolean byLoad = submission.key() == null || !submission.source().isEmpty();
     return submitter.submit(submission, StoreCatalog.open(store, api::cluster, byLoad, notices));
   }
 
