@@ -44,6 +44,7 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 | Entry | Decision |
 |---|---|
 | [sharing-slots](sharing-slots.md) | Analysts share evenly, and small jobs borrow a head start |
+| [a-night-of-sql](a-night-of-sql.md) | On a busy cluster a scan gets no tiny tasks that would wait in line |
 | [the-price-of-stopping](the-price-of-stopping.md) | One class takes tasks away, by a price that the worker measures |
 | [what-a-bad-night-loses](what-a-bad-night-loses.md) | A job's own losses pace its checkpoints, and a successor waits for its hand-off |
 | [what-cheap-checkpoints-made-needless](what-cheap-checkpoints-made-needless.md) | Each rule was switched off again. Two went, and the rehearsal stays |
@@ -57,6 +58,8 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 | [what-a-bad-night-loses](what-a-bad-night-loses.md) | Successors are invoked sooner, and losses are counted for each job |
 | [synchronous-invocations](synchronous-invocations.md) | Workers are invoked with `RequestResponse` |
 | [starting-a-fleet](starting-a-fleet.md) | Invocations go out without the SDK, from the reservation on |
+| [a-short-jobs-fixed-cost](a-short-jobs-fixed-cost.md) | The floor of a short job, and why its widest stage's workers start with it |
+| [machines-that-fail](machines-that-fail.md) | What outages cost, on real processes and in a model of 3,000 slots |
 | [what-a-job-costs](what-a-job-costs.md) | Time outside leases is billed to a worker's next or last job |
 | [how-long-a-job-waited](how-long-a-job-waited.md) | A job's waits are logged by cause, with its bill |
 
@@ -129,6 +132,7 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 |---|---|
 | [s3-client](s3-client.md) | The client uses plain sockets |
 | [slow-but-moving](slow-but-moving.md) | A transfer that still moves is not sent again |
+| [a-dead-store-node](a-dead-store-node.md) | A silent endpoint is probed, and late parts are sent again |
 | [deletes-on-minio](deletes-on-minio.md) | Deletes go only to a node that has just shown that it can write |
 | [erasure-sets](erasure-sets.md) | Deletes and listings on MinIO are checked in every erasure set |
 | [listing-minio](listing-minio.md) | MinIO is listed with version 1 of the call, and the kind of store is a setting |

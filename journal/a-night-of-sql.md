@@ -1,0 +1,52 @@
+# A night of SQL on real bytes
+
+## The problem
+
+`bench night` runs tasks that sleep, so it can't show what a burst costs in bytes, dollars or a task's own overhead.
+`bench sql-night` runs real queries with Redset's mix of sizes beside the nightly job. Half arrive within 5 s, and the
+leader is killed among them. It runs the same jobs one at a time first, and checks every answer in both rounds.
+
+All runs here had `--slots 8 --analysts 50 --seed 1`: a quarter of the jobs on a quarter of the slots, on 20 cores of a busy
+machine. The full night, and a burst of jobs with their own code, were not run.
+
+## What the first run showed
+
+Only the burst missed its aim. Each job's attempts showed two causes.
+
+- The ideal shares the links and has no fixed cost. The burst ends with its one large query, whose 4.4 s of reading take
+  6.4 to 8.2 s on an idle cluster. That overhead and an election exceed the 1.6 s that the aim allows.
+- Medium queries were planned for an idle cluster. One had eight scan tasks, which ran one after another on its single slot.
+  Each held the slot for 0.15 to 0.3 s, where the link reads a task's least 4 MB in 0.05 s.
+
+## Options for the second
+
+| Option | |
+|---|---|
+| Tasks of at least 32 MB, always | It adds up to 0.4 s to every small query on an idle cluster. Not built |
+| Let the leader join waiting tasks | It knows the load best, but that takes a new kind of record. Not built |
+| **Plan by the job's share of the slots** | Chosen. The client already fetches the cluster's status. A task is smaller than 32 MB only if the share can run all of them at once |
+
+If the load falls after the submit, the job loses at most the 0.4 s in which a link reads 32 MB.
+
+A submit that has a key and no source is recognised by its plan, so it is always planned for an idle cluster. My first version
+did that for every submit with no source. That includes the benchmark's, so its run changed nothing, and is the second column here.
+
+| | Aim | Before | Before, on a busier machine | After |
+|---|---|---|---|---|
+| The machine's load average at the end | | 48 | 135 | 47 |
+| Scan tasks of the burst's 11 medium queries | | 55 | 56 | 26 |
+| Their seconds in slots | | 19.2 | 25.5 | 13.4 |
+| Those queries' median, s | | 3.2 | 4.3 | 1.9 |
+| Small jobs' p95 over idle, s | 3 | 2.13 | 2.66 | 0.82 |
+| The same, away from the leader's death | 1 | 0.13 | 1.44 | 0.76 |
+| Bytes against the jobs alone | 1.05 | 1.034 | 1.048 | 1.035 |
+| Dollars against the jobs alone | 1.15 | 0.89 | 1.10 | 0.92 |
+| The burst against its ideal of 10.9 s | 1.15 | 1.94 | 2.76 | 1.63 |
+
+Each column is one run, and the first two show how much the machine's load matters. The count of tasks is the change's sure gain.
+Small jobs' waits depend mostly on how long the failover takes, so I do not credit the change with them. **The burst still misses its aim.**
+
+## What the leader's death costs
+
+In the first run, small jobs that came in the 2 s after it waited up to 2.6 s to be accepted. Their tasks then began within 0.7 s.
+So their wait is the failover, and not the queue for slots.
