@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A paused member accepts connections and never answers, which looks just like a long poll or a
  * large submit. So rather than guess with a short timeout, a pending call keeps asking the other
- * members whether one of them has taken over.
+ * members whether one of them has taken over. It also asks its own, since a machine that loses
+ * power closes no connection, and may come back as the leader.
  */
 final class LeaderCalls {
   private static final Duration WATCH_EVERY = Duration.ofMillis(400);
@@ -154,6 +155,7 @@ final class LeaderCalls {
       throws IOException, InterruptedException, Deposed {
     FutureTask<Reply> call = new FutureTask<>(() -> transport.send(target, request, LONGEST_CALL));
     Threads.start(call);
+    FutureTask<MemberStatus> own = null;
     try {
       while (true) {
         try {
@@ -168,14 +170,24 @@ final class LeaderCalls {
           if (successor != null) {
             throw new Deposed(successor);
           }
-          if (System.nanoTime() - deadline > 0) {
+          if (System.nanoTime() - deadline > 0 || wasRefused(own)) {
             throw new IOException("does not answer", e);
+          }
+          if (own == null || own.isDone()) {
+            own = new FutureTask<>(() -> describe(target));
+            Threads.start(own);
           }
         }
       }
     } finally {
       call.cancel(true);
     }
+  }
+
+  private static boolean wasRefused(@Nullable FutureTask<MemberStatus> probe) {
+    return probe != null
+        && probe.state() == FutureTask.State.FAILED
+        && probe.exceptionNow() instanceof ConnectException;
   }
 
   /** Gives up as soon as the call ends, so that a paused follower never delays an answer. */

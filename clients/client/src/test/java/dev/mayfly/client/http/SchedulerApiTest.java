@@ -20,6 +20,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -63,6 +64,21 @@ class SchedulerApiTest {
         var leader = new FakeMember(_ -> JOB)) {
       var plan = new SubmitRequest("n", large, List.of(), "csv", List.of());
       assertThat(api(url(paused), leader.url()).submit("j1", plan)).isEqualTo(JOB);
+    }
+  }
+
+  /** No probe finds a successor, as when the member itself will lead again. */
+  @Test
+  void leavesAConnectionThatAPowerCutLeftOpen() throws Exception {
+    ServerSocket dying = silentPort();
+    try (var other = new FakeMember(_ -> JOB)) {
+      other.leads = false;
+      var call = new FutureTask<>(() -> api(url(dying), other.url()).status("j1"));
+      Thread.startVirtualThread(call);
+      try (var _ = dying.accept()) {
+        dying.close();
+        assertThat(call.get()).isEqualTo(JOB);
+      }
     }
   }
 
