@@ -55,7 +55,6 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 | [a-stalled-store](a-stalled-store.md) | Attempts that wait for storage are excused. Its rules for slow workers are **superseded** by the same |
 | [splits-only-between-attempts](splits-only-between-attempts.md) | A task yields in order to be split. **Superseded** by [early-merges](early-merges.md#splits): its own checkpoint carries the cut |
 | [turns-to-write](turns-to-write.md) | The leader admits large writes, and learns how many the store takes |
-| [what-a-bad-night-loses](what-a-bad-night-loses.md) | Successors are invoked sooner, and losses are counted for each job |
 | [synchronous-invocations](synchronous-invocations.md) | Workers are invoked with `RequestResponse` |
 | [starting-a-fleet](starting-a-fleet.md) | Invocations go out without the SDK, from the reservation on |
 | [a-short-jobs-fixed-cost](a-short-jobs-fixed-cost.md) | The floor of a short job, and why its widest stage's workers start with it |
@@ -84,7 +83,6 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 | [one-task-for-each-slot](one-task-for-each-slot.md) | A scan has one long task for each slot. Saving a partial aggregate's table is **superseded** by [early-merges](early-merges.md) |
 | [smaller-partial-results](smaller-partial-results.md) | Buckets are sorted and packed. The early upload is **superseded** by [early-merges](early-merges.md) |
 | [early-merges](early-merges.md) | Checkpoints pass their rows on, and those are merged while the scan runs |
-| [what-cheap-checkpoints-made-needless](what-cheap-checkpoints-made-needless.md) | Each of the leader's rules was tried without, and two went |
 | [exchange-requests](exchange-requests.md) | A reader takes its range of a segment with one request, through levels of mergers if need be |
 | [when-aggregating-early-does-not-pay](when-aggregating-early-does-not-pay.md) | Rows skip the early table where keys hardly repeat |
 | [grouping-below-the-join](grouping-below-the-join.md) | The large side is totalled before it is joined |
