@@ -44,7 +44,15 @@ I had meant to have the leader keep those early workers until their stage begins
 outlasts their idle timeout, their sandboxes stay warm, and a wrong guess costs a second of each.
 
 Over the ideal, `distinct` went from 5.8, 6.7 and 6.2 s to 6.2, 5.9 and 5.1 s. The machine's load was about 100,
-and the two builds also differ by other work. **The aim of 3.5 s is missed.**
+and the two builds also differ by other work.
+
+In the end, `bench full-size --size 10GB --seed 1` on 32 workers gave these figures, in one run each on a shared machine.
+A worker was cut off silently in every run. **The aim of 3.5 s is missed for every shape.**
+
+| Seconds over the ideal | `nightly` | `tiny` | `filtered` | `distinct` |
+|---|---|---|---|---|
+| [Earlier](starting-a-fleet.md#what-it-came-to-on-one-machine) | 6.9 | 4.5 | 5.3 | 6.3 |
+| Now, with other work on the exchange too | 5.5 | 4.3 | 5.5 | 5.7 |
 
 ## What did not help
 
