@@ -238,6 +238,9 @@ fault or its last saved step to its next step.
 | The leader killed as a wave ends | 3 s added | 0.16 s |
 | Two crawling workers, a stuck one, and a last task ten times its planned size | | 1.12 times the ideal |
 
+The frozen worker's 1.9 s did not repeat. When 0.3.0 gave 6.4 s for the worst of six, both versions were run side by side
+with seed 1, on six cores each. `b915b40` took 6.3 s and 0.3.0 took 6.5 s. Why the earlier run was quicker is not known.
+
 `./mayfly bench stragglers` runs the nightly SQL on 8 workers with narrow links, for about 30 s. One worker
 crawls, stalls, freezes or goes silent.
 
