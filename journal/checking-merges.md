@@ -34,8 +34,31 @@ shows that readers took the merge.
 
 ## What the runs found
 
-Nothing in the merges, the removals, the owners or the retries. All that broke was
-[MinIO with several erasure sets](erasure-sets.md).
+Nothing in the merges, the removals, the owners or the retries. What broke was
+[MinIO with several erasure sets](erasure-sets.md), and a client after a power cut.
 
 Seven mutations take out a guard of merges, and the simulator reports each. I had expected a merge that
 outlives its input to show as wrong output. The simulator sees it sooner, as work that the log should not have.
+
+Of four of those that `chaos merges` was given, it reported three. It missed a merge that counts after its first
+part, probably because it runs only a few merges in parts, and their parts end together.
+
+## Fourteen machines, with TLS
+
+Three schedulers, eight MinIO nodes in two erasure sets, two hosts, and one machine for the platform and the load.
+The machines were virtual, so their times are a guide only.
+
+| Run | Faults | Result |
+|---|---|---|
+| 280 s, 80 jobs | Each scheduler cut off in turn, wholly or in part. Power cuts of all three, of a host and of each set. A paused scheduler. Partitions of a host and of the store | Every promise kept. No task committed for 114 s |
+| 125 s, 52 jobs | A host and a store node cut off, the sets cut off from each other, and a power cut of one set | Every promise kept. Commits paused for 8 s at most. One `put` took 125 s |
+| 75 s, 16 jobs | Three power cuts of all the schedulers, with the client's fix | Every job succeeded, and no request took over 20 s. I lost the audit trails, so the checker did not run |
+
+The 114 s were the clients' doing. A power cut closes no connection, and a waiting client left its call only when
+another member led. Here the same member led again, so each client waited for two minutes and then failed, though
+its job had succeeded. A waiting call now also asks its own member, and starts again if that refuses a connection.
+A shorter timeout would have cut off long polls and large submits. I don't know whether the same member led again in
+the third run, so `SchedulerApiTest` is the evidence for the fix.
+
+The idle load met the first run's faults of the store, which is why the second run repeats them. The slow `put`
+began just before a set lost power, and its files were right. I did not find where it waited.
