@@ -120,7 +120,8 @@ public final class WrongDisk {
                     .setJob(JOB)
                     .setOutput(JOB)
                     .setFirstTriedAtMs(leader.now().plus(Duration.ofMinutes(5)).toEpochMilli())
-                    .setMaxJobs(1)
+                    // A request that was repeated late may have left a reservation.
+                    .setMaxJobs(Integer.MAX_VALUE)
                     .setMaxJobsPerAnalyst(1)));
     StageSpec.Builder stage = StageSpec.newBuilder().addTasks(TaskSpec.newBuilder().setEnd(1));
     apply(
