@@ -62,3 +62,12 @@ the third run, so `SchedulerApiTest` is the evidence for the fix.
 
 The idle load met the first run's faults of the store, which is why the second run repeats them. The slow `put`
 began just before a set lost power, and its files were right. I did not find where it waited.
+
+## The last check
+
+At commit 32ef8f59, all eight scenarios passed with seed 11, and `storage` passed with seeds 11 and 12 on MinIO
+with two erasure sets. The ten runs made 268,828 checks of 317 jobs, 151 finished merges and 119 removals.
+
+Three of 100,000 simulator seeds failed there, all in the simulator's own last step. A request that was repeated
+late had just reserved a path, and the last job had asked for a limit of one job, so it was rightly refused. With
+that limit lifted and nothing else changed, all 100,000 passed, in 5,391 simulated hours with 91,402 merges.
