@@ -236,11 +236,24 @@ class MergeTest {
     assertThat(flushes)
         .allSatisfy(
             times -> {
-              assertThat(times).hasSizeBetween(2, 4);
-              assertThat(times.getFirst()).isBetween(50L, 70L);
+              assertThat(times).hasSizeBetween(2, 5);
+              assertThat(times.getFirst()).isBetween(40L, 70L);
               assertThat(times.getLast()).isGreaterThan(85);
             });
     assertThat(flushes.stream().map(List::getFirst).distinct()).hasSizeGreaterThan(WIDTH / 2);
+  }
+
+  @Test
+  void noFlushIsAskedForWhileAFullStoreHasMergesToFeed() {
+    startAMerge();
+    rig.fillStore();
+    working(1).forEach(each -> each.awaitsStorage = true);
+    rig.passSeconds(55);
+    assertThat(scanners).noneMatch(each -> each.got(ToWorker.MessageCase.SAVE_NOW));
+
+    commit(working(1).getFirst(), Commit.Kind.FINISHED, 20 * MB);
+    rig.passSeconds(1);
+    assertThat(scanners).anyMatch(each -> each.got(ToWorker.MessageCase.SAVE_NOW));
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
+import dev.mayfly.proto.Writing;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
@@ -206,6 +207,16 @@ final class Rig {
       }
       handle(new Event.Tick());
     }
+  }
+
+  /** Shows the leader a full store: one quick turn to write, and then many at 1 MB/s. */
+  void fillStore() {
+    workers.getFirst().wrote(50_000_000, 1);
+    for (int turn = 0; turn < 10; turn++) {
+      workers.subList(0, 5).forEach(each -> each.writing(Writing.State.WRITES, 0));
+      workers.getFirst().wrote(10_000_000, 10);
+    }
+    workers.forEach(each -> each.writing(Writing.State.DONE, 0));
   }
 
   void passSeconds(int seconds) {

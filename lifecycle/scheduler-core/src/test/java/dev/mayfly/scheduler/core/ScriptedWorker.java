@@ -33,6 +33,7 @@ final class ScriptedWorker {
   /** A successor would have to read again all that this attempt has read. */
   boolean rereads;
 
+  long saveMs;
   long storageReads;
   long position;
   long positionsPerBeat;
@@ -113,7 +114,7 @@ final class ScriptedWorker {
           .setPhase(Heartbeat.Phase.RUNNING)
           .setPosition(position)
           .setProgress(progress)
-          .setStopMs(rereads ? 1000 * ++beats : 0)
+          .setStopMs(rereads ? 1000 * ++beats : saveMs)
           .setStarvedMs(starvedMs)
           .setStorageReads(storageReads)
           .setAwaitsStorage(awaitsStorage);
@@ -200,6 +201,13 @@ final class ScriptedWorker {
   }
 
   /** Says where its turn to write stands. One that has ended lasted a second. */
+  /** Ends its turn to write. */
+  void wrote(long bytes, double seconds) {
+    inbox.removeIf(ToWorker::hasWriteNow);
+    Writing.Builder turn = Writing.newBuilder().setToken(token()).setBytes(bytes);
+    send(FromWorker.newBuilder().setWriting(turn.setMicros((long) (seconds * 1e6))));
+  }
+
   void writing(Writing.State state, long bytes) {
     inbox.removeIf(ToWorker::hasWriteNow);
     Writing.Builder writing = Writing.newBuilder().setToken(token()).setState(state);

@@ -122,6 +122,20 @@ class StragglerTest {
   }
 
   @Test
+  void aFullStoreGetsFewerAndLongerPieces() {
+    String job = rig.submit(ANA, stage(10).setMinSplit(1));
+    ScriptedWorker late = rig.dial(10, 2).getFirst();
+    late.positionsPerBeat = 1;
+    rig.workers.forEach(each -> each.saveMs = 4000);
+    rig.passSeconds(40);
+    rig.fillStore();
+    rig.passSeconds(5);
+
+    late.cut(late.position);
+    assertThat(rig.status(job).counts().splits()).isBetween(3L, 5L);
+  }
+
+  @Test
   void nothingIsCutWhileTheFleetStarts() {
     Rig large = new Rig(100);
     String job = large.submit(ANA, stage(100).setMinSplit(1));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Commit;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** How a task gets its next worker, and what that worker is told. */
@@ -46,5 +47,16 @@ class SuccessionTest {
     assertThat(rig.dial().grant.getMeanTimeToLossMs()).isBetween(18_000L, 25_000L);
     rig.submit(BO, stage(1));
     assertThat(rig.dial().grant.getMeanTimeToLossMs()).isGreaterThan(3_000_000L);
+  }
+
+  @Test
+  void aFewBadStartsAmongManyWorkersDoNotPassForABadNight() {
+    Rig wide = new Rig(1000);
+    wide.submit(ANA, stage(1000));
+    List<ScriptedWorker> first = wide.dial(500, 1);
+    wide.passSeconds(1);
+    first.subList(0, 5).forEach(ScriptedWorker::die);
+
+    assertThat(wide.dial().grant.getMeanTimeToLossMs()).isGreaterThan(1_800_000L);
   }
 }

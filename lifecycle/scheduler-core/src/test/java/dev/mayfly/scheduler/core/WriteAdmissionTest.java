@@ -5,7 +5,6 @@ import static dev.mayfly.scheduler.core.Rig.BO;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Writing;
 import java.util.List;
@@ -22,14 +21,6 @@ class WriteAdmissionTest {
     return rig.workers.stream().filter(each -> each.got(ToWorker.MessageCase.WRITE_NOW)).toList();
   }
 
-  private void wrote(ScriptedWorker worker, long bytes, double seconds) {
-    worker.inbox.removeIf(ToWorker::hasWriteNow);
-    Writing.Builder turn = Writing.newBuilder().setToken(worker.token()).setBytes(bytes);
-    FromWorker done =
-        FromWorker.newBuilder().setWriting(turn.setMicros((long) (seconds * 1e6))).build();
-    rig.handle(new Event.Received(worker.connection, done));
-  }
-
   private String allAsk(int workers) {
     String job = rig.submit(ANA, stage(workers));
     rig.dial(workers, 1).forEach(each -> each.writing(Writing.State.WAITS, 0));
@@ -41,7 +32,7 @@ class WriteAdmissionTest {
     for (int round = 0; round < rounds; round++) {
       List<ScriptedWorker> writers = writers();
       for (ScriptedWorker writer : writers) {
-        wrote(writer, PART, (double) PART / (double) speedAmong.applyAsLong(writers.size()));
+        writer.wrote(PART, (double) PART / (double) speedAmong.applyAsLong(writers.size()));
         writer.writing(Writing.State.WAITS, 0);
       }
     }
@@ -82,7 +73,7 @@ class WriteAdmissionTest {
     allAsk(500);
     for (int round = 0; round < 8; round++) {
       for (ScriptedWorker writer : writers()) {
-        wrote(writer, 1_500_000, 0.6);
+        writer.wrote(1_500_000, 0.6);
         writer.writing(Writing.State.WAITS, 0);
       }
     }
@@ -94,7 +85,7 @@ class WriteAdmissionTest {
     rig.submit(ANA, stage(100));
     for (ScriptedWorker worker : rig.dial(100, 1)) {
       worker.writing(Writing.State.WAITS, 0);
-      wrote(worker, LINK, 1);
+      worker.wrote(LINK, 1);
     }
     rig.workers.forEach(each -> each.writing(Writing.State.WAITS, 0));
     assertThat(writers()).hasSize(32);

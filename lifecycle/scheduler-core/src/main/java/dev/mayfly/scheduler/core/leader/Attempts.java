@@ -68,7 +68,7 @@ final class Attempts {
     writes = new WriteAdmission(context);
     grants = new Grants(context, stages, queue, writes);
     recalls = new Recalls(context, executors);
-    stragglers = new Stragglers(context, executors, recalls, placement, policy);
+    stragglers = new Stragglers(context, executors, recalls, placement, writes, policy);
     compaction = new Compaction(context, executors, recalls, writes);
   }
 

@@ -44,7 +44,7 @@ record Grants(LeaderContext context, StageOpener stages, FairQueue queue, WriteA
             .setSpeeds(speedsFor(task.job()))
             .setWhole(!task.canBeCut())
             .setAlone(!task.canBeCut() && task.stage().taskCount() <= FEW_TASKS)
-            .setMeanTimeToLossMs(meanTimeToLossMs(task.job()));
+            .setMeanTimeToLossMs(meanTimeToLossMs(task.stage()));
     if (task.head() != null) {
       grant.setHead(task.head());
     }
@@ -70,9 +70,15 @@ record Grants(LeaderContext context, StageOpener stages, FairQueue queue, WriteA
             >= context.settings.slots();
   }
 
-  /** One loss says little, but after several the assumption counts for next to nothing. */
-  private long meanTimeToLossMs(Job job) {
-    long lives = job.tally(Tally.LOST) + 1;
-    return (queue.usedMs(job) + ASSUMED_TIME_TO_LOSS_MS / (lives * lives)) / lives;
+  /**
+   * One loss says little, but after several the assumption counts for next to nothing. A wide stage
+   * gets its grants in its first seconds, when a few bad starts would pass for a bad night. So it
+   * assumes one more sound life for every hundred workers.
+   */
+  private long meanTimeToLossMs(Stage stage) {
+    long lives = stage.job().tally(Tally.LOST) + 1;
+    long assumed = Math.min(stage.taskCount(), context.settings.slots()) / 100;
+    long livedMs = queue.usedMs(stage.job()) + ASSUMED_TIME_TO_LOSS_MS / (lives * lives);
+    return (livedMs + assumed * ASSUMED_TIME_TO_LOSS_MS) / (lives + assumed);
   }
 }

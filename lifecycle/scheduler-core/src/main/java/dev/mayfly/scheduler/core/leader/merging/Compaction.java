@@ -33,6 +33,9 @@ public final class Compaction {
   /** A merge's tasks take this long at most, since each keeps a task of the stage waiting. */
   private static final double LONGEST_PART_SECONDS = 6;
 
+  /** With less than this to read, the store may idle before new segments reach it. */
+  private static final double QUEUED_SECONDS = 3;
+
   /** A task reads at least this much of each segment, to be worth its request. */
   private static final long LEAST_READ_BYTES = 512 << 10;
 
@@ -98,6 +101,10 @@ public final class Compaction {
     /** More tasks than this would only wait for the store, or starve the stage. */
     final int most;
 
+    /** The bytes that planned merges have yet to read. */
+    final double unread;
+
+    /** The same, with the segments that no merge has yet. */
     final double backlog;
 
     /** The stage's readers take this many segments at once, or through one quick level. */
@@ -114,9 +121,8 @@ public final class Compaction {
       int byFleet = Math.max(slots / 4, slots - progress.holders().size());
       most = (int) Math.max(1, Math.min(byFleet, 2.5 * storeRate / taskRate));
       StageProgress merging = StageProgress.of(merges.stage(), executors);
-      backlog =
-          (double) batches.bytes()
-              + Math.max(0, merges.stage().weight() - merges.stage().covered() - merging.unsaved());
+      unread = Math.max(0, merges.stage().weight() - merges.stage().covered() - merging.unsaved());
+      backlog = unread + (double) batches.bytes();
       long segments =
           merges.free().size() + merges.open().stream().mapToLong(m -> m.inputs().size()).sum();
       few = Math.max(DIRECT_READS / Math.min(slots, 64), slots / 6);
@@ -124,8 +130,8 @@ public final class Compaction {
     }
 
     void run(int spare) {
-      // A checkpoint adds to the bytes, which is no help if the store can't read them in time.
-      boolean keepsUp = backlog <= storeRate * (left + 3);
+      // A checkpoint adds to the bytes, so it is worth asking for only if the store would idle.
+      boolean keepsUp = unread <= storeRate * QUEUED_SECONDS;
       int perReview = (int) Math.min(writes.room(), speeds.writesPerSecond() / 8);
       flushes.review(progress, keepsUp ? perReview : 0);
       int wanted = Math.clamp((long) Math.ceil(backlog / taskRate / horizon()), 1, most);
@@ -137,7 +143,7 @@ public final class Compaction {
 
     /** The time in which the backlog should be merged. */
     double horizon() {
-      return Math.clamp(left / 4, 0.5, 60);
+      return Math.clamp(left / 8, 0.5, 60);
     }
 
     int openTasks() {

@@ -48,9 +48,9 @@ final class Flushes {
     return attempt.headway.secondsLeft(attempt.headway.speed(), context.nowMs());
   }
 
-  /** An attempt saves when its unsaved work is one to two times the time left. */
+  /** An attempt saves when its unsaved work is 0.7 to 2 times the time left. */
   private static double spread(LiveAttempt attempt) {
-    return 1 + (double) (attempt.lease.token() * 7 % 16) / 16;
+    return 0.7 + (double) (attempt.lease.token() * 7 % 16) / 12;
   }
 
   /** One that keeps objects has large state, such as a join that spills, and saves at its pace. */

@@ -69,9 +69,20 @@ public final class WriteAdmission {
     return limit.capacity();
   }
 
+  /** Whether more attempts wait than write, or turns have been slow within a lease's time. */
+  public boolean isFull() {
+    return waiting() > limit.writers()
+        || (Double.isFinite(limit.capacity())
+            && context.since(fullAtMs) <= context.settings.lease().toMillis());
+  }
+
+  private int waiting() {
+    return queues.values().stream().mapToInt(Map::size).sum();
+  }
+
   /** How many more attempts may be asked to write in a moment, without a queue that grows. */
   public int room() {
-    return Math.max(0, limit.writers() / 2 - queues.values().stream().mapToInt(Map::size).sum());
+    return Math.max(0, limit.writers() / 2 - waiting());
   }
 
   /** Gives away the turns of workers that have gone quiet, and may be gone. */

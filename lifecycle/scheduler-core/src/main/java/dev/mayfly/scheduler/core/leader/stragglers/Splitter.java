@@ -7,6 +7,7 @@ import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
+import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.Arrays;
@@ -30,14 +31,16 @@ final class Splitter {
   private final LeaderContext context;
   private final Executors executors;
   private final Placement placement;
+  private final WriteAdmission writes;
 
   /** The cuts that each attempt has been asked for, and has yet to make or to pass. */
   private final Map<LiveAttempt, List<Long>> asked = new HashMap<>();
 
-  Splitter(LeaderContext context, Executors executors, Placement placement) {
+  Splitter(LeaderContext context, Executors executors, Placement placement, WriteAdmission writes) {
     this.context = context;
     this.executors = executors;
     this.placement = placement;
+    this.writes = writes;
   }
 
   void review(Stage of, StageForecast stage) {
@@ -68,9 +71,9 @@ final class Splitter {
     }
     // Pieces fill the time that early slots would idle, and are at most one for each other slot.
     double idle = vacant * even + Arrays.stream(left).map(each -> Math.max(0, even - each)).sum();
-    // While most slots only wait to write their last rows, a piece would wait as long.
-    boolean queued = 2 * Arrays.stream(left).filter(each -> each == 0).count() > stage.slots();
-    double shortest = Math.max(SHORTEST_PIECE_SECONDS, queued ? stage.pace().moveSeconds() : 0);
+    // Each piece is one more write. At a full store an uneven finish is the better one, since the
+    // first slots write their rows while the last still read.
+    double shortest = writes.isFull() ? 2 * stage.pace().moveSeconds() : SHORTEST_PIECE_SECONDS;
     double piece = Math.max(shortest, idle / Math.max(1, stage.slots() - 1));
     double kept = Math.max(piece, even);
     double late = kept + Math.max(shortest / 2, MARGIN * even);

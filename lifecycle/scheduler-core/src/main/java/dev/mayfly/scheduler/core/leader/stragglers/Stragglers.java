@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.core.leader.executors.Headway;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.executors.Recalls;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
+import dev.mayfly.scheduler.core.leader.sharing.WriteAdmission;
 import dev.mayfly.scheduler.core.leader.stragglers.StragglerPolicy.Remedy;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
@@ -43,13 +44,14 @@ public final class Stragglers {
       Executors executors,
       Recalls recalls,
       Placement placement,
+      WriteAdmission writes,
       StragglerPolicy policy) {
     this.context = context;
     this.executors = executors;
     this.recalls = recalls;
     this.placement = placement;
     this.policy = policy;
-    splitter = new Splitter(context, executors, placement);
+    splitter = new Splitter(context, executors, placement, writes);
   }
 
   public Headway.Pace usualPace(Stage stage) {
