@@ -12,7 +12,6 @@ import java.nio.channels.ServerSocketChannel;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -37,7 +36,8 @@ public final class Front implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private final Map<Cell, Long> counts = new ConcurrentHashMap<>();
 
-  private final Set<String> written = ConcurrentHashMap.newKeySet();
+  /** The bytes that all tries have sent of each object or part. */
+  private final Map<String, Long> written = new ConcurrentHashMap<>();
 
   /** Finds the real store's nodes, which may not have started when the front does. */
   public interface Locator {
@@ -88,12 +88,14 @@ public final class Front implements AutoCloseable {
     return limits;
   }
 
-  /** Counts a write's body by what it is for, once its head has come. */
-  void classify(Request request) {
+  /** Counts bytes of a request's body as they pass, since a copy may be cut off after a few. */
+  void passed(Request request, long bytes) {
+    count(Count.BYTES_WRITTEN, bytes);
     if (request.method().equals("PUT")) {
-      boolean first = written.add(request.path() + request.query());
-      count(Count.BYTES_REPEATED, first ? 0 : request.bodyLength());
-      count(Count.BYTES_PUBLISHED, first && request.isPublished() ? request.bodyLength() : 0);
+      long total = written.merge(request.path() + request.query(), bytes, Long::sum);
+      long repeated = Math.clamp(total - request.bodyLength(), 0, bytes);
+      count(Count.BYTES_REPEATED, repeated);
+      count(Count.BYTES_PUBLISHED, request.isPublished() ? bytes - repeated : 0);
     }
   }
 

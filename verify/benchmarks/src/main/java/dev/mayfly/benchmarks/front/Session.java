@@ -89,8 +89,7 @@ final class Session implements Runnable {
     SocketChannel to = link.channel();
     answering = to;
     front.count(kind(request), 1);
-    front.classify(request);
-    front.count(Count.BYTES_WRITTEN, received.remaining());
+    front.passed(request, received.remaining());
     Throttle.Lane lane = throttle.up();
     long left = request.bodyLength() - received.remaining();
     lane.pass(scratch.clear().put(head.getBytes(ISO_8859_1)).put(received).position());
@@ -101,7 +100,7 @@ final class Session implements Runnable {
         throw new EOFException();
       }
       lane.pass(scratch.position());
-      front.count(Count.BYTES_WRITTEN, scratch.position());
+      front.passed(request, scratch.position());
       front.stores().sending(link);
       Table.writeFully(scratch.flip(), to);
     }

@@ -23,7 +23,7 @@ public record Traffic(Map<Cell, Long> counts) {
     BYTES_WRITTEN,
     /** Those of the written bytes that are published files and manifests. */
     BYTES_PUBLISHED,
-    /** The bodies of writes that the same front had been sent before. */
+    /** Those that all tries of a write sent to one front, beyond its body's length. */
     BYTES_REPEATED
   }
 

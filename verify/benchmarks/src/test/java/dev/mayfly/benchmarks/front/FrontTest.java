@@ -82,6 +82,17 @@ class FrontTest {
   }
 
   @Test
+  void aCopyThatIsCutOffCountsOnlyForTheBytesThatPassed() throws IOException {
+    Request write = Request.parse("PUT /bucket/part.csv HTTP/1.1\r\ncontent-length: 1000\r\n\r\n");
+    for (int bytes : new int[] {900, 300, 100}) {
+      front.passed(write, bytes);
+    }
+    assertThat(List.of(Count.BYTES_WRITTEN, Count.BYTES_PUBLISHED, Count.BYTES_REPEATED))
+        .map(front.traffic()::get)
+        .containsExactly(1300L, 1000L, 300L);
+  }
+
+  @Test
   void aSlowedStoreIsNoFasterThanItsRate() throws IOException {
     byte[] bytes = new byte[1_000_000];
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
