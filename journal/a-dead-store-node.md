@@ -35,7 +35,7 @@ one run on a busy machine, and for a dead endpoint the slowest of six writes.
 
 Two rows are worse than in 0.2.0. They are the price of [waiting for slow transfers](slow-but-moving.md), which came
 in between. The probe bounds that price at about 2 s where a node is dead. Where a live MinIO node loses a part's reply,
-nothing in the client bounds it, and the leader's backup of the task is what helps.
+nothing in the client bounded it, until it [asked for the list of parts](slow-but-moving.md#a-full-minio-still-got-copies).
 
 The effect of MinIO's setting is not in the table. On one machine a node can be killed or frozen, but it can't vanish.
 A [frozen one](machines-that-fail.md#a-frozen-store-node) stops all writes, whatever the client does.

@@ -96,7 +96,7 @@ final class MinioQuorum {
   }
 
   private String ask(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
-    request.isAboutNode = true;
+    request.isSentOnce = true;
     return asker.call(endpoint, request, retries).text();
   }
 

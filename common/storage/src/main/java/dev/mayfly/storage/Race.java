@@ -3,6 +3,7 @@ package dev.mayfly.storage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,9 +36,29 @@ final class Race {
     return over;
   }
 
+  /** Waits for the race to be over, and returns false if the time ran out first. */
+  synchronized boolean endsWithin(long millis) {
+    long deadline = System.nanoTime() + millis * 1_000_000;
+    try {
+      for (long left; !over && (left = deadline - System.nanoTime()) > 0; ) {
+        TimeUnit.NANOSECONDS.timedWait(this, left);
+      }
+      return over;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return true;
+    }
+  }
+
+  /** Ends the copies that still run, as if they had timed out. */
+  synchronized void stall() {
+    running.forEach(HttpConnection::closeAsStalled);
+  }
+
   /** Stops all copies but the winner, and returns its reply if there is one. */
   synchronized @Nullable Reply end() {
     over = true;
+    notifyAll();
     running.forEach(HttpConnection::close);
     running.clear();
     return winner;

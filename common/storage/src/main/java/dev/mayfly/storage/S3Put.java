@@ -26,6 +26,9 @@ final class S3Put {
     String mark = newMark();
     S3Request create = new S3Request("PUT", key).data(bytes, length);
     create.header(S3Request.IF_ABSENT, "*").header(MARK_HEADER, mark);
+    create.inquiry =
+        new LateWrite.Inquiry(
+            new S3Request("HEAD", key), found -> found.reply().header(MARK_HEADER).equals(mark));
     try {
       return transport.call(create).reply().header("etag");
     } catch (S3Exception e) {

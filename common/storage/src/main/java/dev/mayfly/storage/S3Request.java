@@ -33,8 +33,13 @@ final class S3Request {
   /** Whether it lists objects, and so counts on MinIO only at a node that reaches every set. */
   boolean listsObjects;
 
-  /** Whether it asks about the node that it is sent to, so that no other may answer. */
-  boolean isAboutNode;
+  /**
+   * Whether it gets no copies, because no other node may answer it, or its silence has a meaning.
+   */
+  boolean isSentOnce;
+
+  /** For a write that is asked about when it is late. */
+  LateWrite.@Nullable Inquiry inquiry;
 
   /** If set, the path that it has in place of the bucket's. */
   @Nullable String ownPath;
@@ -59,7 +64,7 @@ final class S3Request {
    * completions may not, since the slower one could undo the other.
    */
   boolean mayRace(StoreKind kind) {
-    if (isAboutNode) {
+    if (isSentOnce) {
       return false;
     }
     return method.equals("GET")

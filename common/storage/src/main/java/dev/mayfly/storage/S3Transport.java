@@ -293,31 +293,64 @@ final class S3Transport {
   private Reply awaitReply(HttpConnection connection, Try attempt, long lastMillis)
       throws IOException {
     S3Request request = attempt.request();
-    boolean toHead = request.method.equals("HEAD");
-    if (!patience.repeatsLate() || !request.mayRace(kind)) {
-      return new Reply(attempt.endpoint(), connection, toHead);
-    }
     Lateness lateness = request.isRead() ? lateReads : lateWrites;
+    boolean races = patience.repeatsLate() && request.mayRace(kind);
+    boolean mayCopy = races && attempt.number() < MOST_COPIES;
     long drainMillis =
         SlowTransfers.likelyArrivalMillis(request.bodyLength, lastMillis, kind)
             + request.workMillis / USUAL_SPEED_UP;
     long dueNanos = System.nanoTime() + drainMillis * 1_000_000;
-    if (attempt.number() < MOST_COPIES
-        && !connection.awaitByte(drainMillis + (long) lateness.limitMillis() * attempt.number())
-        && lateness.mayRepeat()) {
-      Watchdog.start("storage-repeat", () -> repeat(attempt));
+    long lateMillis = (long) lateness.limitMillis(System.nanoTime()) * attempt.number();
+    LateWrite asked = lateWrite(attempt);
+    if (asked != null) {
+      long earlyMillis = Math.min(drainMillis, LateWrite.FIRST_QUESTION_MILLIS);
+      if (!connection.awaitByte(earlyMillis + lateMillis)) {
+        long lostNanos = dueNanos + lateMillis * 1_000_000;
+        Watchdog.start(
+            "storage-inquiry",
+            () -> asked.follow(lostNanos, () -> mayCopy && startCopy(attempt, lateness)));
+      }
+    } else if (mayCopy && !connection.awaitByte(drainMillis + lateMillis)) {
+      var _ = startCopy(attempt, lateness);
     }
-    try {
-      return new Reply(attempt.endpoint(), connection, toHead);
-    } finally {
-      lateness.answeredAfter((System.nanoTime() - dueNanos) / 1_000_000);
+    Reply reply = new Reply(attempt.endpoint(), connection, request.method.equals("HEAD"));
+    if (races) {
+      long now = System.nanoTime();
+      lateness.answeredAfter((now - dueNanos) / 1_000_000, now);
     }
+    return reply;
+  }
+
+  /** Null unless the store is to be asked about this try if it is late. */
+  private @Nullable LateWrite lateWrite(Try attempt) {
+    S3Request request = attempt.request();
+    // A part that is found after a failure may be the earlier try's, while this one still arrives.
+    boolean ambiguous = !request.createsOnly() && attempt.retries().failures() > 0;
+    if (request.inquiry == null || request.bodyLength <= LateWrite.SMALL_BYTES || ambiguous) {
+      return null;
+    }
+    return new LateWrite(
+        request,
+        request.inquiry,
+        attempt.race(),
+        question -> callOnce(choose(attempt.endpoint()), question, newRetries()),
+        attempt.retries().stallMillis());
+  }
+
+  /** Returns false if the ration of copies is spent. */
+  private boolean startCopy(Try late, Lateness lateness) {
+    boolean allowed = !late.race().isOver() && lateness.mayRepeat();
+    if (allowed) {
+      Watchdog.start("storage-repeat", () -> repeat(late));
+    }
+    return allowed;
   }
 
   /** Waits for more of an object's bytes, and says whether to ask for them again instead. */
   boolean isLate(Reply reply) throws IOException {
     return patience.repeatsLate()
-        && !reply.connection.awaitByte(lateReads.limitMillis() + SlowTransfers.PAUSE_MILLIS)
+        && !reply.connection.awaitByte(
+            lateReads.limitMillis(System.nanoTime()) + SlowTransfers.PAUSE_MILLIS)
         && lateReads.mayRepeat();
   }
 

@@ -159,6 +159,9 @@ final class S3Upload extends ObjectStore.Upload {
     }
     S3Request part = new S3Request("PUT", key).data(bytes, length);
     part.parameter("partNumber", Integer.toString(++parts)).parameter("uploadId", id);
+    if (!part.mayRace(transport.kind)) {
+      part.inquiry = inquiry(id, parts);
+    }
     String etag;
     try {
       etag = transport.call(part).reply().header("etag");
@@ -175,6 +178,13 @@ final class S3Upload extends ObjectStore.Upload {
     sentBytes += length;
     buffered = 0;
     ended = false;
+  }
+
+  private LateWrite.Inquiry inquiry(String id, int number) {
+    S3Request listing = new S3Request("GET", key).parameter("uploadId", id);
+    listing.parameter("part-number-marker", Integer.toString(number - 1));
+    return new LateWrite.Inquiry(
+        listing, found -> Xml.all(found.text(), "PartNumber").contains(Integer.toString(number)));
   }
 
   private String complete(String id) throws IOException {

@@ -193,11 +193,35 @@ class LateAnswersTest {
     Lateness lateness = new Lateness();
     int copies = 0;
     for (int request = 0; request < 1000; request++) {
-      copies += lateness.limitMillis() < 2000 && lateness.mayRepeat() ? 1 : 0;
-      lateness.answeredAfter(2000);
+      copies += lateness.limitMillis(0) < 2000 && lateness.mayRepeat() ? 1 : 0;
+      lateness.answeredAfter(2000, 0);
     }
     assertThat(copies).isBetween(1, 8);
-    assertThat(lateness.limitMillis()).isGreaterThan(4000);
+    assertThat(lateness.limitMillis(0)).isGreaterThan(4000);
+  }
+
+  @Test
+  void oneSlowNodeAmongFastOnesGetsOneCopy() {
+    Lateness lateness = new Lateness();
+    int copies = 0;
+    for (int request = 0; request < 100; request++) {
+      int millis = request % 4 == 0 ? 1500 : 30;
+      copies += lateness.limitMillis(0) < millis && lateness.mayRepeat() ? 1 : 0;
+      lateness.answeredAfter(millis, 0);
+    }
+    assertThat(copies).isOne();
+  }
+
+  @Test
+  void aSlowAnswerIsForgottenWithTimeOrAfterQuickOnes() {
+    Lateness lateness = new Lateness();
+    lateness.answeredAfter(3000, 0);
+    assertThat(lateness.limitMillis(0)).isGreaterThan(3000);
+    assertThat(lateness.limitMillis(Duration.ofSeconds(6).toNanos())).isLessThan(200);
+    for (int request = 0; request < 50; request++) {
+      lateness.answeredAfter(30, 0);
+    }
+    assertThat(lateness.limitMillis(0)).isLessThan(200);
   }
 
   /** The sockets take the whole body at once, so the writer sees no progress at all. */
