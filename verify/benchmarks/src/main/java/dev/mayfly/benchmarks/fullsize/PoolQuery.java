@@ -1,5 +1,7 @@
 package dev.mayfly.benchmarks.fullsize;
 
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.benchmarks.harness.Run;
 import dev.mayfly.benchmarks.harness.Testbed;
@@ -8,13 +10,22 @@ import dev.mayfly.benchmarks.pool.ClickTable;
 import dev.mayfly.benchmarks.pool.Format;
 import dev.mayfly.benchmarks.pool.Table;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.cluster.Installation;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.sql.Sql;
+import java.io.IOException;
 import java.util.List;
 
 /** A query over some of the pool's clicks in CSV, for benchmarks that run many. */
 public final class PoolQuery {
   private static final long FILE_BYTES = 250_000_000;
+
+  private record KeepAll() implements Dataflow.RowPredicate {
+    @Override
+    public boolean test(Row row) {
+      return true;
+    }
+  }
 
   private final Shape shape;
   private final ClickTable clicks;
@@ -53,6 +64,18 @@ public final class PoolQuery {
         shape.toString(),
         List.of(),
         catalog -> Planner.plan(new Output(Sql.compile(shape.sql(clicks)), "csv"), catalog),
+        Run.freshOutput());
+  }
+
+  /** The same with a last filter in Java, so that every worker that runs it is dedicated. */
+  public Submission withOwnCode() throws IOException {
+    return Submission.of(
+        shape.toString(),
+        Installation.find().jar("benchmarks"),
+        catalog ->
+            Planner.plan(
+                Dataflow.of(Sql.compile(shape.sql(clicks))).filter(new KeepAll()).write("csv"),
+                catalog),
         Run.freshOutput());
   }
 

@@ -14,13 +14,18 @@ import dev.mayfly.benchmarks.night.SqlNight.Job;
 import dev.mayfly.benchmarks.night.SqlNight.Size;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.submit.Submission;
 import dev.mayfly.cluster.ClusterSpec;
 import dev.mayfly.platform.admin.Meter;
+import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,6 +33,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,6 +50,10 @@ import picocli.CommandLine.Option;
 public final class SqlNightBench implements Callable<Integer> {
   /** A small job is left out of the stricter goal if it came this near to the leader's death. */
   private static final Duration NEAR_THE_CRASH = Duration.ofSeconds(5);
+
+  private static final String ATTEMPT_COLUMNS =
+      "round,job,size,burst,work_s,due_ms,took_s,reserved,submitted,ended,"
+          + "stage,task,worker,granted,left,ending";
 
   @Option(names = "--slots", description = "Default: one a core, and at most 32.")
   private int slots = Machine.holds(32, 1, 2L << 30);
@@ -63,6 +75,21 @@ public final class SqlNightBench implements Callable<Integer> {
 
   @Option(names = "--no-crash", description = "Let the leader live.")
   private boolean noCrash;
+
+  @Option(names = "--own-code", description = "Every job has a step in Java, and so a JAR.")
+  private boolean ownCode;
+
+  @Option(
+      names = "--cold-start",
+      paramLabel = "RANGE",
+      description = "Of the platform, such as 100ms-4s. Default: the profile's.")
+  private @Nullable String coldStart;
+
+  @Option(
+      names = "--attempts",
+      paramLabel = "FILE",
+      description = "Write every attempt of both rounds to this CSV file.")
+  private @Nullable Path attemptsFile;
 
   @Mixin private Options options;
 
@@ -95,6 +122,9 @@ public final class SqlNightBench implements Callable<Integer> {
     Report report = options.newReport("sql-night");
     SqlNight plan = new SqlNight(options.seed(), analysts, slots, share * slots);
     ClusterSpec.Builder spec = ClusterSpec.builder().workers(slots).seed(options.seed());
+    if (coldStart != null) {
+      spec.platformOption("cold-start", coldStart);
+    }
     S3Limits limits = options.inputLimits(1);
     try (FrontedBed fronted = new FrontedBed(options, spec, limits, Throttle.NONE);
         Analysts users = new Analysts(fronted.bed.local(), analysts)) {
@@ -107,6 +137,12 @@ public final class SqlNightBench implements Callable<Integer> {
       bed.platform().dropWarm();
       Report.progress("The night begins");
       Round night = measure(fronted, plan, () -> together(plan, bed, users));
+      if (attemptsFile != null) {
+        List<String> lines = new ArrayList<>(List.of(ATTEMPT_COLUMNS));
+        lines.addAll(attempts("alone", alone, bed));
+        lines.addAll(attempts("night", night, bed));
+        Files.write(attemptsFile, lines);
+      }
       Report.progress("Checking every answer");
       for (int i = 0; i < plan.jobs.size(); i++) {
         Testbed.Check answer = plan.jobs.get(i).query().answer();
@@ -166,15 +202,47 @@ public final class SqlNightBench implements Callable<Integer> {
     return plan.burstAt.plus(SqlNight.BURST.dividedBy(2));
   }
 
-  private static Done run(Analysts users, Job job) throws IOException {
+  private Done run(Analysts users, Job job) throws IOException {
     MayflyClient client = users.client(job.analyst());
     long start = System.nanoTime();
-    JobStatus status = client.await(client.submit(job.query().submission()).id());
+    Submission submission = ownCode ? job.query().withOwnCode() : job.query().submission();
+    JobStatus status = client.await(client.submit(submission).id());
     if (status.state() != JobState.SUCCEEDED) {
       throw new IOException(
           "job " + status.id() + " ended as " + status.state() + ": " + status.failure());
     }
     return new Done(job, status, (double) (System.nanoTime() - start) / 1e9);
+  }
+
+  private static List<String> attempts(String name, Round round, Testbed bed) throws IOException {
+    List<String> lines = new ArrayList<>();
+    for (Done done : round.jobs()) {
+      Job job = done.job();
+      JobStatus status = done.status();
+      for (Attempt each : bed.client().api().attempts(status.id())) {
+        lines.add(
+            Stream.of(
+                    name,
+                    status.id(),
+                    job.size(),
+                    job.inBurst(),
+                    job.query().workSeconds(),
+                    job.at().toMillis(),
+                    done.seconds(),
+                    status.reservedAt(),
+                    status.submittedAt(),
+                    status.endedAt(),
+                    each.stage(),
+                    each.task(),
+                    each.worker(),
+                    each.startedAt(),
+                    each.endedAt(),
+                    each.ending())
+                .map(String::valueOf)
+                .collect(Collectors.joining(",")));
+      }
+    }
+    return lines;
   }
 
   private void addWaits(Report report, SqlNight plan, Round alone, Round night) {
@@ -196,7 +264,7 @@ public final class SqlNightBench implements Callable<Integer> {
     double ideal =
         burst.stream().mapToDouble(each -> ideals.getOrDefault(each.job(), 0.0)).max().orElse(0)
             - start;
-    report.atMost("the burst against its ideal", 1.15, took / ideal);
+    report.atMost("the burst against its ideal", ownCode ? 1.3 : 1.15, took / ideal);
     report.figure("seconds of the burst", took);
     report.figure("ideal seconds of the burst", ideal);
     for (Size size : Size.values()) {
