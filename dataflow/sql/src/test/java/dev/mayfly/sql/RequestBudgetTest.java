@@ -133,7 +133,7 @@ final class RequestBudgetTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1, 643", "1, 0.1, 300", "1, 0.01, 80", "100, 0.01, 3000"})
+  @CsvSource({"1, 1, 643", "1, 0.1, 300", "1, 0.001, 20", "200, 0.01, 3000"})
   void aBusyClusterGetsNoTinyTasksThatWouldWaitInLine(int files, double share, int tasks)
       throws Exception {
     String sql = "CREATE EXTERNAL TABLE c (url VARCHAR) LOCATION 'clicks/'; SELECT url FROM c";

@@ -35,8 +35,8 @@ final class Scans implements Serializable {
 
   private static final long LEAST_TASK_BYTES = 4 << 20;
 
-  /** A task holds its slot for about 0.2 s besides its reading, and reads this in twice that. */
-  private static final long THRIFTY_TASK_BYTES = 32 << 20;
+  /** A task holds its slot for about 0.3 s besides its reading, and reads this in 1.7 s. */
+  private static final long THRIFTY_TASK_BYTES = 128 << 20;
 
   /** More slots than this get their share by splits. */
   private static final int MOST_TASKS = 4096;
