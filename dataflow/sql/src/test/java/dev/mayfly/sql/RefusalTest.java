@@ -122,6 +122,7 @@ final class RefusalTest {
     ^SELECT k FROM t UNION SELECT s FROM t => Cannot mix
     SELECT ^1_000 => runs into a name
     SELECT 7 ^// 2 => operator //
+    SELECT^\u00a01 => no-break space (U+00A0)
     SELECT ^'a => never closed
     SELECT 1; ^SELECT 2 => one query
     ^INSERT INTO t VALUES (1) => found INSERT

@@ -2,6 +2,7 @@ package dev.mayfly.sql.script;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -85,6 +86,11 @@ final class Tokens {
         throw error(at, "A number runs into a name: '" + matcher.group() + "'");
       } else if (matcher.group().equals("//")) {
         throw error(at, "The operator // is not supported; / of two integers gives an integer");
+      } else if (Character.isSpaceChar(first)) {
+        throw error(
+            at,
+            "This is a %s (U+%04X), as text that is copied from a page may have; type a plain space"
+                .formatted(Character.getName(first).toLowerCase(Locale.ROOT), (int) first));
       }
     }
     tokens.add(new Token(text.substring(at, end), at, end, false));
