@@ -61,7 +61,7 @@ A shorter timeout would have cut off long polls and large submits. I don't know 
 the third run, so `SchedulerApiTest` is the evidence for the fix.
 
 The idle load met the first run's faults of the store, which is why the second run repeats them. The slow `put`
-began just before a set lost power, and its files were right. I did not find where it waited.
+began just before a set lost power, and its files were right. It probably waited for [a dead node's lock](erasure-sets.md#a-dead-nodes-locks).
 
 ## The last check
 

@@ -47,3 +47,21 @@ In one run of `chaos storage`, a `put` failed after 120 s. A listing had shown a
 minute earlier, and MinIO answered its delete with 503 `SlowDownRead`. One disk of its set had been emptied
 twice and its node killed and paused, at a load average of about 240. No disk held the file afterwards. No
 promise broke, and I did not find the cause.
+
+I later tried to build that state by hand, with one node down and the file taken off other disks. MinIO then listed a file
+whose delete it answered with 503 until the node was back. But the code was `SlowDownWrite`, so that is not shown to be the same.
+
+## A dead node's locks
+
+Another `put` [took 125 s](checking-merges.md#fourteen-machines-with-tls), after a set lost power. I froze one set of two
+under eight clients that put folders, killed it 6 s later, and started it again.
+
+| | Seconds |
+|---|---|
+| Seven of the puts | 9 to 13 |
+| The eighth | 103, and it succeeded |
+| Until a HEAD was answered, for four of six keys that a killed node had been writing | 100, and 76 in another run |
+
+The slow `put` ended in the same second in which those keys came free. A node that dies leaves its locks at the nodes that
+live, and MinIO clears them later. That explains this wait, and probably the one of 125 s. No client can release such a lock,
+and `put` can't choose another key, so nothing was changed.

@@ -47,3 +47,18 @@ of six, in thread CPU time, medians of three or four processes:
 Of 171 copies of four small files, rewritten as people save them, three gave other rows with no
 error. A line of spaces in a file of one column is now refused. The others are the blank line above,
 and `""` as an empty string where a writer quotes every field.
+
+## The same through the command
+
+A later check put each rewritten file and queried it with `./mayfly`. It found no wrong answer.
+
+| Files | Copies | Read | Refused | |
+|---|---|---|---|---|
+| CSV, and the same in gzip | 74 each | 47 | 27 | One of those read has `""` for a null, as above |
+| JSON Lines, and the same in gzip | 51 each | 39 | 12 | |
+| SQL | 23 | 12 | 11 | Ten of those refused are empty or no longer SQL |
+| Parquet from PyArrow, with other codecs, encodings, types and names | 31 | 25 | 6 | |
+
+The eleventh SQL file had a no-break space, and its message showed only a blank. It now names the character. The other
+messages give the place and the value, but three could say more. A Parquet file named `.csv` is called "not UTF-8". A JSON
+array is "something other than a JSON object". And a tab in the advice to set `separator` is printed as it is, not as `\t`.
