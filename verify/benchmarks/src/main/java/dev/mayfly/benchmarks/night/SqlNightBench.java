@@ -26,12 +26,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,6 +82,11 @@ public final class SqlNightBench implements Callable<Integer> {
 
   @Option(names = "--own-code", description = "Every job has a step in Java, and so a JAR.")
   private boolean ownCode;
+
+  @Option(
+      names = "--burst-only",
+      description = "Run no job alone, and cancel the night once its burst has ended.")
+  private boolean burstOnly;
 
   @Option(
       names = "--cold-start",
@@ -129,9 +138,9 @@ public final class SqlNightBench implements Callable<Integer> {
     try (FrontedBed fronted = new FrontedBed(options, spec, limits, Throttle.NONE);
         Analysts users = new Analysts(fronted.bed.local(), analysts)) {
       Testbed bed = fronted.bed;
-      Report.progress("Running %d jobs one at a time", plan.jobs.size());
-      Round alone =
-          measure(fronted, plan, () -> Parallel.map(plan.jobs, 1, job -> run(users, job)));
+      List<Job> singly = burstOnly ? List.of() : plan.jobs;
+      Report.progress("Running %d jobs one at a time", singly.size());
+      Round alone = measure(fronted, plan, () -> Parallel.map(singly, 1, job -> run(users, job)));
       String window = plan.burstAt.multipliedBy(4).toMillis() + "ms";
       bed.platform().changeProfile(Map.of("faults", faults, "faultWindow", window));
       bed.platform().dropWarm();
@@ -144,17 +153,27 @@ public final class SqlNightBench implements Callable<Integer> {
         Files.write(attemptsFile, lines);
       }
       Report.progress("Checking every answer");
-      for (int i = 0; i < plan.jobs.size(); i++) {
-        Testbed.Check answer = plan.jobs.get(i).query().answer();
-        bed.check(alone.jobs().get(i).status().output(), answer);
-        bed.check(night.jobs().get(i).status().output(), answer);
+      check(bed, alone, night);
+      addBurst(report, plan, night);
+      if (!burstOnly) {
+        addWaits(report, plan, alone, night);
+        addCosts(report, alone, night);
       }
-      addWaits(report, plan, alone, night);
-      addCosts(report, alone, night);
       report.figure("faults fired", bed.platform().faults().byKind());
     }
     report.print();
     return 0;
+  }
+
+  private static void check(Testbed bed, Round alone, Round night) throws IOException {
+    Map<Job, Testbed.Check> answers = new HashMap<>();
+    for (Done done : Stream.concat(alone.jobs().stream(), night.jobs().stream()).toList()) {
+      if (done.status().state() == JobState.SUCCEEDED) {
+        bed.check(
+            done.status().output(),
+            answers.computeIfAbsent(done.job(), job -> job.query().answer()));
+      }
+    }
   }
 
   private static Round measure(FrontedBed fronted, SqlNight plan, Running running)
@@ -182,20 +201,41 @@ public final class SqlNightBench implements Callable<Integer> {
               return true;
             });
     Thread.startVirtualThread(crash);
-    List<Done> jobs =
+    CountDownLatch wanted =
+        new CountDownLatch(
+            (int) plan.jobs.stream().filter(job -> job.inBurst() || !burstOnly).count());
+    List<Optional<Done>> jobs =
         Parallel.map(
             plan.jobs,
             plan.jobs.size(),
             job -> {
-              Thread.sleep(job.at().minusNanos(System.nanoTime() - start));
-              return run(users, job);
+              long dueNanos = job.at().toNanos() - (System.nanoTime() - start);
+              if (wanted.await(dueNanos, TimeUnit.NANOSECONDS)) {
+                return Optional.empty();
+              }
+              Done done = run(users, job);
+              if (job.inBurst() || !burstOnly) {
+                wanted.countDown();
+                if (wanted.getCount() == 0) {
+                  cancelAll(bed);
+                }
+              }
+              return Optional.of(done);
             });
     try {
       crash.get();
     } catch (ExecutionException e) {
       throw Parallel.rethrown(e);
     }
-    return jobs;
+    return jobs.stream().flatMap(Optional::stream).toList();
+  }
+
+  private static void cancelAll(Testbed bed) throws IOException {
+    for (JobStatus job : bed.client().api().jobs()) {
+      if (!job.state().ended()) {
+        var _ = bed.client().api().cancel(job.id());
+      }
+    }
   }
 
   private static Duration crashAt(SqlNight plan) {
@@ -207,7 +247,8 @@ public final class SqlNightBench implements Callable<Integer> {
     long start = System.nanoTime();
     Submission submission = ownCode ? job.query().withOwnCode() : job.query().submission();
     JobStatus status = client.await(client.submit(submission).id());
-    if (status.state() != JobState.SUCCEEDED) {
+    boolean cutShort = burstOnly && !job.inBurst() && status.state() == JobState.CANCELLED;
+    if (status.state() != JobState.SUCCEEDED && !cutShort) {
       throw new IOException(
           "job " + status.id() + " ended as " + status.state() + ": " + status.failure());
     }
@@ -245,6 +286,22 @@ public final class SqlNightBench implements Callable<Integer> {
     return lines;
   }
 
+  private void addBurst(Report report, SqlNight plan, Round night) {
+    Map<Job, Double> ideals = plan.idealEnds();
+    List<Done> burst = night.jobs().stream().filter(each -> each.job().inBurst()).toList();
+    double start = (double) plan.burstAt.toMillis() / 1000;
+    double took = burst.stream().mapToDouble(Done::endSeconds).max().orElse(0) - start;
+    double ideal =
+        burst.stream().mapToDouble(each -> ideals.getOrDefault(each.job(), 0.0)).max().orElse(0)
+            - start;
+    report.atMost("the burst against its ideal", ownCode ? 1.3 : 1.15, took / ideal);
+    report.figure("seconds of the burst", took);
+    report.figure("ideal seconds of the burst", ideal);
+    report.figure(
+        "small jobs' p95 in the burst, s",
+        night.p95(job -> job.inBurst() && job.size() == Size.SMALL));
+  }
+
   private void addWaits(Report report, SqlNight plan, Round alone, Round night) {
     Predicate<Job> small = job -> job.size() == Size.SMALL;
     Predicate<Job> spared =
@@ -257,16 +314,6 @@ public final class SqlNightBench implements Callable<Integer> {
         "small jobs' p95 over idle with a live leader, s",
         1,
         night.p95(spared) - alone.p95(spared));
-    Map<Job, Double> ideals = plan.idealEnds();
-    List<Done> burst = night.jobs().stream().filter(each -> each.job().inBurst()).toList();
-    double start = (double) plan.burstAt.toMillis() / 1000;
-    double took = burst.stream().mapToDouble(Done::endSeconds).max().orElse(0) - start;
-    double ideal =
-        burst.stream().mapToDouble(each -> ideals.getOrDefault(each.job(), 0.0)).max().orElse(0)
-            - start;
-    report.atMost("the burst against its ideal", ownCode ? 1.3 : 1.15, took / ideal);
-    report.figure("seconds of the burst", took);
-    report.figure("ideal seconds of the burst", ideal);
     for (Size size : Size.values()) {
       Predicate<Job> chosen = job -> job.size() == size;
       report.figure(
@@ -278,7 +325,8 @@ public final class SqlNightBench implements Callable<Integer> {
               night.p95(chosen),
               alone.p95(chosen)));
     }
-    report.figure("ideal seconds of the night", ideals.values().stream().reduce(0.0, Double::max));
+    report.figure(
+        "ideal seconds of the night", plan.idealEnds().values().stream().reduce(0.0, Double::max));
     report.figure(
         "seconds to the last manifest",
         night.jobs().stream().mapToDouble(Done::endSeconds).max().orElse(0));
