@@ -118,7 +118,7 @@ public final class Testbed implements AutoCloseable {
 
   /** Downloads a result, checks it and returns its number of rows. */
   public int check(String output, Check answer) throws IOException {
-    Path folder = scratch.resolve("result");
+    Path folder = Files.createTempDirectory(scratch, "result");
     try {
       return answer.check(client.download(output, folder));
     } finally {

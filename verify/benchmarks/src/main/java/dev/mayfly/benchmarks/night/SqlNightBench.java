@@ -26,7 +26,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -54,6 +53,8 @@ import picocli.CommandLine.Option;
 public final class SqlNightBench implements Callable<Integer> {
   /** A small job is left out of the stricter goal if it came this near to the leader's death. */
   private static final Duration NEAR_THE_CRASH = Duration.ofSeconds(5);
+
+  private static final int CHECKS_AT_ONCE = 12;
 
   private static final String ATTEMPT_COLUMNS =
       "round,job,size,burst,work_s,due_ms,took_s,reserved,submitted,ended,"
@@ -166,14 +167,21 @@ public final class SqlNightBench implements Callable<Integer> {
   }
 
   private static void check(Testbed bed, Round alone, Round night) throws IOException {
-    Map<Job, Testbed.Check> answers = new HashMap<>();
-    for (Done done : Stream.concat(alone.jobs().stream(), night.jobs().stream()).toList()) {
-      if (done.status().state() == JobState.SUCCEEDED) {
-        bed.check(
-            done.status().output(),
-            answers.computeIfAbsent(done.job(), job -> job.query().answer()));
-      }
-    }
+    Map<Job, List<Done>> runs =
+        Stream.concat(alone.jobs().stream(), night.jobs().stream())
+            .filter(each -> each.status().state() == JobState.SUCCEEDED)
+            .collect(Collectors.groupingBy(Done::job));
+    var _ =
+        Parallel.map(
+            List.copyOf(runs.entrySet()),
+            CHECKS_AT_ONCE,
+            job -> {
+              Testbed.Check answer = job.getKey().query().answer();
+              for (Done done : job.getValue()) {
+                bed.check(done.status().output(), answer);
+              }
+              return true;
+            });
   }
 
   private static Round measure(FrontedBed fronted, SqlNight plan, Running running)
