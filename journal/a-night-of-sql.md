@@ -6,8 +6,8 @@
 `bench sql-night` runs real queries with Redset's mix of sizes beside the nightly job. Half arrive within 5 s, and the
 leader is killed among them. It runs the same jobs one at a time first, and checks every answer in both rounds.
 
-All runs here had `--slots 8 --analysts 50 --seed 1`: a quarter of the jobs on a quarter of the slots, on 20 cores of a busy
-machine. The full night, and a burst of jobs with their own code, were not run.
+The first runs had `--slots 8 --analysts 50 --seed 1`: a quarter of the jobs on a quarter of the slots, on 20 cores of a busy
+machine. [The full night](#the-full-night) came later.
 
 ## What the first run showed
 
@@ -50,3 +50,16 @@ Small jobs' waits depend mostly on how long the failover takes, so I do not cred
 
 In the first run, small jobs that came in the 2 s after it waited up to 2.6 s to be accepted. Their tasks then began within 0.7 s.
 So their wait is the failover, and not the queue for slots.
+
+## The full night
+
+`./mayfly bench sql-night --seed 1 --attempts FILE` ran 400 jobs on 32 slots and 32 quiet cores. By then a busy cluster's tasks
+had grown from 32 to 128 MB. All 400 answers were right in both rounds.
+
+| | Aim | Measured |
+|---|---|---|
+| Small jobs' p95 over idle, s | 3 | 1.02 |
+| The same, away from the leader's death | 1 | 0.60 |
+| Bytes against the jobs alone | 1.05 | 1.022 |
+| Dollars against the jobs alone | 1.15 | 0.77 |
+| The burst against its ideal of 75.2 s | 1.15 | 1.37 |
