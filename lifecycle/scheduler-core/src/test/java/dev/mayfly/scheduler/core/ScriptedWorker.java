@@ -30,6 +30,9 @@ final class ScriptedWorker {
   boolean awaitsStorage;
   boolean savesPaused;
 
+  /** A write stands still, while the task reads on. */
+  boolean writeStalls;
+
   /** A successor would have to read again all that this attempt has read. */
   boolean rereads;
 
@@ -117,7 +120,7 @@ final class ScriptedWorker {
           .setStopMs(rereads ? 1000 * ++beats : saveMs)
           .setStarvedMs(starvedMs)
           .setStorageReads(storageReads)
-          .setAwaitsStorage(awaitsStorage);
+          .setAwaitsStorage(awaitsStorage || writeStalls);
     }
     send(FromWorker.newBuilder().setHeartbeat(heartbeat));
   }
@@ -200,7 +203,6 @@ final class ScriptedWorker {
                     .setTimeLeftMs(timeLeftMs)));
   }
 
-  /** Says where its turn to write stands. One that has ended lasted a second. */
   /** Ends its turn to write. */
   void wrote(long bytes, double seconds) {
     inbox.removeIf(ToWorker::hasWriteNow);
@@ -208,6 +210,7 @@ final class ScriptedWorker {
     send(FromWorker.newBuilder().setWriting(turn.setMicros((long) (seconds * 1e6))));
   }
 
+  /** Says where its turn to write stands. One that has ended lasted a second. */
   void writing(Writing.State state, long bytes) {
     inbox.removeIf(ToWorker::hasWriteNow);
     Writing.Builder writing = Writing.newBuilder().setToken(token()).setState(state);

@@ -380,6 +380,34 @@ class StragglerTest {
   }
 
   @Test
+  void aWriteThatHangsWhileOthersPassIsNoticedThoughItsTaskReadsOn() {
+    Rig large = new Rig(100);
+    String job = large.submit(ANA, stage(100).setMinSplit(1));
+    List<ScriptedWorker> workers = large.dial(100, 5);
+    large.passSeconds(20);
+    workers.forEach(worker -> worker.writing(Writing.State.WAITS, 0));
+    ScriptedWorker hung = workers.get(0);
+    ScriptedWorker slow = workers.get(1);
+    hung.writeStalls = true;
+    large.passSeconds(30);
+    assertThat(large.status(job).counts().grants()).as("while no write ends").isEqualTo(100);
+    assertThat(hung.working).isTrue();
+
+    for (int second = 0; second < 60; second++) {
+      for (ScriptedWorker worker : workers.subList(2, 100)) {
+        if (worker.got(ToWorker.MessageCase.WRITE_NOW)) {
+          worker.wrote(16_000_000, 1);
+          worker.writing(Writing.State.WAITS, 0);
+        }
+      }
+      large.passSeconds(1);
+    }
+    assertThat(hung.working).isFalse();
+    assertThat(slow.working).as("a long write that moves").isTrue();
+    assertThat(workers.subList(2, 100)).allMatch(worker -> worker.working);
+  }
+
+  @Test
   void aSilenceThatAllWorkersShareStartsNoBackup() {
     Rig roomy = new Rig(20);
     roomy.submit(ANA, stage(10));

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class ModelledAttempt {
   private static final int STEP_MS = 100;
   private static final int WRITE_MS = 40;
+  private static final int STALL_NOTICED_MS = 4000;
   private static final int LARGE_WRITE_BYTES = 1 << 20;
 
   /** What one core can merge. */
@@ -198,7 +199,11 @@ final class ModelledAttempt {
   void beginWrite() {
     run.store.requests++;
     long beganAtMs = run.agenda.nowMs();
-    worker.after(WRITE_MS, () -> write(unsent.element().bytes(), beganAtMs));
+    if (run.store.hangs()) {
+      worker.after(STALL_NOTICED_MS, () -> keeper.stalledOn(token, "a segment"));
+    } else {
+      worker.after(WRITE_MS, () -> write(unsent.element().bytes(), beganAtMs));
+    }
   }
 
   private void write(long bytesLeft, long beganAtMs) {

@@ -40,6 +40,7 @@ final class ModelledStore {
   long bytesRead;
   long requests;
   private long stalledUntilMs;
+  private int toHang;
 
   ModelledStore(Agenda agenda, Trouble trouble, int slots) {
     this.agenda = agenda;
@@ -61,8 +62,14 @@ final class ModelledStore {
     return given;
   }
 
-  void stall(long millis) {
-    stalledUntilMs = agenda.nowMs() + millis;
+  /** Stands still for a while, and never answers the next few writes. */
+  void loseNode(long stallMs, int hungWrites) {
+    stalledUntilMs = agenda.nowMs() + stallMs;
+    toHang = hungWrites;
+  }
+
+  boolean hangs() {
+    return toHang-- > 0;
   }
 
   boolean loses(long writeMs, RandomGenerator random) {

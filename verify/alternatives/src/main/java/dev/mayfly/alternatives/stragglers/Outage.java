@@ -5,6 +5,7 @@ enum Outage {
   NONE(-1, -1, -1),
   LEADER(0.5, -1, -1),
   HOSTS(-1, 0.58, -1),
+  STORE(-1, -1, 0.83),
   PEAK(0.5, 0.58, 0.83),
   LEADER_AT_THE_END(1, -1, -1),
   HOSTS_AT_THE_END(-1, 1, -1),
@@ -16,6 +17,9 @@ enum Outage {
 
   /** Until the other nodes and the clients have noticed that a store node is gone. */
   private static final long STORE_STALL_MS = 3000;
+
+  /** Of 375 slots, two had a write that never ended once a store node was gone. */
+  private static final int ONE_HUNG_IN = 150;
 
   private final double leader;
   private final double hosts;
@@ -36,7 +40,7 @@ enum Outage {
             job.workers().stream()
                 .filter(_ -> job.random.nextInt(ONE_CUT_IN) == 0)
                 .forEach(worker -> worker.cutOff(CUT_MS, true)));
-    at(job, store, () -> job.store.stall(STORE_STALL_MS));
+    at(job, store, () -> job.store.loseNode(STORE_STALL_MS, job.shape.slots / ONE_HUNG_IN));
   }
 
   private static void at(ModelledJob job, double share, Runnable loss) {

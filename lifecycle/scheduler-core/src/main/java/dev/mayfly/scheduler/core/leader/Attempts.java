@@ -96,7 +96,7 @@ final class Attempts {
         heartbeat,
         context.nowMs(),
         stragglers.usualPace(attempt.lease.task().stage()),
-        writes.holdsUp(attempt));
+        writes.writesOf(attempt, heartbeat.getAwaitsStorage()));
   }
 
   void writing(ExecutorProxy proxy, Writing writing) {

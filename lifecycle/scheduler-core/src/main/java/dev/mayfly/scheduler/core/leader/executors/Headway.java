@@ -51,14 +51,15 @@ public final class Headway {
     movedAtMs = nowMs;
   }
 
-  public void observe(Heartbeat heartbeat, long nowMs, Pace usual) {
+  /** Work that is {@code inVain} can't be saved, so it counts as a standstill. */
+  void observe(Heartbeat heartbeat, long nowMs, Pace usual, boolean inVain) {
     Sample now =
         new Sample(
             nowMs, Math.max(latest.position(), heartbeat.getPosition()), heartbeat.getProgress());
     boolean fetching = heartbeat.getPhase() == Heartbeat.Phase.FETCHING;
     long elapsedMs = nowMs - latest.atMs();
     double worthMs =
-        fetching
+        fetching || inVain
             ? 0
             : usual.millisFor(
                 task.weightOf(now.position() - latest.position()),
@@ -67,7 +68,7 @@ public final class Headway {
     boolean healthy = TOLERANCE * worthMs > (double) elapsedMs || elapsedMs > 2 * heartbeatMs;
     lagMs = healthy ? 0 : lagMs + elapsedMs - (long) worthMs;
     worstLagMs = Math.max(worstLagMs, lagMs);
-    if (now.progress() != latest.progress()) {
+    if (now.progress() != latest.progress() && !inVain) {
       movedAtMs = nowMs;
     }
     if (first == null || underWay.position() == start.position()) {

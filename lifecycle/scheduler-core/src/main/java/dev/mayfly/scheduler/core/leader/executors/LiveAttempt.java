@@ -16,6 +16,15 @@ public final class LiveAttempt {
     REVOKED
   }
 
+  /** How the store treats its large writes. */
+  public enum Writes {
+    FREE,
+    /** It waits or writes while the store is full, so no other worker would be faster. */
+    HELD_UP,
+    /** The store serves the others and not this one, which can save nothing until it does. */
+    HUNG
+  }
+
   /** What any stop costs besides what its worker measures: a commit, a grant and a first byte. */
   private static final long LEAST_PRICE_MS = 250;
 
@@ -85,8 +94,8 @@ public final class LiveAttempt {
     return state.compareTo(State.YIELDING) <= 0;
   }
 
-  /** With {@code heldUp}, the attempt waits or writes at a store that is full. */
-  public void observe(Heartbeat heartbeat, long nowMs, Headway.Pace usual, boolean heldUp) {
+  public void observe(Heartbeat heartbeat, long nowMs, Headway.Pace usual, Writes writes) {
+    boolean heldUp = writes == Writes.HELD_UP;
     boolean writing = heldUp || heartbeat.getPhase() == Heartbeat.Phase.SAVING;
     writingSinceMs = writing ? Math.min(writingSinceMs, nowMs) : Long.MAX_VALUE;
     worstWriteMs = Math.max(worstWriteMs, nowMs - writingSinceMs);
@@ -96,7 +105,7 @@ public final class LiveAttempt {
     phase = heartbeat.getPhase();
     awaitsStorage = heartbeat.getAwaitsStorage();
     starvedMs = heartbeat.getStarvedMs();
-    headway.observe(heartbeat, nowMs, usual);
+    headway.observe(heartbeat, nowMs, usual, writes == Writes.HUNG);
     if (awaitsLog() || heldUp) {
       headway.excuse(nowMs);
     }

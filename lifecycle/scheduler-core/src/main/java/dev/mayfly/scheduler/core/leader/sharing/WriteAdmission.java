@@ -6,6 +6,7 @@ import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
+import dev.mayfly.scheduler.core.leader.executors.LiveAttempt.Writes;
 import dev.mayfly.scheduler.core.state.Job;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -20,12 +21,20 @@ import java.util.SequencedMap;
 public final class WriteAdmission {
   private record Waiter(ExecutorProxy proxy, long sinceMs) {}
 
+  private record Turn(ExecutorProxy proxy, double firstRound) {}
+
+  /** A write that so many rounds have passed is not waiting for its share. */
+  private static final int ROUNDS = 6;
+
   private final LeaderContext context;
   private final WriteLimit limit = new WriteLimit();
-  private final Map<LiveAttempt, ExecutorProxy> writers = new HashMap<>();
+  private final Map<LiveAttempt, Turn> writers = new HashMap<>();
 
   /** The job that was served longest ago is first. No queue is empty. */
   private final SequencedMap<Job, SequencedMap<LiveAttempt, Waiter>> queues = new LinkedHashMap<>();
+
+  /** A round has passed when as many turns have ended as run at once. */
+  private double round;
 
   private long fullAtMs;
 
@@ -47,7 +56,7 @@ public final class WriteAdmission {
       }
     } else if (writing.getState() == Writing.State.WRITES) {
       leaveQueue(attempt);
-      writers.put(attempt, proxy);
+      writers.put(attempt, new Turn(proxy, round));
     } else {
       double seconds = (double) writing.getMicros() / 1e6;
       if (writing.getBytes() > 0
@@ -55,6 +64,7 @@ public final class WriteAdmission {
           && limit.turnEnded((double) writing.getBytes(), seconds, writers.size())) {
         fullAtMs = context.nowMs();
       }
+      round += writing.getBytes() > 0 ? 1.0 / Math.max(1, writers.size()) : 0;
       ended(attempt);
     }
   }
@@ -87,7 +97,7 @@ public final class WriteAdmission {
 
   /** Gives away the turns of workers that have gone quiet, and may be gone. */
   public void tick() {
-    writers.values().removeIf(proxy -> !proxy.responsive());
+    writers.values().removeIf(turn -> !turn.proxy().responsive());
     if (context.since(fullAtMs) > context.settings.workerLifetime().toMillis()) {
       limit.forgetCapacity();
     }
@@ -101,14 +111,15 @@ public final class WriteAdmission {
     admit();
   }
 
-  /**
-   * Whether it waits or writes while the store is full, so that no other worker would be faster.
-   */
-  public boolean holdsUp(LiveAttempt attempt) {
+  /** With {@code awaitsStorage}, its worker says that a request stands still. */
+  public Writes writesOf(LiveAttempt attempt, boolean awaitsStorage) {
+    Turn turn = writers.get(attempt);
+    if (turn != null && awaitsStorage && round - turn.firstRound() > ROUNDS) {
+      return Writes.HUNG;
+    }
     Map<LiveAttempt, Waiter> queue = queues.get(attempt.lease.task().job());
-    return writers.containsKey(attempt)
-        ? !queues.isEmpty()
-        : queue != null && queue.containsKey(attempt);
+    boolean heldUp = turn != null ? !queues.isEmpty() : queue != null && queue.containsKey(attempt);
+    return heldUp ? Writes.HELD_UP : Writes.FREE;
   }
 
   private void leaveQueue(LiveAttempt attempt) {
@@ -122,12 +133,12 @@ public final class WriteAdmission {
 
   private void admit() {
     while (!queues.isEmpty() && writers.size() < limit.writers()) {
-      var turn = queues.pollFirstEntry();
-      var next = turn.getValue().pollFirstEntry();
-      if (!turn.getValue().isEmpty()) {
-        queues.putLast(turn.getKey(), turn.getValue());
+      var queue = queues.pollFirstEntry();
+      var next = queue.getValue().pollFirstEntry();
+      if (!queue.getValue().isEmpty()) {
+        queues.putLast(queue.getKey(), queue.getValue());
       }
-      writers.put(next.getKey(), next.getValue().proxy());
+      writers.put(next.getKey(), new Turn(next.getValue().proxy(), round));
       next.getValue().proxy().tellToWrite(next.getKey());
       double waited = (double) context.since(next.getValue().sinceMs()) / 1000;
       context.emit(new Effect.Measured(Metric.STORE_WAIT, "write", waited));
