@@ -122,6 +122,25 @@ class StragglerTest {
   }
 
   @Test
+  void aJobSplitsItsLastTasksOverItsShareOfABusyCluster() {
+    Rig busy = new Rig(20);
+    String job = busy.submit(ANA, stage(10).setMinSplit(1));
+    busy.submit(BO, stage(100));
+    List<ScriptedWorker> own =
+        busy.dial(20, 1).stream()
+            .filter(each -> each.grant.getLease().getJob().equals(job))
+            .toList();
+    ScriptedWorker late = own.getFirst();
+    own.stream().skip(1).forEach(each -> each.positionsPerBeat = 2);
+    busy.passSeconds(49);
+    assertThat(busy.workers.stream().filter(ScriptedWorker::askedToCut)).containsExactly(late);
+
+    late.cut(late.position);
+    own.stream().skip(1).forEach(ScriptedWorker::finish);
+    assertThat(busy.status(job).stages().getFirst().running()).isBetween(9, 10);
+  }
+
+  @Test
   void aFullStoreGetsFewerAndLongerPieces() {
     String job = rig.submit(ANA, stage(10).setMinSplit(1));
     ScriptedWorker late = rig.dial(10, 2).getFirst();

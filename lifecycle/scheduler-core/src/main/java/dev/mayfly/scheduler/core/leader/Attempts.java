@@ -81,7 +81,7 @@ final class Attempts {
 
   /** Helps the stages that are held up, and merges what they have passed on. */
   void review() {
-    stragglers.review(workforce.spare());
+    stragglers.review(workforce::spareFor);
     compaction.review(workforce.spare());
   }
 
@@ -243,7 +243,7 @@ final class Attempts {
     if (attempt != null) {
       writes.ended(attempt);
       budgets.ended(attempt, end.ending());
-      stragglers.attemptEnded(attempt, end.ending(), workforce.spare());
+      stragglers.attemptEnded(attempt, end.ending(), workforce::spareFor);
     }
     placement.requeue(lease.task());
     if (end.ending() == Ending.FINISHED) {

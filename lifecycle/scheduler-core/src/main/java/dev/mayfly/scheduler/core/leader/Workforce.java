@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.core.leader.failures.Expiry;
 import dev.mayfly.scheduler.core.leader.fleet.Fleet;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
+import dev.mayfly.scheduler.core.leader.sharing.Shares;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import java.time.Duration;
@@ -90,6 +91,11 @@ final class Workforce {
   /** Slots that no task is waiting for. Negative when tasks queue. */
   int spare() {
     return capacity() - queue.held() - queue.waiting();
+  }
+
+  /** Slots that more tasks of this job would get. Negative when its analyst's tasks queue. */
+  int spareFor(Job job) {
+    return Shares.spareFor(job, queue, capacity());
   }
 
   /** Whether no worker is idle, and no other can be invoked until one has ended. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Max-min fair shares in whole slots. */
 public final class Shares {
@@ -53,13 +54,32 @@ public final class Shares {
     return excess;
   }
 
+  /**
+   * How many more tasks of this job would get a slot, be it a free one or one that another analyst
+   * holds beyond a fair share. Negative when its analyst's tasks already queue.
+   */
+  public static int spareFor(Job job, FairQueue queue, int capacity) {
+    JobQueue own = queue.of(job);
+    if (own == null) {
+      return capacity - queue.held() - queue.waiting();
+    }
+    Claim asked = total(queue, own.analyst);
+    Stream<Claim> others =
+        queue.analysts().stream()
+            .filter(each -> !each.equals(own.analyst))
+            .map(each -> total(queue, each));
+    Claim greedy = new Claim(0, asked.held(), capacity);
+    return of(capacity, Stream.concat(Stream.of(greedy), others).toList())[0] - asked.demand();
+  }
+
+  private static Claim total(FairQueue queue, FairQueue.Analyst analyst) {
+    return analyst.jobs.stream().map(queue::claim).reduce(Claim::plus).orElseThrow();
+  }
+
   /** Shares slots among analysts, and then among each one's jobs in order of priority. */
   private static Map<JobQueue, Integer> divide(FairQueue queue, int slots) {
     List<List<JobQueue>> analysts = queue.analysts().stream().map(each -> each.jobs).toList();
-    List<Claim> totals =
-        analysts.stream()
-            .map(jobs -> jobs.stream().map(queue::claim).reduce(Claim::plus).orElseThrow())
-            .toList();
+    List<Claim> totals = queue.analysts().stream().map(each -> total(queue, each)).toList();
     int[] shares = of(slots, totals);
     Map<JobQueue, Integer> byJob = new LinkedHashMap<>();
     for (int i = 0; i < shares.length; i++) {

@@ -60,7 +60,7 @@ final class Splitter {
     boolean starting = vacant > 1 && !stage.waiting().isEmpty() && of.finishedCount() == 0;
     long soonFree =
         (starting ? 0 : vacant) + Arrays.stream(left).filter(seconds -> seconds <= notice).count();
-    // While other jobs queue, the slots that come free are theirs.
+    // Far above its share, the slots that come free go to other jobs.
     boolean keepsSlots = stage.spare() + stage.waiting().size() >= -left.length / 2;
     if (of.spec().getMinSplit() == 0
         || !stage.lastWave()

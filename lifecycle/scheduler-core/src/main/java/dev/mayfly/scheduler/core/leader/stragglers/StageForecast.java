@@ -10,7 +10,7 @@ import java.util.List;
  * @param running the attempts that hold their tasks and have not said their last word
  * @param waiting the tasks that have no worker, if the stage is in its last wave
  * @param lastWave whether too few tasks wait to keep the slots busy for another round
- * @param spare the slots that no task is waiting for, or less than zero if tasks queue
+ * @param spare the slots that more tasks would get, or less than zero if its analyst's tasks queue
  */
 record StageForecast(
     StagePace pace,

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToIntFunction;
 
 /**
  * Keeps slow, blocked and silent attempts from setting a stage's end. It makes an {@link Estimate}
@@ -63,14 +64,12 @@ public final class Stragglers {
         stage, _ -> new Watch(Math.min(stage.taskCount(), context.settings.slots())));
   }
 
-  /**
-   * Looks at every running stage. {@code spare} slots have no task; it is negative if tasks queue.
-   */
-  public void review(int spare) {
+  /** Looks at every running stage. A job could get {@code spare} more slots, or has too few. */
+  public void review(ToIntFunction<Job> spare) {
     for (Job job : context.state.activeJobs()) {
       for (Stage stage : job.stages()) {
         if (!stage.leases().isEmpty()) {
-          review(stage, forecast(stage, spare));
+          review(stage, forecast(stage, spare.applyAsInt(job)));
         }
       }
     }
@@ -253,7 +252,7 @@ public final class Stragglers {
   }
 
   /** Learns from an attempt that has ended, and splits its task if that is due. */
-  public void attemptEnded(LiveAttempt attempt, Ending ending, int spare) {
+  public void attemptEnded(LiveAttempt attempt, Ending ending, ToIntFunction<Job> spare) {
     Task task = attempt.lease.task();
     placement.cancelBackup(attempt.lease);
     splitter.attemptEnded(attempt);
@@ -263,7 +262,7 @@ public final class Stragglers {
       watch.bets().settle(task);
     } else if (ending != Ending.YIELDED && task.runnable()) {
       // The task is about to be granted again, and its pieces could all start now.
-      splitter.review(task.stage(), forecast(task.stage(), spare - 1));
+      splitter.review(task.stage(), forecast(task.stage(), spare.applyAsInt(task.job()) - 1));
     }
   }
 
