@@ -143,6 +143,18 @@ final class RequestBudgetTest {
         .hasSize(tasks);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 32", "0.25, 8", "0.01, 1"})
+  void aSmallExchangeGetsNoMoreReadersThanCanRunAtOnce(double share, int readers) throws Exception {
+    String sql =
+        "CREATE EXTERNAL TABLE c (url VARCHAR, a INT, b INT, c INT, d INT, e INT) LOCATION"
+            + " 'clicks/'; SELECT url, count(*) FROM c GROUP BY url";
+    var speeds = new Speeds(78e6, Double.POSITIVE_INFINITY, 4400, 2800, Duration.ZERO, share);
+    Catalog busy = new Sized(FILE_BYTES, 32, speeds);
+    assertThat(Planner.plan(new Output(Sql.compile(sql), "csv"), busy).stages().getLast().tasks())
+        .hasSize(readers);
+  }
+
   private void run(TaskGraph.Stage stage) throws Exception {
     for (int index = 0; index < stage.tasks().size(); index++) {
       TaskGraph.Task task = stage.tasks().get(index);

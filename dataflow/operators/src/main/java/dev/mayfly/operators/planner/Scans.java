@@ -170,6 +170,10 @@ final class Scans implements Serializable {
 
   private final long bytesPerTask;
   private final int slots;
+
+  /** The job's share of the slots when it was submitted. Every round must plan by the same. */
+  private final int atOnce;
+
   private final HashMap<Plan.Scan, Long> estimates = new HashMap<>();
 
   /** In the order in which every round meets them. */
@@ -182,6 +186,7 @@ final class Scans implements Serializable {
     this.listings = listings;
     this.bytesPerTask = tuning.bytesPerTask();
     this.slots = Math.max(1, slots);
+    atOnce = (int) Math.ceil(this.slots * listings.speeds().share());
   }
 
   int slots() {
@@ -246,12 +251,13 @@ final class Scans implements Serializable {
     return bytesPerTask > 0 ? files.tasks(bytesPerTask) : files.evenTasks(count(files));
   }
 
-  /** Small tasks save time only if they run at once, and other jobs may leave few slots. */
   private int count(TableFiles files) {
-    long atOnce = (long) Math.ceil(slots * listings.speeds().share());
-    long wanted =
-        Math.clamp(atOnce, files.weight() / THRIFTY_TASK_BYTES, files.weight() / LEAST_TASK_BYTES);
-    return Math.clamp(wanted, 1, Math.min(width(files), MOST_TASKS));
+    return Math.clamp(tasksWorthHaving(files.weight()), 1, Math.min(width(files), MOST_TASKS));
+  }
+
+  /** Small tasks save time only if they run at once, and other jobs may leave few slots. */
+  long tasksWorthHaving(long bytes) {
+    return Math.clamp(atOnce, bytes / THRIFTY_TASK_BYTES, bytes / LEAST_TASK_BYTES);
   }
 
   /** Workers beyond these would only wait for the store's request rate. */

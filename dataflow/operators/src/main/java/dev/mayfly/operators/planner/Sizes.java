@@ -68,7 +68,7 @@ final class Sizes {
   /** How many tasks should read an exchange of this size. */
   int partitions(long bytes) {
     long forSpeed =
-        Math.min(Math.min(slots(), PARTITIONS_FOR_SPEED), bytes / LEAST_PARTITION_BYTES);
+        Math.min(Math.min(slots(), PARTITIONS_FOR_SPEED), scans.tasksWorthHaving(bytes));
     long guess = Math.max(forSpeed, bytes / MOST_PARTITION_BYTES);
     return Math.clamp(arePartitionsTuned() ? tuning.partitions() : guess, 1, Buckets.MOST);
   }
