@@ -63,3 +63,51 @@ had grown from 32 to 128 MB. All 400 answers were right in both rounds.
 | Bytes against the jobs alone | 1.05 | 1.022 |
 | Dollars against the jobs alone | 1.15 | 0.77 |
 | The burst against its ideal of 75.2 s | 1.15 | 1.37 |
+
+## Where the burst's time goes
+
+The burst ends with a query of 67 GB, which is 861 s of one link. It shares the slots with the nightly job and, for much of the
+time, with another large query. So ten seconds of slots that it loses delay it by about one. The trace showed these gaps.
+
+- **Its scan had a long tail.** It had 32 tasks of 27 s on 10 to 16 slots. The last seven ran for 27 s while the nightly job
+  took up to 25 slots. Nothing was split, because the splitter took any queue in the cluster to mean that freed slots would go
+  to others. Under fair shares they come back to the job.
+- **Medium queries held slots for 317 s to do 198 s of work.** Fifteen of them had 185 tasks in their last stages, and most
+  found no rows. Under a head start, such a task can still make another job's task yield.
+- **It yielded 115 times.** Its scan held slots for 922 s, although a task that is left alone takes only 1% longer than its link.
+
+| Option for the tail | |
+|---|---|
+| More and shorter tasks for large jobs | What a scan passes on grows with its tasks, on an idle cluster too. Not built |
+| Let a job that is nearly done go first | It takes slots from another analyst's share. Not built |
+| **Count the slots that the analyst could claim as spare** | Chosen. With one analyst that is the same number as before |
+
+For the second gap, a small exchange's readers now follow the rule of a scan's tasks. The share is fixed at the submit, because
+every round of planning must reach the same answer. A small exchange may therefore keep one reader for up to 128 MB after the
+load has gone.
+
+`--burst-only` skips the round of single jobs and cancels the night after the burst, which takes three minutes. Each cell is one
+run with `--seed 1`, but the first column's SQL figures are from the full night above, whose processes were warmer.
+
+| | Before | Splits by share | And fewer readers | Both, with tasks of 32 MB |
+|---|---|---|---|---|
+| The burst against its ideal | 1.37 | 1.26 | 1.23 | 1.26 |
+| Medium queries' seconds in slots, for 186 s of work (198 s in the first column) | 317 | 298 | 252 | 324 |
+| Their finished tasks | 836 | 765 | 373 | 638 |
+| Their yields | 69 | 70 | 1 | 83 |
+| The burst with `--own-code`, whose aim is 1.3 | 1.88 | 1.58 | 1.64 | Not run |
+
+Differences of 0.03 in the burst's time may be noise. The counts and the seconds in slots are the better evidence, and they
+favour 128 MB over 32. I expected fewer readers to help most with own code, where a reader may cost a JVM. The run did not show it.
+
+## What is left
+
+**The burst still misses its aim, by more with own code.**
+
+With SQL, the large query still yields 130 times and its scan takes 63 s of slots beyond its work. Its two last stages take 3 s.
+Being late also makes it meet a large query that the ideal has it miss.
+
+With own code, slots had no task for 15 to 17% of the burst, against under 1% with SQL. There were over 1,100 workers, against 33,
+and in a sample of 56 the median one began its first task 0.5 s after it was invoked. Faults are drawn for each invocation, so
+56 to 60 fired, against one. Fifteen of those froze a worker or silenced its connection. The benchmark's platform allows no more
+workers than there are slots, so each probably keeps its slot empty until it ends. Small jobs' p95 in these bursts was 3.2 to 6.5 s.
