@@ -15,6 +15,7 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 | [real-size-runs](real-size-runs.md) | Real bytes on a fleet, and the 40 TB run that broke its store |
 | [figures-of-the-second-release](figures-of-the-second-release.md) | 0.2.0 on one machine, and against Trino and DuckDB |
 | [the-starting-point](the-starting-point.md) | 0.2.0 at 40 TB, where the work on 0.3.0 began |
+| [forty-terabytes](forty-terabytes.md) | 0.3.0 at 40 TB, on smaller fleets, and against 0.2.0 |
 
 ## The log and the schedulers
 
@@ -58,7 +59,7 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 | [synchronous-invocations](synchronous-invocations.md) | Workers are invoked with `RequestResponse` |
 | [starting-a-fleet](starting-a-fleet.md) | Invocations go out without the SDK, from the reservation on |
 | [a-short-jobs-fixed-cost](a-short-jobs-fixed-cost.md) | The floor of a short job, and why its widest stage's workers start with it |
-| [machines-that-fail](machines-that-fail.md) | What outages cost, on real processes and in a model of 3,000 slots |
+| [machines-that-fail](machines-that-fail.md) | What outages cost, and why a task whose write hangs counts as standing still |
 | [what-a-job-costs](what-a-job-costs.md) | Time outside leases is billed to a worker's next or last job |
 | [how-long-a-job-waited](how-long-a-job-waited.md) | A job's waits are logged by cause, with its bill |
 
@@ -83,6 +84,7 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 | [one-task-for-each-slot](one-task-for-each-slot.md) | A scan has one long task for each slot. Saving a partial aggregate's table is **superseded** by [early-merges](early-merges.md) |
 | [smaller-partial-results](smaller-partial-results.md) | Buckets are sorted and packed. The early upload is **superseded** by [early-merges](early-merges.md) |
 | [early-merges](early-merges.md) | Checkpoints pass their rows on, and those are merged while the scan runs |
+| [a-full-store](a-full-store.md) | At a full store the leader asks for fewer flushes, and cuts longer pieces |
 | [exchange-requests](exchange-requests.md) | A reader takes its range of a segment with one request, through levels of mergers if need be |
 | [when-aggregating-early-does-not-pay](when-aggregating-early-does-not-pay.md) | Rows skip the early table where keys hardly repeat |
 | [grouping-below-the-join](grouping-below-the-join.md) | The large side is totalled before it is joined |

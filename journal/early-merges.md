@@ -81,7 +81,8 @@ snapshot would have had to become asynchronous for every task. Memory was cheape
 
 A split used to need a yield, a new grant and new reads. Now the holder's checkpoint carries the cuts, and it goes on. `split.pml`
 covers that. A piece takes at least 1.5 s, or as long as a move while most slots only wait to write. Tying it to a move's price throughout
-would have left pieces of 4 to 9 s on the slow store.
+would have left pieces of 4 to 9 s on the slow store. The 40 TB runs later
+showed that [a full store needs such pieces](a-full-store.md).
 
 ## A slow store
 
