@@ -54,15 +54,16 @@ So their wait is the failover, and not the queue for slots.
 ## The full night
 
 `./mayfly bench sql-night --seed 1 --attempts FILE` ran 400 jobs on 32 slots and 32 quiet cores. By then a busy cluster's tasks
-had grown from 32 to 128 MB. All 400 answers were right in both rounds.
+had grown from 32 to 128 MB. Each column is one run, and all 400 answers were right in both rounds of each.
 
-| | Aim | Measured |
-|---|---|---|
-| Small jobs' p95 over idle, s | 3 | 1.02 |
-| The same, away from the leader's death | 1 | 0.60 |
-| Bytes against the jobs alone | 1.05 | 1.022 |
-| Dollars against the jobs alone | 1.15 | 0.77 |
-| The burst against its ideal of 75.2 s | 1.15 | 1.37 |
+| | Aim | First run | With the two changes below |
+|---|---|---|---|
+| Small jobs' p95 over idle, s | 3 | 1.02 | 1.21 |
+| The same, away from the leader's death | 1 | 0.60 | 0.32 |
+| Bytes against the jobs alone | 1.05 | 1.022 | 1.021 |
+| Dollars against the jobs alone | 1.15 | 0.77 | 0.76 |
+| The burst against its ideal of 75.2 s | 1.15 | 1.37 | 1.25 |
+| Medium jobs' p95, s, which is 2.7 to 2.8 alone | | 8.9 | 5.8 |
 
 ## Where the burst's time goes
 
