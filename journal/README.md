@@ -45,7 +45,7 @@ An entry describes the code of its day. [docs/](../docs) describes today's, and
 | Entry | Decision |
 |---|---|
 | [sharing-slots](sharing-slots.md) | Analysts share evenly, and small jobs borrow a head start |
-| [a-night-of-sql](a-night-of-sql.md) | On a busy cluster a scan gets no tiny tasks that would wait in line |
+| [a-night-of-sql](a-night-of-sql.md) | On a busy cluster, tasks are sized and split by the job's share of the slots |
 | [the-price-of-stopping](the-price-of-stopping.md) | One class takes tasks away, by a price that the worker measures |
 | [what-a-bad-night-loses](what-a-bad-night-loses.md) | A job's own losses pace its checkpoints, and a successor waits for its hand-off |
 | [what-cheap-checkpoints-made-needless](what-cheap-checkpoints-made-needless.md) | Each rule was switched off again. Two went, and the rehearsal stays |
