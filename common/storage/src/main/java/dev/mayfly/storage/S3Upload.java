@@ -180,9 +180,9 @@ final class S3Upload extends ObjectStore.Upload {
     ended = false;
   }
 
+  /** Lists every part, since a MinIO node crashes on a marker that no stored part follows. */
   private LateWrite.Inquiry inquiry(String id, int number) {
     S3Request listing = new S3Request("GET", key).parameter("uploadId", id);
-    listing.parameter("part-number-marker", Integer.toString(number - 1));
     return new LateWrite.Inquiry(
         listing, found -> Xml.all(found.text(), "PartNumber").contains(Integer.toString(number)));
   }

@@ -30,6 +30,7 @@ class LateWritesTest {
   private final List<HttpExchange> writes = new CopyOnWriteArrayList<>();
   private final AtomicInteger questions = new AtomicInteger();
   private volatile HttpHandler onQuestion = _ -> {};
+  private volatile int heldWrite;
   private HttpServer server;
   private S3Store store;
 
@@ -123,6 +124,27 @@ class LateWritesTest {
     assertThat(writes).hasSize(1);
   }
 
+  /** A MinIO node crashes if it is asked for the parts after the last one that it has. */
+  @Test
+  void aLaterPartIsLookedForAmongAllTheParts() throws IOException {
+    List<String> queries = new CopyOnWriteArrayList<>();
+    onQuestion =
+        question -> {
+          queries.add(question.getRequestURI().getQuery());
+          listParts(question, "<Part><PartNumber>1</PartNumber></Part>");
+          if (questions.get() == 2) {
+            reply(writes.get(heldWrite), 200, "second", "");
+          }
+        };
+    heldWrite = 1;
+    try (ObjectStore.Upload upload = store.upload("k")) {
+      upload.write(new byte[ObjectStore.Upload.PART_BYTES + LARGE]);
+      upload.stage();
+    }
+    assertThat(queries).containsOnly("uploadId=u");
+    assertThat(writes).hasSize(2);
+  }
+
   private void stagePart() throws IOException {
     try (ObjectStore.Upload upload = store.upload("k")) {
       upload.write(new byte[LARGE]);
@@ -135,7 +157,7 @@ class LateWritesTest {
     switch (exchange.getRequestMethod()) {
       case "PUT" -> {
         writes.add(exchange);
-        if (writes.size() > 1) {
+        if (writes.size() - 1 != heldWrite) {
           reply(exchange, 200, "again", "");
         }
       }
