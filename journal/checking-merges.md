@@ -71,3 +71,45 @@ with two erasure sets. The ten runs made 268,828 checks of 317 jobs, 151 finishe
 Three of 100,000 simulator seeds failed there, all in the simulator's own last step. A request that was repeated
 late had just reserved a path, and the last job had asked for a limit of one job, so it was rightly refused. With
 that limit lifted and nothing else changed, all 100,000 passed, in 5,391 simulated hours with 91,402 merges.
+
+### After the changes for a full store
+
+A model that wrote none of the code checked commit 548272fa. It had gained [questions about late writes](slow-but-moving.md#a-full-minio-still-got-copies),
+a remedy for hung writes, and splits and readers that go by a job's share. The check found one fault, and was repeated with its fix.
+The runs shared 32 cores, at load averages of up to 260.
+
+| Run | At 548272fa | With the fix |
+|---|---|---|
+| All nine scenarios, and `storage` on MinIO with two erasure sets, with seeds 3101 to 3110 | All passed, in 245,816 checks. 319 jobs succeeded and 114 merges finished | All passed, in 231,746 checks. 304 jobs succeeded and 117 merges finished |
+| 100,000 simulator seeds | From 31,000,001: none failed, in 5,392 simulated hours | From 32,000,001: none failed, in 5,380 |
+| SQL behind a proxy, on the bundled store | 116 queries were exact, with 884 large writes hit | 114 were exact, with 978 hit |
+| The same on MinIO with two erasure sets | **MinIO's nodes crashed**, and I stopped the run | 46 were exact with the same seed, and 108 with another, with 1,133 hit |
+
+The scenarios don't aim at large writes or run SQL, so I added a throwaway check. For 330 s, seven analysts ran eight queries over
+1 GB on 16 workers, and each result was compared with DuckDB's. `chaos load` ran beside them, and its history passed `chaos check` in all
+four finished runs. A proxy hit a quarter of the writes of over 128 KiB. It lost, delayed, slowed or cut off the request, or swallowed or delayed
+the reply. It also hit the questions about them. Meanwhile 5% of invocations went wrong, and a store node, the leader or a host was killed about every 35 s.
+
+No job failed or was rolled back in those four runs. The store had acknowledged each of the 1,180 writes that a HEAD showed as stored. When the proxy
+falsely vouched for ten lost writes, the check failed as it should, and the 30 results were still exact. In a separate trial I hung up on 500 writes as soon
+as MinIO showed them to a HEAD. Each was by then on all four disks, and stayed whole.
+
+**The question about a late part crashed MinIO.** The client asked for the parts after the previous one. If there is none yet, the node that is
+asked panics and exits. A `put` of 886 MB took down two nodes of eight before any fault was injected, and a third died under the load. One request repeats it, on one
+drive or on four. The client now lists all the parts, and `LateWritesTest` fails if it sends a marker. The scenarios had passed with this fault.
+
+**A dead node can hold up all publishing for about 100 s.** In the first MinIO run with the fix, a node was killed just as the leader intended a marker. No job was
+published for 108 s, until the leader was killed too. The cause was probably [that node's lock](erasure-sets.md#a-dead-nodes-locks) on the marker, since the leader writes one
+at a time and keeps trying its key. When I left such a lock on purpose, two jobs waited 100 and 85 s and then succeeded under the same leader. Nothing was changed.
+
+My script also reported a crash in that run, wrongly. It had matched the word "panic" in errors that a restarting node recovered from. I corrected it before the run with the other seed.
+
+| Changed test | Verdict |
+|---|---|
+| `MergeTest` allows five flushes and a first one at 40, where it had four and 50 | It is looser, but only by what the new rule implies: a factor of 0.7 puts the first flush at 41. A new case covers a full store |
+| `RequestBudgetTest` has two other rows | It is as strict. The counts are still exact, and the rows reach the same two limits with tasks of 128 MB |
+| `LateAnswersTest` and `WriteAdmissionTest` | They are as strict. No assertion's bound changed |
+| `LateWritesTest` is new | It asked only about a first part, and only of a scripted server, so it missed the crash |
+
+The check did not cover power cuts, partitions, TLS, Amazon S3, or more than 16 workers. The SQL runs had no hand-off and only one merge. They had 439 backups, but the
+trails don't say which rule began one. So I can't say that the rules for a hung write or a full store ever fired on real processes.
