@@ -78,6 +78,24 @@ So the gain there is 30%, and not the 45% that I first counted.
 With a quick store the two versions can't be told apart in time. The new one used 11% less CPU, but made 106 requests for each worker
 against 79, and cost 1.083 times the ideal against 1.063. Few workers make more requests each: the slow store had 106 to 138.
 
+## Short jobs
+
+Commit `3db9c632` ran alternately with 0.2.0 and with [the baseline](baseline.md), with seeds 1 to 3. A warm figure is the median of three rounds,
+or of 30 jobs. The machine's own host was busy in the third run of 0.2.0, and in the second and third beside it.
+
+| Seconds | The older commit | `3db9c632` |
+|---|---|---|
+| 3 GB in SQL, warm, against 0.2.0 | 1.38, 1.27, 1.38 | 1.27, 1.18, 1.38 |
+| The same from no workers | 3.97, 3.78, 4.66 | 4.23, 3.87, 5.73 |
+| 3 GB in Java, warm, against 0.2.0 | 1.26, 1.22, 1.44 | 1.31, 1.25, 1.53 |
+| One task, warm | 0.099, 0.107, 0.108 | 0.115, 0.127, 0.122 |
+| One task with its own code | 0.242, 0.233, 0.264 | 0.264, 0.310, 0.267 |
+| 3 GB in Java, warm, against the baseline | 1.45, 1.50, 1.37 | 1.40, 1.43, 1.47 |
+| The same from no workers | 4.86, 4.05, 4.15 | 4.18, 4.45, 4.05 |
+
+**A job of one task was not to get slower, and it did,** by about 15 ms. The gap [had been up to 90 ms](a-short-jobs-fixed-cost.md#warm-jobs).
+A submit and a publication now make more requests to check an output's path, but I did not trace what is left.
+
 ## What flushing might have slowed
 
 0.2.0 and the first design ran side by side on machines of 8 cores. The runs are too few to show a difference of a few per cent.
