@@ -45,6 +45,11 @@ so that change has only a test, and no figure.
 
 My wrong guess was that an even finish is always best. At a full store an uneven one is better, because the first slots write while the last still read.
 
+## On one machine
+
+With `--shared-rate` on 32 workers, run alternately, seeds 1 to 3 took 218.8, 203.8 and 204.8 s before the changes, and 208.0, 201.5 and 203.9 s after.
+Each seed was quicker, and the splits fell by half. But the new median lies within the old range, so this does not count as a gain.
+
 ## On a fleet
 
 5 TB ran on 375 workers, with each of the four MinIO nodes held to 950 Mbit/s. That gives a worker about 0.55 MB/s in all, which is
