@@ -13,6 +13,7 @@ A checkpoint lists its new segments, the objects that its state keeps and any ta
 Three things keep the longer frames safe.
 
 - Unfinished frames of over 1 MiB share 64 MiB on each member. A worker whose frame finds no room is dropped, and repeats it.
+  So is one that [stands still inside its frame](bugs/frozen-workers-hold-the-room-for-long-frames.md).
 - Segments are the one list that grows with time. A task whose new segments and notes reach 6 MiB saves and gives
   itself back. It does not take a periodic checkpoint, because those pause while a backup runs.
 - Heads count against the leader's memory, and a grant's inline lists still hold 128 KiB at most.

@@ -13,5 +13,10 @@ have failed sound jobs on a store that is slow for a while.
 
 **Test.** `StorageDelayTest.requestsAreJudgedByTheQuickestAnswerOfTheStore`. The script's job fails in its fourth life.
 
-**Cost.** One field in the grant. On a store that always takes over 4 s to answer, such a step still waits for its
-deadline.
+**Cost.** One field in the grant.
+
+**Still open.** On a store that always takes over 4 s to answer, such a step waits for its deadline, and its status says
+that storage is slow. `aStoreThatAlwaysTakesFiveSecondsWastesNothing` is marked. No rule can end it safely. In a life of 10
+minutes, the endless step makes 120 requests of 5 s. A sound step of 200 requests, which takes 4 s on a healthy store, makes
+the same 120 while the store is in trouble, and a leader that was elected during that trouble has seen the same answers.
+Failing the first would fail the second, which the guarantees forbid.

@@ -15,5 +15,9 @@ that. [long-messages.md](../long-messages.md) has the options.
 `WorkerIT.aTaskSavesBeforeItsSegmentsOutgrowACheckpoint`,
 `JobLifecycleTest.aLongCheckpointIsCommittedAndReachesTheNextWorker` and `FrameDecoderTest`. All three scripts pass.
 
-**Cost.** The workers' protocol is version 2. A task that keeps over about 300,000 objects still fails, with a message
-that states the limit.
+**Cost.** The workers' protocol is version 2.
+
+**Still open.** A task that keeps over about 300,000 objects fails, with a message that states the limit. At the window's
+rate that is about 400 GB in one partition. Each checkpoint names all that it keeps, and an entry of the log is bounded, so a fix
+needs checkpoints that name only what changed, and a grant that is fetched in parts. That was not built.
+`AttemptTest.aCheckpointMayKeepHalfAMillionObjects` is marked.

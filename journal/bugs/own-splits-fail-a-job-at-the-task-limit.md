@@ -14,6 +14,8 @@ passed or failed by its luck with stragglers. It took a `--max-tasks` near the s
 simulator to excuse the failure would have been shorter, and would have hidden it.
 
 **Test.** `TaskRoomTest.aJobsOwnSplitsDoNotCountAgainstItsPlan`, with and without a wait for room. The six seeds pass.
+`aJobsOwnSplitsDoNotCountAgainstTheMostTasksThatAJobMayPlan` covers the fixed limit.
 
 **Cost.** The cluster can exceed the limit by one job's splits and merges, as it already could after a submit. The fixed limit
-of 250,000 tasks for a job still counts them, as it did in 0.3.0. It is a rule of the log, and old records must replay alike.
+of 250,000 tasks for a job had the same mistake, in 0.3.0 too. It is a rule of the log, so jobs of earlier releases still replay
+by the old count.

@@ -10,7 +10,9 @@ import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.scheduler.api.JobState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -114,17 +116,24 @@ class FailureOwnerTest {
     throw new AssertionError("the task was not tried again");
   }
 
+  private void lose(ScriptedWorker worker, long starvedMs, @Nullable String report) {
+    worker.starvedMs = starvedMs;
+    worker.beat();
+    worker.reset();
+    rig.workers.remove(worker);
+    if (report != null) {
+      rig.handle(new Event.InvocationEnded(worker.invocation, Event.InvocationResult.DIED, report));
+    }
+    rig.passSeconds(2);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "Runtime.OutOfMemory signal: killed, 0, false, 3",
     "exit status 42, 5000, false, 20",
     "signal: segmentation fault, 0, false, 20",
     "signal: killed, 0, true, 21",
-    ", 0, true, 21",
-    ", 5000, true, 250",
-    "signal: killed, 0, false, 250",
-    "exit status 143, 0, false, 250",
-    ", 0, false, 250"
+    ", 0, true, 21"
   })
   void lostWorkersEndAJobAsSoonAsTheEvidenceAgainstItAllows(
       String report, long starvedMs, boolean othersThrive, int lives) {
@@ -135,19 +144,67 @@ class FailureOwnerTest {
       if (othersThrive) {
         awaitAttempt(rig.submit(BO, stage(1))).finish();
       }
-      worker.starvedMs = starvedMs;
-      worker.beat();
-      worker.reset();
-      rig.workers.remove(worker);
-      if (report != null) {
-        rig.handle(
-            new Event.InvocationEnded(worker.invocation, Event.InvocationResult.DIED, report));
-      }
-      rig.passSeconds(2);
+      lose(worker, starvedMs, report);
     }
 
     assertThat(lost).isEqualTo(lives);
     assertThat(rig.status(job).state()).isEqualTo(JobState.FAILED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    ", 5000, true",
+    "signal: killed, 0, false",
+    "exit status 143, 0, false",
+    ", 0, false"
+  })
+  void lostWorkersWithNoEvidenceAgainstATaskAreWaitedOut(
+      String report, long starvedMs, boolean othersThrive) {
+    String job = rig.submit(ANA, stage(1));
+    for (int lost = 0; lost < 300; lost++) {
+      ScriptedWorker worker = awaitAttempt(job);
+      if (othersThrive) {
+        awaitAttempt(rig.submit(BO, stage(1))).finish();
+      }
+      lose(worker, starvedMs, report);
+    }
+    assertThat(rig.status(job).waitingFor()).startsWith("workers: the worker");
+    awaitAttempt(job).finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aTaskIsNotSuspectedWhileSoundOnesLoseWorkersToo() {
+    String job = rig.submit(ANA, stage(1));
+    for (int lost = 0; lost < 30; lost++) {
+      ScriptedWorker worker = awaitAttempt(job);
+      String other = rig.submit(BO, stage(1));
+      if (lost == 3) {
+        lose(awaitAttempt(other), 0, "signal: killed");
+      }
+      awaitAttempt(other).finish();
+      lose(worker, 0, "signal: killed");
+    }
+    awaitAttempt(job).finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void storageThatKeepsLosingATasksObjectsIsWaitedOutWithPauses() {
+    String job = rig.submit(ANA, stage(1), stage(1, 0));
+    Instant began = rig.now;
+    for (int lost = 0; lost < 25; lost++) {
+      String segment = awaitAttempt(job).finish();
+      rig.objects.remove(segment);
+      awaitAttempt(job).fail(Failure.Cause.LOST_OBJECT, segment);
+    }
+    assertThat(rig.status(job).counts().rollbacks()).isEqualTo(25);
+    assertThat(rig.status(job).waitingFor())
+        .startsWith("storage: what task 0 of stage 'stage' wrote was lost or damaged 25 times");
+    assertThat(Duration.between(began, rig.now)).isGreaterThan(Duration.ofMinutes(9));
+    awaitAttempt(job).finish();
+    awaitAttempt(job).finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
   }
 
   @Test

@@ -8,6 +8,9 @@ import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Commit;
+import dev.mayfly.proto.CommitCheckpoint;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.state.PlanLoad;
@@ -38,6 +41,17 @@ class TaskRoomTest {
     worker.working = false;
     worker.send(result.setCheckpoint(result.getCheckpoint().toBuilder().addPlan(stage(tasks))));
     rig.passSeconds(1);
+  }
+
+  /** Runs the one task of the job's first stage as two. */
+  private void splitAndFinish(String job) {
+    ScriptedWorker worker = workerOf(job);
+    Commit.Builder commit = worker.prepare(Commit.Kind.PERIODIC, 10);
+    worker.grant = worker.grant.toBuilder().setEnd(50).build();
+    worker.send(commit.setCheckpoint(commit.getCheckpoint().toBuilder().addCuts(50)));
+    worker.finish();
+    workerOf(job).finish();
+    assertThat(PlanLoad.tasks(rig.core.state())).isEqualTo(3);
   }
 
   private void cancel(String job) {
@@ -99,13 +113,7 @@ class TaskRoomTest {
   @ValueSource(booleans = {false, true})
   void aJobsOwnSplitsDoNotCountAgainstItsPlan(boolean mustWait) {
     String job = rig.submit(ANA, stage(1).setMinSplit(5), stage(1, 0));
-    ScriptedWorker worker = workerOf(job);
-    Commit.Builder commit = worker.prepare(Commit.Kind.PERIODIC, 10);
-    worker.grant = worker.grant.toBuilder().setEnd(50).build();
-    worker.send(commit.setCheckpoint(commit.getCheckpoint().toBuilder().addCuts(50)));
-    worker.finish();
-    workerOf(job).finish();
-    assertThat(PlanLoad.tasks(rig.core.state())).isEqualTo(3);
+    splitAndFinish(job);
 
     if (mustWait) {
       String other = rig.submit(BO, stage(1));
@@ -118,6 +126,22 @@ class TaskRoomTest {
 
     assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING);
     assertThat(rig.status(job).stages().getLast().tasks()).isEqualTo(9998);
+  }
+
+  @Test
+  void aJobsOwnSplitsDoNotCountAgainstTheMostTasksThatAJobMayPlan() {
+    String job = rig.submit(ANA, stage(1).setMinSplit(5), stage(1, 0));
+    splitAndFinish(job);
+
+    // Straight to the log, since this cluster has no room for so many.
+    ScriptedWorker planner = workerOf(job);
+    Commit.Builder result = planner.prepare(Commit.Kind.FINISHED, 100);
+    result.setCheckpoint(result.getCheckpoint().toBuilder().addPlan(stage(Limits.JOB_TASKS - 2)));
+    rig.apply(
+        LogRecord.newBuilder()
+            .setCommit(CommitCheckpoint.newBuilder().setWorker(planner.id).setCommit(result)));
+
+    assertThat(PlanLoad.tasks(rig.core.state())).isEqualTo(Limits.JOB_TASKS + 1);
   }
 
   @Test

@@ -80,6 +80,17 @@ class WorkerPortTest {
   }
 
   @Test
+  void aWorkerThatFreezesInsideALongFrameIsDroppedLongBeforeASilentOne() throws Exception {
+    ScriptedWorker frozen = rig.welcomedWorker(0);
+    double before = dropped(rig, "silent");
+    frozen.sendRaw(ByteBuffer.allocate(1000).putInt(Limits.FRAME_BYTES).array());
+
+    frozen.awaitClose();
+
+    assertThat(dropped(rig, "silent") - before).isEqualTo(1);
+  }
+
+  @Test
   void aWorkerThatNeverReadsIsDropped() throws Exception {
     ScriptedWorker deaf = rig.welcomedWorker(0);
     // It has no lease, so each heartbeat draws nothing but its acknowledgement.

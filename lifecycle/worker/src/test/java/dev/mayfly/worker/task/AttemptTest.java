@@ -17,6 +17,7 @@ import dev.mayfly.proto.Slice;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.testports.KnownBug;
 import dev.mayfly.worker.Scripted;
 import dev.mayfly.worker.lease.Saved;
 import dev.mayfly.worker.training.Grants;
@@ -244,16 +245,29 @@ class AttemptTest {
 
   @Test
   void aCheckpointMayKeepAHundredThousandObjects() throws Exception {
+    assertKeeps(100_000);
+  }
+
+  @Test
+  void aCheckpointMayKeepHalfAMillionObjects() {
+    KnownBug.shows(
+        "large-window-partition-overflows-checkpoint",
+        "a checkpoint may take 24 MiB, and this one names 0 segments of one step, 500000 kept"
+            + " objects",
+        () -> assertKeeps(500_000));
+  }
+
+  private void assertKeeps(int objects) throws Exception {
     Scripted keeps =
         new Scripted(
             _ -> true,
             snapshot -> {
-              for (int i = 0; i < 100_000; i++) {
+              for (int i = 0; i < objects; i++) {
                 snapshot.keep(new StoredObject(FOLDER + "x".repeat(50) + i, 1 << 20, i, 0));
               }
             });
 
-    assertThat(checkpoint(grants.of(keeps, 0, 1)).getKeptCount()).isEqualTo(100_000);
+    assertThat(checkpoint(grants.of(keeps, 0, 1)).getKeptCount()).isEqualTo(objects);
   }
 
   private Grant.Builder copiesItsState(int size) throws IOException {

@@ -2,6 +2,7 @@ package dev.mayfly.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,5 +55,17 @@ class StorageDelayTest {
     }
 
     assertThat(delay.until(10 * SECOND, 0)).hasSeconds(lostSeconds);
+  }
+
+  @Test
+  void aStoreThatAlwaysTakesFiveSecondsWastesNothing() {
+    StorageDelay delay = new StorageDelay(0, 5000, 0);
+    delay.requested();
+    delay.waitBegan(0);
+    delay.waitEnded(5 * SECOND);
+    Duration wasted = delay.until(5 * SECOND, 0);
+
+    KnownBug.shows(
+        "k21-endless-small-reads-blamed-on-storage", "3S", () -> assertThat(wasted).isZero());
   }
 }

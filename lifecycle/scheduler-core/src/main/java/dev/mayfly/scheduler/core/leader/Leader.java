@@ -240,6 +240,7 @@ public final class Leader {
         publisher.advance(stage.job());
       }
       case Change.RolledBack(Job job, List<Stage> changed) -> {
+        setbacks.rolledBack(changed);
         stages.reopen(job, changed);
         recovery.audit(job);
         // The loss of a merge may leave nothing to run, and the last check no longer counts.

@@ -19,8 +19,8 @@ import java.util.stream.Gatherers;
 
 /** Has lost objects computed again. */
 final class Recovery {
-  /** A task whose output is lost this often fails its job. */
-  private static final int MOST_ROLLBACKS = 5;
+  /** Losses are storage's fault, so only the job's deadline and cost limit end them. */
+  private static final int MOST_ROLLBACKS = Integer.MAX_VALUE;
 
   /** All of a big job's keys would not fit in a log entry. */
   private static final int KEYS_PER_RECORD = 20_000;

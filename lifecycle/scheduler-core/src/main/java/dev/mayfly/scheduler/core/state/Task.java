@@ -98,6 +98,11 @@ public final class Task {
         && !allowedCuts(position(), List.of(position() + (end - position()) / 2)).isEmpty();
   }
 
+  /** How often storage has lost what it wrote. */
+  public int rollbacks() {
+    return rollbacks;
+  }
+
   public boolean finished() {
     return finished;
   }

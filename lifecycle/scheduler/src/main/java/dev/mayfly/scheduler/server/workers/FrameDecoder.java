@@ -7,8 +7,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.timeout.IdleStateEvent;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts a connection into messages. The first, which must show a ticket, may only be small. Long
@@ -17,6 +22,9 @@ import java.util.concurrent.Semaphore;
 final class FrameDecoder extends ByteToMessageDecoder {
   /** A frame up to this size needs no room. */
   private static final int SHORT_BYTES = 1 << 20;
+
+  /** A frame with room that gets no byte for so long is given up, as its worker may be frozen. */
+  private static final Duration STALL = Duration.ofSeconds(3);
 
   /** Tells the next handlers that more of an unfinished frame has come. */
   enum Progress {
@@ -31,6 +39,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private final Semaphore room;
   private int limit = Limits.HELLO_BYTES;
   private int taken;
+  private @Nullable Future<?> stall;
 
   /**
    * @param room the bytes that the unfinished long frames of all connections may still take
@@ -64,7 +73,28 @@ final class FrameDecoder extends ByteToMessageDecoder {
       out.add(FromWorker.parseFrom(body));
       limit = Limits.FRAME_BYTES;
     } else if (length > Limits.HELLO_BYTES) {
+      watch(context);
       context.fireUserEventTriggered(Progress.ARRIVING);
+    }
+  }
+
+  private void watch(ChannelHandlerContext context) {
+    endWatch();
+    if (taken > 0) {
+      stall =
+          context
+              .executor()
+              .schedule(
+                  () -> context.fireUserEventTriggered(IdleStateEvent.READER_IDLE_STATE_EVENT),
+                  STALL.toNanos(),
+                  TimeUnit.NANOSECONDS);
+    }
+  }
+
+  private void endWatch() {
+    if (stall != null) {
+      stall.cancel(false);
+      stall = null;
     }
   }
 
@@ -74,6 +104,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
   }
 
   private void giveRoomBack() {
+    endWatch();
     room.release(taken);
     taken = 0;
   }

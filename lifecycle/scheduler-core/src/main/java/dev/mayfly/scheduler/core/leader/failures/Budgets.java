@@ -18,12 +18,6 @@ import java.util.regex.Pattern;
  * what may be the job's own fault costs anything, and progress restores the whole budget.
  */
 public final class Budgets {
-  /**
-   * The tries of a task whose workers are lost with no evidence against it. They are not endless,
-   * since a job's own tasks can be what overloads the host, for good.
-   */
-  private static final int BLAMELESS_LOSSES = 250;
-
   /** Lambda's type for the end of a worker that took more than its function's memory. */
   private static final String KILLED_FOR_MEMORY = "Runtime.OutOfMemory";
 
@@ -125,8 +119,11 @@ public final class Budgets {
     }
     setbacks.lost(attempt.lease, failure.toBuilder().setCause(Failure.Cause.HOST).build());
     // A starved worker misses heartbeats, redials and the end of its life.
-    boolean suspect = attempt.starvedMs() < STARVED_MS && hosts.othersThrive(attempt.lease);
-    return tries(suspect ? 20 : BLAMELESS_LOSSES);
+    boolean suspect =
+        attempt.starvedMs() < STARVED_MS
+            && hosts.othersThrive(attempt.lease)
+            && !setbacks.soundTasksLoseWorkersLike(attempt.lease.task());
+    return suspect ? tries(20) : 0;
   }
 
   private int blame(Lease lease, int charge) {
