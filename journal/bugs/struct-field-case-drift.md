@@ -15,8 +15,12 @@ columns get both from the table.
 
 ## Fix
 
-If a plan looks into JSON, the client reads up to 16 footers of the table, and as many of the folders
-that the scan reads, and ships a `NestedShape`. Every reader compares its file with that, sampled or not.
+If a plan looks into JSON, the client reads footers and ships a `NestedShape`. Every reader compares its
+file with that, so it is enough that the client has met each field once. `ShapeSurvey` reads 16 footers of
+the table and 16 of the scanned files, and then more of those until each path has ended at a value. A query
+that may reach any field of a struct, as through `json_each`, has them all read. The scans of one table
+share what they met. A column or field that is text ends the search, since JSON that users stored as text
+is read as they spelled it.
 
 If some sampled file stores a field as an integer, whole numbers are written without a point in all
 files, and fractions stay as they are, so nothing is rounded. If none does, an integer in another file
@@ -27,24 +31,24 @@ neither. Renaming it would give the right sum here, but JSON paths match exactly
 planner can't see, as after `json_each`, would then be null in every file.
 
 Other ways lost. Writing every whole double without a point needs no sample, but changes answers on
-tables that have no such files. The findings that tasks report can't express a conflict, since a column
-that one task finds only ever cancels another's complaint.
+tables that have no such files. Having tasks report the fields that they meet costs no
+request, but could only fail the job after its work, even where the query casts `5` and `5.0` to one number.
+A fixed sample of 32 footers was my first fix, and left out fields that only other files had.
 
 My first version refused every read of the whole column once a plan had any JSON function. A tester of
 the fix, also a model, showed that this hit `c IS NOT NULL`, `count(c)` and `SELECT c`. The planner now
 tells those uses, which can't look into the value, from the ones that may. The same tester saw 1e23
 spelled as 99999999999999991611392, so a double beyond 64 bits keeps its own spelling.
 
-A field that none of the sampled files has is still read as each file stores it.
+While closing that gap I found two more. A field that was text or only null in the first file hid the types
+of all later ones. And a scan of one folder gave nulls for a path that was spelled as in the other folders.
 
 ## Test
 
-`DriftingFilesTest`, with the odd file in the sample and outside it.
+`DriftingFilesTest`, with the odd files in the sample and outside it. `ShapeSurveyTest` counts the footers.
 
 ## Cost
 
-A query with a JSON function reads up to 32 footers for each scan of Parquet with a text column, 16 at
-once, while it is planned.
-
-**Still open.** A field that no sampled footer has is spelled as each file stores it. `DriftingFilesTest.aFieldThatNoSampledFileHasIsSpelledAlikeToo`
-is marked as expected to fail. Having tasks report the fields that they meet is yet to be tried.
+A query with a JSON function reads up to 32 footers for each scan of Parquet with a text column while it
+is planned. If a path matches nothing, or the query may reach any field of a struct, it reads the footer of
+every scanned file, 32 at once. That is one request for each file, or two if its footer is over 32 KiB.

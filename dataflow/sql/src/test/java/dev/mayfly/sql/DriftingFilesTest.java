@@ -27,6 +27,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Parquet files of one table that store one column or field in different ways. */
 final class DriftingFilesTest {
   private static final String TABLE = "CREATE EXTERNAL TABLE t (c VARCHAR) LOCATION 't'; ";
+  private static final String BY_DAY =
+      "CREATE EXTERNAL TABLE t (c VARCHAR, day INTEGER) LOCATION 't'; ";
 
   @TempDir static Path folder;
   private static DuckDb duck;
@@ -68,38 +70,80 @@ final class DriftingFilesTest {
       quoteCharacter = '`',
       textBlock =
           """
-          2  | 5                        | 5::DOUBLE                | 5
-          2  | 5::DOUBLE                | 5                        | 5
-          40 | 5                        | 5.00                     | 5
-          40 | 5::DOUBLE                | 5                        | 5.0
-          2  | DATE '2027-01-04'        | TIMESTAMP '2027-01-04'   | 2027-01-04 00:00:00
-          40 | DATE '2027-01-04'        | TIMESTAMP '2027-01-04'   | 2027-01-04
+          2  | 5                 | 5::DOUBLE              | 5                   | 5
+          2  | 5::DOUBLE         | 5                      | 5                   | 5
+          40 | 5                 | 5.00                   | 5                   | 5
+          40 | 5::DOUBLE         | 5                      | 5.0                 | 5
+          2  | DATE '2027-01-04' | TIMESTAMP '2027-01-04' | 2027-01-04 00:00:00 | 2027-01-04 00:00:00
+          40 | DATE '2027-01-04' | TIMESTAMP '2027-01-04' | 2027-01-04          | 2027-01-04 00:00:00
           """)
-  void aValueHasOneSpellingInAllFiles(int files, String usual, String second, String spelled)
-      throws Exception {
+  void aValueHasOneSpellingInAllFiles(
+      int files, String usual, String second, String bySample, String byAll) throws Exception {
     String row = "{'store': %1$s, 'items': [{'n': %1$s}]}";
     put(files, row.formatted(usual), row.formatted(second));
-    for (String query :
-        List.of(
-            "SELECT DISTINCT c->>'store' FROM t",
-            "SELECT DISTINCT c->>'$.items[0].n' FROM t",
-            "SELECT DISTINCT e.value->>'n' FROM t, json_each(c, '$.items') AS e")) {
-      assertThat(run(TABLE + query)).as(query).containsExactly(spelled);
+    assertThat(run(TABLE + "SELECT DISTINCT c->>'store' FROM t")).containsExactly(bySample);
+    assertThat(run(TABLE + "SELECT DISTINCT c->>'$.items[0].n' FROM t")).containsExactly(bySample);
+    assertThat(run(TABLE + "SELECT DISTINCT e.value->>'n' FROM t, json_each(c, '$.items') AS e"))
+        .containsExactly(byAll);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'id': 1}          | {'id': 1, 's': %s}          | c->>'s' FROM t
+          {'id': 1}          | {'id': 1, 's': %s}          | coalesce(c, '{}')->>'s' FROM t
+          {'l': [{'id': 1}]} | {'l': [{'id': 1, 's': %s}]} | c->>'$.l[0].s' FROM t
+          {'l': [{'id': 1}]} | {'l': [{'id': 1, 's': %s}]} | e.value->>'s' FROM t, json_each(c, '$.l') e
+          NULL               | {'s': %s}                   | c->>'s' FROM t
+          """)
+  void aFieldThatNoSampledFileHasIsSpelledAlikeToo(String usual, String odd, String value)
+      throws Exception {
+    put(200, usual, odd.formatted("5"));
+    tester.put("t/97.parquet", file(odd.formatted("5::DOUBLE")));
+    assertThat(run(TABLE + "SELECT DISTINCT " + value)).containsExactly("", "5");
+
+    tester.put("t/97.parquet", file(odd.replace("'s'", "'S'").formatted("5")));
+    assertThatThrownBy(() -> run(TABLE + "SELECT " + value))
+        .hasMessageContainingAll("t/97.parquet", "'S'", "'s'");
+  }
+
+  @Test
+  void aFieldThatIsTextInTheFirstFileIsSpelledAlikeInTheOthers() throws Exception {
+    put(2, "{'n': '5'}", "{'n': 5::DOUBLE}");
+    tester.put("t/02.parquet", file("{'n': 5}"));
+    assertThat(run(TABLE + "SELECT DISTINCT c->>'n' FROM t")).containsExactly("5");
+  }
+
+  @Test
+  void scansOfDifferentFoldersAgreeOnAFieldThatOnlyTheyHave() throws Exception {
+    byte[] usual = file("{'id': 1}");
+    for (int day = 100; day < 300; day++) {
+      tester.put("t/day=%d/a.parquet".formatted(day), usual);
     }
+    tester.put("t/day=101/a.parquet", file("{'n': 5::DOUBLE}"));
+    tester.put("t/day=102/a.parquet", file("{'n': 5}"));
+    assertThat(
+            run(
+                BY_DAY
+                    + "SELECT c->>'n' FROM t WHERE day = 101 UNION SELECT c->>'n' FROM t WHERE day"
+                    + " = 102"))
+        .containsExactly("5");
   }
 
   @Test
-  void aFieldThatNoSampledFileHasIsSpelledAlikeToo() throws Exception {
-    put(200, "{'id': 1}", "{'id': 1, 'store': 5}");
-    tester.put("t/02.parquet", file("{'id': 1, 'store': 5::DOUBLE}"));
-    List<String> stores =
-        run(TABLE + "SELECT DISTINCT c->>'store' FROM t WHERE c->>'store' IS NOT NULL");
-
-    KnownBug.shows("struct-field-case-drift", "5.0", () -> assertThat(stores).hasSize(1));
+  void aFolderIsNotReadAsNullsForTheSpellingOfOtherFolders() throws Exception {
+    tester.put("t/day=1/a.parquet", file("{'userId': 1}"));
+    tester.put("t/day=2/a.parquet", file("{'userid': 2}"));
+    assertThat(run(BY_DAY + "SELECT c->>'userid' FROM t WHERE day = 2")).containsExactly("2");
+    assertThatThrownBy(() -> run(BY_DAY + "SELECT c->>'userId' FROM t WHERE day = 2"))
+        .hasMessageContainingAll("t/day=2/a.parquet", "'userid'", "'userId'");
   }
 
   @Test
-  void aLaterHeaderWithOnlyNewNamesIsNoRow() throws IOException {
+  void aLaterHeaderWithOnlyNewNamesIsNoRowInATableOfText() throws IOException {
     tester.put("t/a.csv", "c,qty\na,1\namount,shop\n2,b\n".getBytes(StandardCharsets.UTF_8));
 
     KnownBug.shows(
@@ -122,7 +166,9 @@ final class DriftingFilesTest {
     put(files, "{'costCents': 1, 'id': 1}", "{'costcents': 1, 'id': 1}");
     for (String value : List.of("c->>'costCents'", "c->>'costcents'", "c, c->>'costCents'")) {
       assertThatThrownBy(() -> run(TABLE + "SELECT " + value + " FROM t"))
-          .hasMessageContainingAll("t/01.parquet", "'costcents'", "'costCents'", "coalesce");
+          .hasMessageMatching(
+              "(?s).*t/(01.parquet.* field 'costcents'|00.parquet.* field 'costCents').*")
+          .hasMessageContainingAll("'costcents'", "'costCents'", "coalesce");
     }
     for (String value : List.of("coalesce(c->>'costCents', c->>'costcents')", "c->>'id'")) {
       assertThat(run(TABLE + "SELECT " + value + " FROM t")).hasSize(files).containsOnly("1");

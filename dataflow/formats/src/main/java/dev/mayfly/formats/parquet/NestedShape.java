@@ -5,12 +5,13 @@ import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.formats.parquet.Footer.Field;
 import java.io.Serializable;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,13 @@ public final class NestedShape implements Serializable {
   /** How the first struct that had this field spelled it, which may be in several ways. */
   private final String[] names;
 
-  private @Nullable Type type;
+  /** How any struct has spelled it, also in files that the scan does not read. */
+  private final TreeSet<String> spellings = new TreeSet<>();
+
+  // What its numbers and its times are read as. A field may be either in some files, and text in
+  // others.
+  private @Nullable Type number;
+  private @Nullable Type time;
 
   /** A shape that knows no field. */
   public NestedShape() {
@@ -37,38 +44,51 @@ public final class NestedShape implements Serializable {
     this.names = names;
   }
 
-  /** Finds the shapes of some columns, by name, among files' fields. The first names count. */
-  static Map<String, NestedShape> of(List<String> columns, List<Field> fields) {
-    Map<String, NestedShape> shapes = new HashMap<>();
-    for (Field field : fields) {
-      for (String column : columns) {
-        if (field.isNested() && field.name().strip().equalsIgnoreCase(column.strip())) {
-          shapes.computeIfAbsent(column, _ -> new NestedShape()).add(field);
-        }
-      }
-    }
-    return shapes;
+  /** Joins shapes of one column. The first names count. */
+  public static NestedShape of(List<NestedShape> shapes) {
+    NestedShape joined = new NestedShape();
+    shapes.forEach(joined::add);
+    return joined;
   }
 
-  private void add(Field field) {
+  /** Where JSON functions look, given a column's paths as a table's format has them. */
+  static List<JsonPath> lookedAt(List<JsonPath> paths) {
+    return paths.isEmpty()
+        ? NestedReader.EVERYTHING
+        : paths.stream().filter(path -> !path.steps().isEmpty()).toList();
+  }
+
+  private void add(NestedShape other) {
+    Stream.of(other.number, other.time).filter(Objects::nonNull).forEach(this::add);
+    spellings.addAll(other.spellings);
+    other.members.forEach(
+        (key, member) ->
+            members.computeIfAbsent(key, _ -> new NestedShape(member.names)).add(member));
+  }
+
+  private void add(Type stored) {
+    if (stored.isNumeric() && (number == null || isWhole(stored))) {
+      number = stored;
+    } else if (isTime(stored) && (time == null || stored.equals(Type.TIMESTAMP))) {
+      time = stored;
+    }
+  }
+
+  void add(Field field) {
     Field element = field.listElement();
     Field entry = field.mapEntry();
     if (field.children().isEmpty()) {
-      Type stored = StoredType.of(field.element()).widest();
-      boolean prevails =
-          type == null
-              || (isWhole(stored) && type.isNumeric())
-              || (stored.equals(Type.TIMESTAMP) && type.equals(Type.DATE));
-      type = prevails ? stored : type;
+      add(StoredType.of(field.element()).widest());
     } else if (entry != null) {
       add(entry.children().getLast());
     } else if (element != null) {
       add(element);
     } else if (!field.isVariant()) {
       for (Field child : field.children()) {
-        members
-            .computeIfAbsent(key(child.name()), key -> new NestedShape(names(field, key)))
-            .add(child);
+        NestedShape member =
+            members.computeIfAbsent(key(child.name()), key -> new NestedShape(names(field, key)));
+        member.spellings.add(child.name());
+        member.add(child);
       }
     }
   }
@@ -110,14 +130,15 @@ public final class NestedShape implements Serializable {
 
   private Optional<String> missedBy(List<JsonPath> paths, Field struct, Field child) {
     List<JsonPath> rest = NestedReader.inside(paths, child.name());
-    if (names.length > 0
-        && !List.of(names).contains(child.name())
-        && struct.child(names[0]) == null) {
-      boolean whole = paths.stream().anyMatch(path -> path.steps().isEmpty());
-      if (whole || NestedReader.inside(paths, names[0]).isEmpty() != rest.isEmpty()) {
+    boolean whole = paths.stream().anyMatch(path -> path.steps().isEmpty());
+    for (String other : spellings) {
+      boolean named = !NestedReader.inside(paths, other).isEmpty();
+      boolean unusual = !List.of(names).contains(child.name()) && other.equals(names[0]);
+      // The files with the usual spelling can't know of this one, so it answers for them too.
+      if (struct.child(other) == null && (rest.isEmpty() ? named : unusual && (whole || !named))) {
         return Optional.of(
             "has the field %s, which other files of the table spell %s. A JSON path matches only one. Use the column only through paths that name both, as in coalesce(c->>%1$s, c->>%2$s), or read the files as separate tables."
-                .formatted(ColumnNames.quote(child.name()), ColumnNames.quote(names[0])));
+                .formatted(ColumnNames.quote(child.name()), ColumnNames.quote(other)));
       }
     }
     return missedBy(rest, child);
@@ -125,16 +146,19 @@ public final class NestedShape implements Serializable {
 
   /** The type to read a leaf as, given the one that holds all of its values in one file. */
   Type typeFor(Type own) {
-    if (type != null && isWhole(own) && type.isNumeric() && !isWhole(type)) {
+    if (number != null && isWhole(own) && !isWhole(number)) {
       return Type.decimal(Type.MAX_PRECISION, 1);
     }
-    List<Type> times = List.of(Type.DATE, Type.TIMESTAMP);
-    return type != null && times.contains(own) && times.contains(type) ? type : own;
+    return time != null && isTime(own) ? time : own;
   }
 
   /** Whether a leaf of this type must write its whole numbers as the table's integers are. */
   boolean dropsPoints(Type own) {
-    return type != null && isWhole(type) && own.isNumeric() && !isWhole(own);
+    return number != null && isWhole(number) && own.isNumeric() && !isWhole(own);
+  }
+
+  private static boolean isTime(Type type) {
+    return type.equals(Type.DATE) || type.equals(Type.TIMESTAMP);
   }
 
   private static boolean isWhole(Type type) {

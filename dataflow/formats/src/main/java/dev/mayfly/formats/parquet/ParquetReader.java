@@ -218,8 +218,7 @@ public final class ParquetReader implements RowReader {
     List<JsonPath> paths = format.jsonPaths().getOrDefault(column.name(), List.of());
     List<JsonPath> parts = paths.stream().filter(path -> !path.steps().isEmpty()).toList();
     NestedShape shape = format.shapes().getOrDefault(column.name(), new NestedShape());
-    Optional<String> missed =
-        shape.missedBy(paths.isEmpty() ? NestedReader.EVERYTHING : parts, field);
+    Optional<String> missed = shape.missedBy(NestedShape.lookedAt(paths), field);
     if (missed.isPresent()) {
       throw error("column " + column.name() + " " + missed.get());
     }

@@ -9,8 +9,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
@@ -20,6 +18,9 @@ import org.apache.parquet.format.SchemaElement;
 public final class StoredColumns {
   private static final int UNSIGNED_LONG_DIGITS = 20;
   private static final int MOST_FOOTERS = 16;
+
+  /** Holds most footers, which spares a second request. */
+  private static final int USUAL_TAIL = 32 << 10;
 
   /**
    * A top-level field, and the type that reads it.
@@ -45,35 +46,11 @@ public final class StoredColumns {
     return footer.fields().stream().map(field -> column(field, footer)).toList();
   }
 
-  /** Reads the files' footers at once, and returns the shapes of those columns that are nested. */
-  public static Map<String, NestedShape> shapes(
-      List<String> columns, List<InputFile> files, FileSource source) throws IOException {
+  static Footer footer(InputFile file, FileSource source) throws IOException {
     try {
-      return NestedShape.of(
-          columns,
-          files.stream()
-              .gather(Gatherers.mapConcurrent(MOST_FOOTERS, file -> schemaIfSound(file, source)))
-              .flatMap(List::stream)
-              .toList());
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
-  }
-
-  private static List<Field> schemaIfSound(InputFile file, FileSource source) {
-    try {
-      return footer(file, source).fields();
-    } catch (BadInputException e) {
-      // A scan that needs the file will refuse it.
-      return List.of();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private static Footer footer(InputFile file, FileSource source) throws IOException {
-    try {
-      return Footer.read(file, length -> lastBytes(file, source, length));
+      byte[] tail = lastBytes(file, source, USUAL_TAIL);
+      return Footer.read(
+          file, length -> length <= tail.length ? tail : lastBytes(file, source, length));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (IOException e) {

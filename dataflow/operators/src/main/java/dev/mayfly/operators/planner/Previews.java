@@ -9,19 +9,26 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.formats.FileSource;
+import dev.mayfly.formats.FolderColumns;
 import dev.mayfly.formats.Scan;
 import dev.mayfly.formats.TableFiles;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Syntax;
+import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.formats.parquet.NestedShape;
+import dev.mayfly.formats.parquet.ShapeSurvey;
 import dev.mayfly.formats.parquet.StoredColumns;
 import dev.mayfly.operators.function.JsonFunctions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads a little of a table on the client, for what no single task can know. */
@@ -30,13 +37,17 @@ final class Previews {
   private static final int MOST_STEPS = 8;
 
   private final FileSource source;
+
+  /** By location. */
+  private final Map<String, List<ShapeSurvey>> surveys = new HashMap<>();
+
   private boolean looksIntoJson;
 
   Previews(FileSource source) {
     this.source = source;
   }
 
-  /** Notes one step of the plan. All must be noted before any shapes are asked for. */
+  /** Notes one step of the plan. All must be noted before any scan is surveyed. */
   void note(Plan step) {
     Stream<Expr> exprs =
         switch (step) {
@@ -61,29 +72,49 @@ final class Previews {
   }
 
   /**
-   * How a scan's nested columns are usually stored. The names are those of the files that it reads.
-   * The types are of the whole table, so that scans of different folders agree.
+   * Finds how a scan's nested columns are usually stored. The names are those of the files that it
+   * reads. The types are of the whole table, so that scans of different folders agree.
+   *
+   * @return what to ask once every scan has been surveyed
    */
-  Map<String, NestedShape> shapes(Plan.Scan scan, List<InputFile> read, List<InputFile> all) {
-    List<String> columns =
-        scan.schema().columns().stream()
-            .filter(column -> column.type().equals(Type.VARCHAR))
-            .map(column -> column.name())
-            .toList();
-    if (!looksIntoJson || columns.isEmpty()) {
-      return Map.of();
-    }
+  Supplier<Map<String, NestedShape>> survey(
+      Plan.Scan scan,
+      Map<String, List<JsonPath>> paths,
+      List<InputFile> scanned,
+      List<InputFile> table) {
     TableOptions options = TableOptions.parse(scan.options());
-    List<InputFile> sample =
-        Stream.of(read, all)
-            .flatMap(files -> StoredColumns.sample(only(Syntax.PARQUET, files, options)).stream())
-            .distinct()
-            .toList();
-    try {
-      return sample.size() < 2 ? Map.of() : StoredColumns.shapes(columns, sample, source);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    List<InputFile> read = only(Syntax.PARQUET, scanned, options);
+    List<InputFile> all = only(Syntax.PARQUET, table, options);
+    if (!looksIntoJson || read.isEmpty() || all.size() < 2) {
+      return Map::of;
     }
+    TableFormat format = new TableFormat(scan.location(), scan.table(), new int[0], options);
+    FolderColumns folders = FolderColumns.of(read.getFirst(), format);
+    Map<String, List<JsonPath>> columns = new HashMap<>();
+    for (int column : scan.columns()) {
+      String name = scan.table().name(column);
+      if (scan.table().type(column).equals(Type.VARCHAR) && !folders.has(column)) {
+        columns.put(name, paths.getOrDefault(name, List.of()));
+      }
+    }
+    if (columns.isEmpty()) {
+      return Map::of;
+    }
+    ShapeSurvey own = new ShapeSurvey(columns, source);
+    own.readEnough(read);
+    if (read.size() < all.size()) {
+      own.read(StoredColumns.sample(all));
+    }
+    List<ShapeSurvey> ofTable = surveys.computeIfAbsent(scan.location(), _ -> new ArrayList<>());
+    ofTable.add(own);
+    return () ->
+        columns.keySet().stream()
+            .collect(Collectors.toMap(name -> name, name -> joined(name, own, ofTable)));
+  }
+
+  private static NestedShape joined(String column, ShapeSurvey own, List<ShapeSurvey> all) {
+    return NestedShape.of(
+        Stream.concat(Stream.of(own), all.stream()).map(each -> each.shapeOf(column)).toList());
   }
 
   /** Whether the first rows show that every column that a scan uses is in some file. */

@@ -57,13 +57,16 @@ final class Scans implements Serializable {
     final int width;
     final long weight;
     final ArrayList<TaskGraph.Task> unstarted;
-    final HashMap<String, NestedShape> shapes;
+    final HashMap<String, NestedShape> shapes = new HashMap<>();
+
+    /** Gives the shapes when the scans are pinned, since those of one table must agree. */
+    final transient Supplier<Map<String, NestedShape>> survey;
 
     /** Whether its first rows show every column that it uses. Only a limit asks. */
     boolean showsEveryColumn;
 
-    Use(List<TaskGraph.Task> tasks, Map<String, NestedShape> shapes) {
-      this.shapes = new HashMap<>(shapes);
+    Use(List<TaskGraph.Task> tasks, Supplier<Map<String, NestedShape>> survey) {
+      this.survey = survey;
       width = tasks.size();
       weight = tasks.stream().mapToLong(TaskGraph.Task::weight).sum();
       unstarted = new ArrayList<>(tasks);
@@ -239,7 +242,9 @@ final class Scans implements Serializable {
         uses.add(
             new Use(
                 tasks(files(scan)),
-                listings.previews().shapes(scan, files(scan).files(), listings.files(scan))));
+                listings
+                    .previews()
+                    .survey(scan, jsonPaths(scan), files(scan).files(), listings.files(scan))));
       }
       return new Reading(scan, lenient.othersOf(scan, number), uses.get(number));
     };
@@ -255,6 +260,7 @@ final class Scans implements Serializable {
 
   /** Call once a trial round has met every scan. From then on, each can start only once. */
   void pin() {
+    uses.forEach(use -> use.shapes.putAll(use.survey.get()));
     pinned = true;
   }
 
