@@ -23,12 +23,19 @@ That refused the sound row `7,plan,region,0.5` in a test of the Python client. S
 names, one of them must have moved, and no other field may start as a number or a date does. A header
 that passes this way is still caught if a typed column meets it.
 
-A later header with mostly new names, in a query that reads only text, still looks like any other row.
+A header with new names is told by the declared types, of all columns and not only those that the query
+reads. Its fields all differ, none starts as a number or fits its type, and two typed ones are words
+without digits. One word is enough beside a known name. By itself it is not, since `bob,unknown` is an
+ordinary row for a query that reads only the first column.
+
+I also weighed judging a VARCHAR or undeclared column by its earlier values. That would refuse sound
+files, such as one whose postcodes are numbers until the first British row, and each task would need the
+same earlier rows for the answer not to depend on the cuts.
 
 ## Test
 
-`MisleadingFilesTest.aLaterHeaderIsRefusedWhereverItsNewNamesAre` and
-`aBadRecordWithColumnsNamesIsNotSetAside`.
+`MisleadingFilesTest.aLaterHeaderIsRefusedWhereverItsNewNamesAre`, `aBadRecordWithColumnsNamesIsNotSetAside`
+and `aLaterHeaderWithNewNamesIsToldByTheTypesOfAllColumns`.
 
 ## Cost
 
@@ -36,5 +43,11 @@ A table look-up for half of the fields of every record.
 Parsing three of eight columns from memory went from about 1,500 to 1,100 MB/s of one thread's CPU time,
 on a busy machine. A worker's link moves 78 MB/s.
 
-**Still open.** A later header with new names, in a query that reads only text, is just a line of text. `DriftingFilesTest.aLaterHeaderWithOnlyNewNamesIsNoRow`
+A line of junk such as `x,y` under two typed columns was a bad record, and now fails the job, since a header
+looks the same. With `repeated_headers 'data'` it is set aside as before.
+
+**Still open, with no fix possible.** A header with new names can't be told from a row if the table declares
+fewer than two columns of other types than text. The bytes `name,city⏎bob,oslo⏎customer,town⏎` are both two
+joined exports and one export of two rows, and a reader must read the second. With one typed column,
+`name,qty⏎bob,1⏎customer,unknown⏎` is the same. `DriftingFilesTest.aLaterHeaderWithOnlyNewNamesIsNoRowInATableOfText`
 is marked as expected to fail.

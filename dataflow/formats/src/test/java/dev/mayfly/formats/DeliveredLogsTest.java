@@ -147,7 +147,7 @@ class DeliveredLogsTest {
 
   @Test
   void oneBadRecordTooManyFails() throws IOException {
-    String text = "a,b\nx,y\n1,1000\n2,3\n3,\"";
+    String text = "a,b\nx,x\n1,1000\n2,3\n3,\"";
     String columns = "a INTEGER, b DECIMAL(2,0)";
     assertThat(new MemoryTable(columns, "max_bad_records", "3").with("a.csv", text).rows())
         .hasSize(1);

@@ -92,6 +92,44 @@ class MisleadingFilesTest {
         "another order");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "shop,units,cost,when",
+        "\"Shop\",\"Unit Price (€)\",\"Qty\",\"Day\"",
+        ",größe,数量,q1",
+        "store,price_2,units,day_1"
+      })
+  void aLaterHeaderWithNewNamesIsToldByTheTypesOfAllColumns(String later) throws IOException {
+    String text = "store,price,qty,day\na,100,1,2027-01-04\n" + later + "\nb,3,300,2027-01-05\n";
+    for (int[] needed : new int[][] {{}, {0}, {1}}) {
+      assertRefused(sales(text, "max_bad_records", "9").needing(needed), "line 3", "a header");
+    }
+    assertThat(sales(text, "repeated_headers", "data").needing(0).rows()).hasSize(3);
+    assertThat(sales(text, "repeated_headers", "data", "max_bad_records", "1").rows()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,n/a,n/a,unknown",
+        "a,unknown,none,",
+        "a,unknown,none,2027-01-04",
+        "7,unknown,none,never",
+        "a,USD 5,five,Jan 4",
+        "a,-,?,#N/A",
+        "a,NA,none,never"
+      })
+  void aRowWithOddValuesInColumnsThatAreNotReadIsARow(String row) throws IOException {
+    assertThat(sales("store,price,qty,day\n" + row + "\n", "null_text", "NA").needing(0).rows())
+        .hasSize(1);
+  }
+
+  private static MemoryTable sales(String text, String... options) {
+    return new MemoryTable("store VARCHAR, price DOUBLE, qty INTEGER, day DATE", options)
+        .with("a.csv", text);
+  }
+
   @Test
   void aByteOrderMarkInsideJoinedFilesIsNoPartOfAValue() throws IOException {
     String text = "\ufeffa,free\n\ufeff\ufeff\"b\nc\",paid\n\ufeffb,paid\n";

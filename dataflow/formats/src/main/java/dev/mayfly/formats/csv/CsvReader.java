@@ -57,7 +57,7 @@ public final class CsvReader extends TextReader {
   private CsvTokenizer tokenizer;
   private FalseRows falseRows;
   private PlainRecords plain;
-  private @Nullable StrayQuotes strayQuotes;
+  private StrayQuotes strayQuotes;
   private @Nullable RecordFinder finder;
 
   /** The number of fields in every record. */
@@ -92,7 +92,9 @@ public final class CsvReader extends TextReader {
     dialect = found.dialect();
     width = found.names().size();
     tokenizer = new CsvTokenizer(dialect);
-    falseRows = new FalseRows(found.names(), dialect, file.garbledMark());
+    TypedFields typed = new TypedFields(format, found.fields());
+    falseRows = new FalseRows(found.names(), typed, dialect, file.garbledMark());
+    strayQuotes = new StrayQuotes(dialect, typed);
     plain = new PlainRecords(dialect, width, falseRows);
   }
 
@@ -316,9 +318,6 @@ public final class CsvReader extends TextReader {
   }
 
   private void refuseStrayQuotes(int start, int at, int count) {
-    if (strayQuotes == null) {
-      strayQuotes = new StrayQuotes(dialect, format, header.fields());
-    }
     if (strayQuotes.swallowRows(window.bytes(), cuts, at, count)) {
       throw file.error(
           window.offsetOf(start),

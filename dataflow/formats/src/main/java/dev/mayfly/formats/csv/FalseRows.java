@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +31,13 @@ final class FalseRows {
   private static final long ANY_LENGTH = -1;
   private static final Pattern NUMBER = Pattern.compile(" *[-+.]*\\d");
 
+  /** Unlike a value that is only written in another way, such as USD 5, it has no digit. */
+  private static final Pattern WORD = Pattern.compile(" *_*\\p{L}\\D*");
+
   private final List<String> names = new ArrayList<>();
   private final Set<String> nameSet;
+  private final TypedFields typed;
+  private final int[] typedFields;
   private final CsvDialect dialect;
   private final int quote;
   private final byte[] garbledMark;
@@ -41,7 +47,9 @@ final class FalseRows {
    */
   private final long[] lengths = new long[256];
 
-  FalseRows(List<String> header, CsvDialect dialect, byte[] garbledMark) {
+  FalseRows(List<String> header, TypedFields typed, CsvDialect dialect, byte[] garbledMark) {
+    this.typed = typed;
+    this.typedFields = typed.fields().toArray();
     this.dialect = dialect;
     this.quote = dialect.quote();
     this.garbledMark = garbledMark;
@@ -99,7 +107,10 @@ final class FalseRows {
             || judge(bytes, cuts, at, count) != Kind.ROW);
   }
 
-  /** Whether a record needs to be judged at all. Half of a header's fields are names. */
+  /**
+   * Whether a record needs to be judged at all. Half of a header's fields are names, or none is a
+   * value.
+   */
   boolean suspects(byte[] bytes, int[] cuts, int at, int count) {
     long any = 0;
     for (int cut = at; cut <= at + count / 2; cut++) {
@@ -109,7 +120,32 @@ final class FalseRows {
       any |= lengths[bytes[from] & 0xff] >>> (to - from);
       any |= bytes[Math.max(from, to - 1)] == ' ' ? 1 : 0;
     }
-    return (any & 1) != 0;
+    return (any & 1) != 0 || mayLackValues(bytes, cuts, at, count);
+  }
+
+  /** Nearly every row is cleared by the first byte of its first typed field. */
+  private boolean mayLackValues(byte[] bytes, int[] cuts, int at, int count) {
+    if (typedFields.length == 0 || count < names.size()) {
+      return false;
+    }
+    boolean word = false;
+    for (int field : typedFields) {
+      int from = cuts[at + field] + 1;
+      int to = cuts[at + field + 1];
+      int first = from < to && bytes[from] == quote ? from + 1 : from;
+      if (from == to || isDigit(bytes[first]) || bytes[first] == '-') {
+        return false;
+      }
+      while (!word && from < to && !isDigit(bytes[from])) {
+        from++;
+      }
+      word |= from == to;
+    }
+    return word;
+  }
+
+  private static boolean isDigit(byte b) {
+    return b >= '0' && b <= '9';
   }
 
   Kind judge(byte[] bytes, int[] cuts, int at, int count) {
@@ -119,6 +155,36 @@ final class FalseRows {
             bytes, start, start + garbledMark.length, garbledMark, 0, garbledMark.length)) {
       return Kind.OTHER_ENCODING;
     }
+    Kind kind = judgeByNames(bytes, cuts, at, count);
+    return kind == Kind.ROW && hasWordsForValues(bytes, cuts, at, count) ? Kind.OTHER_HEADER : kind;
+  }
+
+  /**
+   * Whether it is a header with new names: its fields all differ, none is a number or fits its
+   * type, and two typed ones hold words. One such word could stand for a missing value, as in
+   * {@code bob,unknown}, so it counts only beside a name.
+   */
+  private boolean hasWordsForValues(byte[] bytes, int[] cuts, int at, int count) {
+    if (!mayLackValues(bytes, cuts, at, count)
+        || typed.anyHolds(field -> text(bytes, cuts, at + field))
+        || hasANumber(bytes, cuts, at, count)) {
+      return false;
+    }
+    List<String> values =
+        IntStream.range(at, at + count).mapToObj(cut -> text(bytes, cuts, cut)).toList();
+    long words = typed.fields().filter(field -> WORD.matcher(values.get(field)).matches()).count();
+    boolean named = IntStream.range(at, at + count).anyMatch(cut -> isName(bytes, cuts, cut));
+    // Pandas gives its first column no name.
+    return words >= (named ? 1 : 2)
+        && values.stream().skip(1).noneMatch(String::isBlank)
+        && values.stream().map(FalseRows::fold).distinct().count() == count;
+  }
+
+  private String text(byte[] bytes, int[] cuts, int cut) {
+    return dialect.text(bytes, dialect.valueStart(bytes, cuts[cut] + 1), cuts[cut + 1]);
+  }
+
+  private Kind judgeByNames(byte[] bytes, int[] cuts, int at, int count) {
     int empty = 0;
     int others = 0;
     int inPlace = 0;
@@ -141,7 +207,7 @@ final class FalseRows {
     }
     if (seen.isEmpty()) {
       // In a file of one column, two quotes are an empty string.
-      return empty == count && (count > 1 || bytes[start] != quote) ? Kind.EMPTY : Kind.ROW;
+      return empty == count && (count > 1 || bytes[cuts[at] + 1] != quote) ? Kind.EMPTY : Kind.ROW;
     }
     if (inPlace == names.size()) {
       return Kind.SAME_HEADER;
@@ -158,8 +224,7 @@ final class FalseRows {
   /** Whether some field that is no name starts as a number or a date does. */
   private boolean hasANumber(byte[] bytes, int[] cuts, int at, int count) {
     for (int cut = at; cut < at + count; cut++) {
-      String text = dialect.text(bytes, dialect.valueStart(bytes, cuts[cut] + 1), cuts[cut + 1]);
-      if (NUMBER.matcher(text).lookingAt() && !isName(bytes, cuts, cut)) {
+      if (NUMBER.matcher(text(bytes, cuts, cut)).lookingAt() && !isName(bytes, cuts, cut)) {
         return true;
       }
     }

@@ -3,12 +3,7 @@ package dev.mayfly.formats.csv;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.function.Predicate.not;
 
-import dev.mayfly.api.data.Schema;
-import dev.mayfly.api.data.Vector;
-import dev.mayfly.formats.TableFormat;
-import dev.mayfly.formats.value.BadValueException;
-import dev.mayfly.formats.value.ValueParser;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -19,27 +14,17 @@ import java.util.regex.Pattern;
  * inner lines would be sound rows, since a bad line may lie among them.
  */
 final class StrayQuotes {
-  private record Typed(int field, ValueParser parser, Vector scratch) {}
-
   private static final int LEAST_TYPED_ROWS = 3;
   private static final int LEAST_UNTYPED_ROWS = 5;
 
   private final CsvDialect dialect;
   private final Pattern separator;
-  private final List<Typed> typed = new ArrayList<>();
+  private final TypedFields typed;
 
-  /** Takes the field of each declared column, which is negative if the file lacks it. */
-  StrayQuotes(CsvDialect dialect, TableFormat format, int[] fields) {
+  StrayQuotes(CsvDialect dialect, TypedFields typed) {
     this.dialect = dialect;
     this.separator = Pattern.compile(String.valueOf((char) dialect.separator()), Pattern.LITERAL);
-    for (int index = 0; index < fields.length; index++) {
-      Schema.Column column = format.declared().columns().get(index);
-      Vector scratch = new Vector(column.type());
-      if (fields[index] >= 0 && !scratch.isText()) {
-        typed.add(
-            new Typed(fields[index], ValueParser.of(column, format.options(), false), scratch));
-      }
-    }
+    this.typed = typed;
   }
 
   /** Judges a record of {@code width} fields, as {@link CsvTokenizer#read} cut it. */
@@ -101,23 +86,13 @@ final class StrayQuotes {
   /** An empty field fits any type, so it is no sign of a row. */
   private boolean hasATypedValue(String line) {
     String[] values = separator.split(line, -1);
-    return typed.isEmpty() || typed.stream().anyMatch(column -> !values[column.field()].isBlank());
+    return typed.isEmpty() || typed.fields().anyMatch(field -> !values[field].isBlank());
   }
 
   private boolean fitsTypes(String line) {
-    String[] values = separator.split(line, -1);
-    try {
-      for (Typed column : typed) {
-        if (column.field() < values.length) {
-          byte[] value =
-              values[column.field()].replace((char) dialect.quote(), ' ').getBytes(UTF_8);
-          column.scratch().clear();
-          column.parser().append(value, 0, value.length, column.scratch());
-        }
-      }
-      return true;
-    } catch (BadValueException e) {
-      return false;
-    }
+    return typed.allHold(
+        Arrays.stream(separator.split(line, -1))
+            .map(value -> value.replace((char) dialect.quote(), ' '))
+            .toList());
   }
 }
