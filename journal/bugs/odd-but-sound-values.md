@@ -20,8 +20,9 @@ columns, for which bytes are text.
 A date with a zone is the start of that day there. Offsets may have seconds. Zeros may run from the last
 member to the file's end. Shredded bytes are written as the others are.
 
-`zstd --long=31` is still refused for a long file or one from a pipe. Its window of 2 GiB is all the
-memory that a worker has.
+`zstd --long=31` declares a window of 2 GiB, for which the library refused even a short file from a pipe.
+The window takes memory only as text fills it, so such a frame is now read up to 128 MiB of text. A longer
+one is refused by name, with its window and the cure, since a worker's heap leaves no room for more.
 
 ## Test
 

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.ZstdOutputStream;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.formats.compressed.Decompressor;
+import dev.mayfly.formats.compressed.LongWindowException;
 import dev.mayfly.formats.compressed.Mark;
 import dev.mayfly.formats.file.FileKind.Compression;
 import java.io.ByteArrayInputStream;
@@ -16,6 +18,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -241,6 +244,31 @@ class CompressedFilesTest {
       text.skipNBytes(300_000);
       assertThat(text.noMarkBefore()).isEqualTo(800_000);
     }
+  }
+
+  @Test
+  void aLongZstdWindowIsRefusedOnlyIfTheTextWouldFillTooMuchOfIt() throws IOException {
+    ByteArrayOutputStream piped = new ByteArrayOutputStream();
+    try (ZstdOutputStream out = new ZstdOutputStream(piped)) {
+      out.write(lines(0, 20_000).getBytes(UTF_8));
+    }
+    byte[] file = piped.toByteArray();
+    // This is the window of 2 GiB that `zstd --long=31` declares.
+    file[5] = (byte) 0xa8;
+    MemoryTable table = new MemoryTable("a BIGINT, b VARCHAR").dripping(5);
+    assertThat(table.with("t.csv.zst", file).rows()).hasSize(20_000);
+
+    // Then come blocks that each repeat a byte for 128 KiB, without end.
+    byte[] endless = HexFormat.of().parseHex("28b52ffd00a8" + "02001061".repeat(20_000));
+    try (Decompressor text =
+        Decompressor.open(Compression.ZSTD, new ByteArrayInputStream(endless), Mark.START)) {
+      assertThatThrownBy(() -> text.transferTo(OutputStream.nullOutputStream()))
+          .isInstanceOf(LongWindowException.class);
+    }
+    // This header says that 4 GiB follow.
+    byte[] large = HexFormat.of().parseHex("28b52ffd80a8ffffffff02001061");
+    TextFilesTest.assertRefused(
+        table.with("t.csv.zst", large), "t.csv.zst", "2048 MiB", "--long=27");
   }
 
   @Test

@@ -13,8 +13,14 @@ import java.nio.ByteBuffer;
 final class Unzstd extends Decompressor {
   private static final int BUFFER_BYTES = 128 << 10;
 
+  private static final int LONGEST_HEADER = 18;
+  private static final int LARGEST_WINDOW_LOG = 31;
+
+  /** The window lies outside the heap, which leaves a fifth of a worker's memory for all else. */
+  private static final long MOST_KEPT = 128 << 20;
+
   private final InputStream source;
-  private final ZstdDecompressCtx context = new ZstdDecompressCtx();
+  private final ZstdDecompressCtx context = new ZstdDecompressCtx().setLongMax(LARGEST_WINDOW_LOG);
 
   // Only the library's calls for native buffers say where a frame ends.
   private final Arena arena = Arena.ofConfined();
@@ -22,7 +28,9 @@ final class Unzstd extends Decompressor {
   private final ByteBuffer out = arena.allocate(BUFFER_BYTES).asByteBuffer().limit(0);
   private final byte[] fetched = new byte[BUFFER_BYTES / 2];
   private long fetchedEnd;
+  private long frameStart;
   private long frameEnd;
+  private long window;
   private boolean betweenFrames = true;
 
   private Unzstd(InputStream source, Mark from) {
@@ -47,14 +55,17 @@ final class Unzstd extends Decompressor {
         return -1;
       }
       if (betweenFrames) {
-        // A frame that was compressed from a pipe does not say how long it is.
-        long text = Zstd.getDirectByteBufferFrameContentSize(in, in.position(), in.remaining());
-        frameEnd = produced() + Math.clamp(text, 0, Long.MAX_VALUE - produced());
+        startFrame();
+      }
+      // The window takes memory only as text fills it.
+      if (Math.min(window, Math.max(frameEnd, produced()) - frameStart) > MOST_KEPT) {
+        throw new LongWindowException(window);
       }
       try {
         betweenFrames = context.decompressDirectByteBufferStream(out.clear(), in);
       } catch (ZstdException e) {
-        throw new IOException(e.getMessage(), e);
+        boolean noRoom = window > MOST_KEPT && e.getErrorCode() == Zstd.errMemoryAllocation();
+        throw noRoom ? new LongWindowException(window) : new IOException(e.getMessage(), e);
       } finally {
         out.flip();
       }
@@ -67,6 +78,23 @@ final class Unzstd extends Decompressor {
     return count;
   }
 
+  private void startFrame() throws IOException {
+    boolean more = true;
+    while (more && in.remaining() < LONGEST_HEADER) {
+      more = fetch();
+    }
+    // A frame that was compressed from a pipe does not say how long it is.
+    long text = Zstd.getDirectByteBufferFrameContentSize(in, in.position(), in.remaining());
+    frameStart = produced();
+    frameEnd = frameStart + Math.clamp(text, 0, Long.MAX_VALUE - frameStart);
+    window = frameEnd - frameStart;
+    // The library does not tell the window. A frame that is not a single segment has it in byte 5.
+    if (in.remaining() > 5 && (in.get(in.position() + 4) & 0x20) == 0) {
+      int descriptor = in.get(in.position() + 5) & 0xff;
+      window = (8L + (descriptor & 7)) << (7 + (descriptor >> 3));
+    }
+  }
+
   @Override
   public long noMarkBefore() {
     return frameEnd;
@@ -75,7 +103,7 @@ final class Unzstd extends Decompressor {
   private boolean fetch() throws IOException {
     int count = source.read(fetched);
     if (count > 0) {
-      in.clear().put(fetched, 0, count).flip();
+      in.compact().put(fetched, 0, count).flip();
       fetchedEnd += count;
     }
     return count > 0;

@@ -11,6 +11,7 @@ import dev.mayfly.api.task.JobCodeException;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.ahead.ReadAhead.Range;
 import dev.mayfly.formats.compressed.Decompressor;
+import dev.mayfly.formats.compressed.LongWindowException;
 import dev.mayfly.formats.compressed.Mark;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Compression;
@@ -171,12 +172,16 @@ public final class TextFile {
   /** Explains a failure of the stream that decompresses and transcodes. */
   BadInputException undecodable(IOException cause, long storedOffset) {
     String problem =
-        cause instanceof CharacterCodingException
-            ? "is not " + charset + " text. Set the table option encoding"
-            : "is cut off, damaged or not compressed as its name or the table option compression"
-                + " says ("
-                + cause
-                + ")";
+        switch (cause) {
+          case CharacterCodingException _ ->
+              "is not " + charset + " text. Set the table option encoding";
+          case LongWindowException _ -> cause.getMessage();
+          default ->
+              "is cut off, damaged or not compressed as its name or the table option compression"
+                  + " says ("
+                  + cause
+                  + ")";
+        };
     return new BadInputException(
         "%s, within its first %d bytes, %s.".formatted(range.file().key(), storedOffset, problem),
         cause);
