@@ -211,19 +211,27 @@ public final class StoreCatalog implements Catalog {
 
   @Override
   public List<InputFile> resolve(String location, HiddenFiles hidden) throws IOException {
-    if (!(store instanceof Snapshot snapshot)) {
-      return Snapshot.read(
-          store, state -> new StoreCatalog(this, state, notices).resolve(location, hidden));
-    }
-    List<InputFile> files = find(snapshot, location, hidden);
-    MessageDigest digest = Hashes.sha256();
-    files.forEach(file -> digest.update((file.key() + "\0" + file.etag() + "\0").getBytes(UTF_8)));
-    locationsRead.add(HexFormat.of().formatHex(digest.digest()));
-    return files;
+    return table(location, hidden).files();
   }
 
-  private List<InputFile> find(Snapshot snapshot, String location, HiddenFiles hidden)
-      throws IOException {
+  /** A location's files, and the manifests of its outputs, some of which may have no file. */
+  record Table(List<InputFile> files, List<Manifest> versions) {}
+
+  Table table(String location, HiddenFiles hidden) throws IOException {
+    if (!(store instanceof Snapshot snapshot)) {
+      return Snapshot.read(
+          store, state -> new StoreCatalog(this, state, notices).table(location, hidden));
+    }
+    Table table = find(snapshot, location, hidden);
+    MessageDigest digest = Hashes.sha256();
+    table
+        .files()
+        .forEach(file -> digest.update((file.key() + "\0" + file.etag() + "\0").getBytes(UTF_8)));
+    locationsRead.add(HexFormat.of().formatHex(digest.digest()));
+    return table;
+  }
+
+  private Table find(Snapshot snapshot, String location, HiddenFiles hidden) throws IOException {
     BucketKey url = BucketKey.parse(location.replaceFirst("^s3[an]://", "s3://"));
     if (url != null) {
       return resolveIn(url, hidden);
@@ -236,8 +244,7 @@ public final class StoreCatalog implements Catalog {
     return resolveHere(location, name, hidden);
   }
 
-  private List<InputFile> resolveHere(String location, String name, HiddenFiles hidden)
-      throws IOException {
+  private Table resolveHere(String location, String name, HiddenFiles hidden) throws IOException {
     TableMembers members =
         new Resolver(store, hidden, output, () -> versionsRead.add(0L), notices)
             .resolve(location, name);
@@ -252,22 +259,23 @@ public final class StoreCatalog implements Catalog {
             .sorted(Comparator.comparingLong(Manifest::sealedAt).reversed())
             .map(version -> version.key().toString())
             .toList());
-    return pinned;
+    return new Table(pinned, members.versions());
   }
 
-  private List<InputFile> resolveIn(BucketKey url, HiddenFiles hidden) throws IOException {
+  private Table resolveIn(BucketKey url, HiddenFiles hidden) throws IOException {
     if (!url.bucket().matches("[A-Za-z0-9][\\w.-]+")) {
       throw new BadInputException("'" + url + "' does not start with the name of a bucket");
     }
     ObjectStore bucket = store.bucket(url.bucket());
     String location = url.key().isEmpty() ? "**" : url.key();
     if (bucket.equals(store)) {
-      return resolve(location, hidden);
+      return table(location, hidden);
     }
     String prefix = new BucketKey(url.bucket(), "").toString();
     try {
-      return new StoreCatalog(bucket, slots, notices)
-          .resolve(location, hidden).stream()
+      Table table = new StoreCatalog(bucket, slots, notices).table(location, hidden);
+      List<InputFile> files =
+          table.files().stream()
               .map(
                   file ->
                       new InputFile(
@@ -278,6 +286,7 @@ public final class StoreCatalog implements Catalog {
                           prefix + file.folder(),
                           file.written()))
               .toList();
+      return new Table(files, table.versions());
     } catch (BadInputException e) {
       throw new BadInputException("in the bucket " + url.bucket() + ", " + e.getMessage(), e);
     }

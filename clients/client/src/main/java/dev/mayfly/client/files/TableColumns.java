@@ -1,5 +1,9 @@
 package dev.mayfly.client.files;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
+
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Exprs;
@@ -13,8 +17,6 @@ import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.parquet.StoredColumns;
 import dev.mayfly.formats.parquet.StoredColumns.Column;
 import dev.mayfly.manifest.Manifest;
-import dev.mayfly.protocol.ManifestKey;
-import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -44,8 +46,8 @@ public final class TableColumns {
       throws IOException {
     TableOptions options = TableOptions.parse(given);
     StoreCatalog catalog = new StoreCatalog(store, 1);
-    List<InputFile> files =
-        TableFiles.of(catalog.resolve(location, options.hiddenFiles()), options).files();
+    StoreCatalog.Table found = catalog.table(location, options.hiddenFiles());
+    List<InputFile> files = TableFiles.of(found.files(), options).files();
     List<InputFile> plain = files.stream().filter(file -> !file.isPublished()).toList();
     if (plain.stream()
         .anyMatch(file -> FileKind.of(file.key(), options).syntax() != FileKind.Syntax.PARQUET)) {
@@ -59,7 +61,7 @@ public final class TableColumns {
                 file -> new Source(file.key(), StoredColumns.of(file, catalog::read))));
     List<String> folders =
         new ArrayList<>(plain.stream().map(InputFile::folder).distinct().toList());
-    for (Manifest manifest : manifests(store, location, files)) {
+    for (Manifest manifest : found.versions()) {
       sources.add(source(manifest));
       folders.add(manifest.path());
     }
@@ -76,34 +78,12 @@ public final class TableColumns {
                 .toList()));
   }
 
-  /** An output with no rows may have no files, and a location may name an older version. */
-  private static List<Manifest> manifests(ObjectStore store, String location, List<InputFile> files)
-      throws IOException {
-    List<String> places =
-        files.isEmpty() || ManifestKey.parse(location).isPresent()
-            ? List.of(location)
-            : files.stream()
-                .filter(InputFile::isPublished)
-                .map(InputFile::folder)
-                .distinct()
-                .toList();
-    return Parallel.map(places, Parallel.TRANSFERS, place -> select(store, place)).stream()
-        .flatMap(List::stream)
-        .toList();
-  }
-
-  private static List<Manifest> select(ObjectStore store, String place) throws IOException {
-    BucketKey url = BucketKey.parse(place);
-    return url == null
-        ? Downloads.select(store, place)
-        : Downloads.select(store.bucket(url.bucket()), url.key());
-  }
-
   private static Source source(Manifest manifest) {
+    boolean hasValues = !manifest.files().isEmpty();
     return new Source(
         "'" + manifest.path() + "'",
         manifest.columns().stream()
-            .map(column -> new Column(column.name(), Type.parse(column.type()), true))
+            .map(column -> new Column(column.name(), Type.parse(column.type()), hasValues))
             .toList());
   }
 
@@ -136,20 +116,33 @@ public final class TableColumns {
     }
   }
 
-  /** A folder that the location spells out is the same for every row, and gives no column. */
+  /**
+   * A folder that the location spells out, outside any braces, is the same for every row, and gives
+   * no column.
+   */
   private void addFolders(String location, List<String> folders) {
-    List<Map.Entry<String, String>> spelled = FolderColumns.pairs(location);
-    Map<String, List<String>> values = new LinkedHashMap<>();
-    folders.stream()
-        .flatMap(folder -> FolderColumns.pairs(folder).stream())
-        .filter(pair -> !spelled.contains(pair))
-        .forEach(
-            pair ->
-                values.computeIfAbsent(pair.getKey(), _ -> new ArrayList<>()).add(pair.getValue()));
-    values.forEach(
-        (name, texts) ->
-            byName.putIfAbsent(
-                key(name), new Known(new Column(name, typeOf(texts), true), "a folder")));
+    List<Map.Entry<String, String>> spelled = FolderColumns.pairs(withoutBraces(location));
+    List<Map.Entry<String, String>> pairs =
+        folders.stream().flatMap(folder -> FolderColumns.pairs(folder).stream()).toList();
+    Map<String, List<String>> values =
+        pairs.stream()
+            .collect(
+                groupingBy(pair -> key(pair.getKey()), mapping(Map.Entry::getValue, toList())));
+    for (Map.Entry<String, String> pair : pairs) {
+      if (!spelled.contains(pair)) {
+        byName.computeIfAbsent(
+            key(pair.getKey()),
+            key ->
+                new Known(
+                    new Column(pair.getKey(), typeOf(values.getOrDefault(key, List.of())), true),
+                    "a folder"));
+      }
+    }
+  }
+
+  private static String withoutBraces(String location) {
+    String simpler = location.replaceAll("\\{[^{}]*}", "*");
+    return simpler.equals(location) ? location : withoutBraces(simpler);
   }
 
   /** A number with a zero in front stays text, since it may be a code such as 01234. */

@@ -102,4 +102,41 @@ class TableColumnsTest {
     assertColumns(old.key().toString(), "old DATE");
     assertColumns("none", "n INTEGER");
   }
+
+  @Test
+  void anOldVersionHasItsOwnColumnsHoweverItIsNamed() throws IOException {
+    String old = publish("total", 1, "id VARCHAR, extra INTEGER", 1).key().toString();
+    publish("total", 2, "id BIGINT", 1);
+    assertColumns("{" + old + "}", "id VARCHAR, extra INTEGER");
+    assertColumns("total/manifest-0000000001-*", "id VARCHAR, extra INTEGER");
+  }
+
+  @Test
+  void anOutputWithNoRowsAddsItsColumnsButNoType() throws IOException {
+    publish("t/a", 1, "id VARCHAR, extra DATE", 0);
+    publish("t/b", 1, "id BIGINT", 1);
+    assertColumns("t", "id BIGINT, extra DATE");
+    assertColumns("{t/a}", "id VARCHAR, extra DATE");
+  }
+
+  @Test
+  void aFolderInBracesGivesAColumnWithAllItsValues() throws IOException {
+    parquet("z/zip=01234/n=1/a.parquet", "id INTEGER", 1);
+    parquet("z/zip=98765/n=1/a.parquet", "id INTEGER", 2);
+    for (String location :
+        List.of(
+            "{z/zip=01234/,z/zip=98765/}",
+            "{z/zip=01234/,z/zip=98765}",
+            "{z/zip=01234/n={1,2}*/,z/zip=98765/}")) {
+      assertColumns(location, "id INTEGER, zip VARCHAR, n BIGINT");
+    }
+    assertColumns("z/{zip=01234,zip=98765}/n=1/{a,b}*", "id INTEGER, zip VARCHAR");
+  }
+
+  @Test
+  void aFolderHasOneTypeInAnyLetterCase() throws IOException {
+    parquet("z/ZIP=98765/a.parquet", "id INTEGER", 1);
+    parquet("z/zip=01234/a.parquet", "id INTEGER", 2);
+    assertColumns("z", "id INTEGER, ZIP VARCHAR");
+  }
 }
