@@ -39,6 +39,20 @@ class PublishedFilesTest {
     assertThat(output("who,url\n", 0, "header", header).rows()).isEmpty();
   }
 
+  @ParameterizedTest
+  @EnumSource(OutputFormat.class)
+  void aLongIdIsNotRoundedToADouble(OutputFormat format) throws IOException {
+    String key = "0." + format.extension();
+    byte[] bytes =
+        MemoryTable.write(
+            format, Schema.parse("id BIGINT"), List.of(Row.of(1L << 60), Row.of((1L << 53) + 1)));
+    MemoryTable table = new MemoryTable("id DOUBLE").with(key, bytes).published("id BIGINT", 2);
+    assertRefused(table, "9007199254740993", "more digits than a DOUBLE holds");
+    MemoryTable rounding = new MemoryTable("id DOUBLE", "excess_digits", "round");
+    assertThat(rounding.with(key, bytes).published("id BIGINT", 2).rows())
+        .containsExactly(Row.of(0x1p60), Row.of(0x1p53));
+  }
+
   @Test
   void theCountOfRowsTellsAHeaderFromARowOfTheSameText() throws IOException {
     for (String header : List.of("true", "false")) {

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a field's stored values into those of the declared column, exactly or not at all. */
 final class Conversion {
-  /** The first whole number that a double can't tell from its neighbour. */
-  private static final double INEXACT_DOUBLES = 0x1p53;
-
   /** Timestamps within this need no check for infinity, and differences between them fit a long. */
   private static final long FAR_FROM_INFINITY = Long.MAX_VALUE / 2;
 
@@ -268,34 +265,14 @@ final class Conversion {
   }
 
   private void appendExact(BigDecimal value, Vector out) {
-    if (kind == Kind.DOUBLE) {
-      out.appendDouble(nearestDouble(value));
-    } else {
-      ExactNumbers.append(value, column, round, out);
-    }
-  }
-
-  /** A double is always near a fraction and no more, but a whole number may be an id. */
-  private double nearestDouble(BigDecimal value) {
-    double nearest = value.doubleValue();
-    if (!round
-        && Math.abs(nearest) >= INEXACT_DOUBLES
-        && new BigDecimal(nearest).compareTo(value) != 0) {
-      throw new BadValueException(
-          column,
-          value.toPlainString(),
-          "has more digits than a DOUBLE holds. List the table's columns with this one as BIGINT"
-              + " or DECIMAL, or "
-              + ExactNumbers.ROUNDING_ADVICE);
-    }
-    return nearest;
+    ExactNumbers.append(value, column, round, out);
   }
 
   // pandas stores an integer column that has nulls as doubles.
   private void appendFloating(double value, Vector out) {
     if (kind == Kind.DOUBLE) {
       out.appendDouble(value);
-    } else if (!(Math.abs(value) < (narrow ? 0x1p24 : INEXACT_DOUBLES))) {
+    } else if (!(Math.abs(value) < (narrow ? 0x1p24 : ExactNumbers.INEXACT_DOUBLES))) {
       throw new BadValueException(
           column, Double.toString(value), "is not an exact number. Declare the column DOUBLE.");
     } else if (value == (int) value && column.type().isIntegral()) {

@@ -6,16 +6,23 @@ import dev.mayfly.api.data.Vector;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
-/** Puts a number of any scale into an INTEGER, BIGINT or DECIMAL column. */
+/** Puts a number of any scale into a numeric column. */
 public final class ExactNumbers {
   /** How to accept digits that a column can't hold. */
   public static final String ROUNDING_ADVICE = "set the table option excess_digits = 'round'.";
+
+  /** The first whole number that a double can't tell from its neighbour. */
+  public static final double INEXACT_DOUBLES = 0x1p53;
 
   private ExactNumbers() {}
 
   /** Appends the value, or throws {@link BadValueException} if it is too large or too fine. */
   public static void append(BigDecimal value, Column column, boolean round, Vector vector) {
     Type type = column.type();
+    if (type.equals(Type.DOUBLE)) {
+      vector.appendDouble(nearestDouble(value, column, round));
+      return;
+    }
     if (!round
         && value.scale() > type.scale()
         && value.stripTrailingZeros().scale() > type.scale()) {
@@ -38,5 +45,21 @@ public final class ExactNumbers {
       throw new BadValueException(
           column, value.toPlainString(), "is out of range. Widen the column's type.");
     }
+  }
+
+  /** A double is always near a fraction and no more, but a whole number may be an id. */
+  private static double nearestDouble(BigDecimal value, Column column, boolean round) {
+    double nearest = value.doubleValue();
+    if (!round
+        && Math.abs(nearest) >= INEXACT_DOUBLES
+        && new BigDecimal(nearest).compareTo(value) != 0) {
+      throw new BadValueException(
+          column,
+          value.toPlainString(),
+          "has more digits than a DOUBLE holds. List the table's columns with this one as BIGINT"
+              + " or DECIMAL, or "
+              + ROUNDING_ADVICE);
+    }
+    return nearest;
   }
 }

@@ -30,11 +30,16 @@ final class NumberParser extends ValueParser {
   private final boolean pointIsCertain;
   private final byte point;
   private final boolean floating;
+
+  /** Whether a job wrote the text from an exact type, so that every digit counts. */
+  private final boolean wasExact;
+
   private final int scale;
   private final long largest;
 
-  NumberParser(Column column, TableOptions options, boolean pointIsCertain) {
+  NumberParser(Column column, TableOptions options, boolean pointIsCertain, boolean wasExact) {
     super(column);
+    this.wasExact = wasExact;
     Type type = column.type();
     this.options = options;
     this.pointIsCertain = pointIsCertain;
@@ -141,7 +146,7 @@ final class NumberParser extends ValueParser {
     }
     if (!Patterns.NUMBER.matcher(number).matches()) {
       vector.appendDouble(special(text));
-    } else if (floating) {
+    } else if (floating && !wasExact) {
       double value = Double.parseDouble(number);
       if (Double.isInfinite(value)) {
         throw refusal(text, "is out of range.");

@@ -42,7 +42,7 @@ public abstract sealed class ValueParser
       parsers[index] =
           written == null || written.equals(Type.VARCHAR)
               ? of(column, format.options(), pointIsCertain)
-              : of(column, format.options().forTypedValues(), true);
+              : of(column, format.options().forTypedValues(), true, written.isExact());
     }
     return parsers;
   }
@@ -53,12 +53,17 @@ public abstract sealed class ValueParser
    * @param pointIsCertain whether the format itself says that a point starts a number's fraction
    */
   public static ValueParser of(Column column, TableOptions options, boolean pointIsCertain) {
+    return of(column, options, pointIsCertain, false);
+  }
+
+  private static ValueParser of(
+      Column column, TableOptions options, boolean pointIsCertain, boolean wasExact) {
     ValueParser parser =
         switch (column.type().kind()) {
           case VARCHAR -> new Text(column);
           case BOOLEAN -> new Flag(column);
           case INTEGER, BIGINT, DECIMAL, DOUBLE ->
-              new NumberParser(column, options, pointIsCertain);
+              new NumberParser(column, options, pointIsCertain, wasExact);
           case DATE, TIMESTAMP -> new TimeParser(column, options);
         };
     if (options.nullText() != null && !(parser instanceof Text)) {
