@@ -12,6 +12,7 @@ import java.util.OptionalLong;
  * _mayfly/logs/JOB/TOKEN-WORKER-N.log     what job code printed
  * _mayfly/logs/JOB/attempts.json.gz       an ended job's timeline, written by the leader
  * _mayfly/markers/SEQUENCE-CLUSTER-NONCE  how far the log had got: see {@link MarkerKey}
+ * _mayfly/receipts/MARKER-JOB             a result's key and sources: see {@link ReceiptKey}
  * </pre>
  */
 public final class Layout {

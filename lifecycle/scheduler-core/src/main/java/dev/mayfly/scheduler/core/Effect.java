@@ -98,6 +98,9 @@ public sealed interface Effect {
   /** Asks for one object by name. The answer lists its key if it is there. */
   record FindKey(String key) implements StorageWork {}
 
+  /** Reads a small object. The answer is empty if it is missing, damaged or longer than this. */
+  record Get(String key, int mostBytes) implements StorageWork {}
+
   /** Lists the keys under a prefix. */
   record ListKeys(String prefix) implements StorageWork {}
 

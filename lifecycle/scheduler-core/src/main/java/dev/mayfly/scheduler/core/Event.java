@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core;
 
+import com.google.protobuf.ByteString;
 import dev.mayfly.proto.FromWorker;
 import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.JobSpec;
@@ -117,6 +118,9 @@ public sealed interface Event {
 
   /** A put, a manifest or a delete is done. */
   record Done() implements ChoreResult {}
+
+  /** The bytes of an object. */
+  record Got(ByteString bytes) implements ChoreResult {}
 
   /** The full keys under a prefix. */
   record Listed(List<String> keys) implements ChoreResult {}

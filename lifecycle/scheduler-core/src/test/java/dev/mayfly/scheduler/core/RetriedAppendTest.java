@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Appends of two jobs, which a workflow stops, retries and backfills. */
@@ -20,6 +21,7 @@ class RetriedAppendTest {
 
   private Workflow flow;
   private boolean oneStagingPath;
+  private boolean losesLogs;
 
   @BeforeEach
   void startTheTotal() {
@@ -270,8 +272,9 @@ class RetriedAppendTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void inAnyOrderEachDayIsInTheTotalOnceOrACommandFailed(boolean shared) {
+  @CsvSource({"true, false", "false, false", "true, true", "false, true"})
+  void inAnyOrderEachDayIsInTheTotalOnceOrACommandFailed(boolean shared, boolean losses) {
+    losesLogs = losses;
     oneStagingPath = shared;
     for (int seed = 0; seed < 100; seed++) {
       startTheTotal();
@@ -284,12 +287,16 @@ class RetriedAppendTest {
   private void runAtRandom(Random random, String seed) {
     Set<Integer> added = new HashSet<>();
     Set<Integer> confirmed = new HashSet<>();
+    byte[] backup = flow.rig.core.snapshot();
     for (int step = 0; step < 40; step++) {
       int day = 1 + random.nextInt(DAYS);
       flow.nextJobFails = random.nextInt(5) == 0;
-      switch (random.nextInt(20)) {
+      switch (random.nextInt(losesLogs ? 23 : 20)) {
         case 0 -> flow.passAWeek();
         case 1 -> flow.rig.failOver();
+        case 20 -> backup = flow.rig.core.snapshot();
+        case 21 -> flow.prune("total");
+        case 22 -> flow.restoreLog(backup);
         case 2, 3 -> {
           if (flow.run("direct/" + day, "total", "total", 100 + day).equals(DONE)) {
             confirmed.add(100 + day);

@@ -12,7 +12,6 @@ import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
-import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -152,19 +151,6 @@ class RetriedKeyTest {
     rig.published = PublishedVersion.newBuilder().setVersion(2).setRemoved(true).build();
 
     assertThat(idOf(rig.reserve(ANA, attempt("query", "monday", null)))).isNotEqualTo(job);
-  }
-
-  @Test
-  void anAppendIsReturnedThoughTheLogHasLostTheOneAfterIt() {
-    succeed(new ReserveRequest("start", "query", rig.now.toEpochMilli(), "daily", false));
-    succeed(attempt("append", "monday", 1L));
-    rig.published = PublishedVersion.newBuilder().setVersion(3).setOwner("ana").build();
-    Effect answer = rig.reserve(ANA, attempt("append", "tuesday", 3L));
-
-    KnownBug.shows(
-        "old-log-refuses-the-repeat-of-a-kept-append",
-        "is not known to be made from that",
-        () -> idOf(answer));
   }
 
   @Test

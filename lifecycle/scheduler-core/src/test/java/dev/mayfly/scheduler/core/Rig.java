@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.LogRecord;
@@ -21,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -41,6 +43,7 @@ final class Rig {
   static final Event.Caller BO = new Event.Caller("bo", false);
 
   final Set<String> objects = new LinkedHashSet<>();
+  final Map<String, ByteString> written = new HashMap<>();
   final Set<String> markers = new TreeSet<>();
   final List<Effect.WriteManifest> manifests = new ArrayList<>();
   final List<Long> invocations = new ArrayList<>();
@@ -301,7 +304,8 @@ final class Rig {
             published);
       }
       case Effect.ListKeys(String prefix) -> {
-        return new Event.Listed(objects.stream().filter(key -> key.startsWith(prefix)).toList());
+        return new Event.Listed(
+            objects.stream().filter(key -> key.startsWith(prefix)).sorted().toList());
       }
       case Effect.FindKey(String key) -> {
         return new Event.Listed(
@@ -312,15 +316,19 @@ final class Rig {
       }
       case Effect.SurveyOutput survey -> {
         return new Event.Surveyed(
-            manifests.reversed().stream()
-                .filter(manifest -> manifest.path().equals(survey.path()))
-                .map(
-                    manifest ->
-                        new ManifestKey(manifest.path(), manifest.version(), manifest.job()))
+            Stream.concat(
+                    manifests.stream().map(Rig::keyOf),
+                    objects.stream().flatMap(key -> ManifestKey.parse(key).stream()))
+                .filter(key -> key.path().equals(survey.path()))
+                .sorted(Comparator.comparingLong(ManifestKey::version).reversed())
                 .toList(),
             List.of());
       }
-      case Effect.Reissue _ -> throw new AssertionError("RestoreTest covers this");
+      case Effect.Reissue(ManifestKey key, long version) ->
+          objects.add(new ManifestKey(key.path(), version, key.job()).toString());
+      case Effect.Get get -> {
+        return new Event.Got(written.getOrDefault(get.key(), ByteString.EMPTY));
+      }
       case Effect.ListMarkers _ -> {
         return new Event.Listed(List.copyOf(markers));
       }
@@ -335,12 +343,19 @@ final class Rig {
             .findAny()
             .orElse(new Event.Found(0, Set.of()));
       }
-      case Effect.Put put -> holderOf(put.key()).add(put.key());
+      case Effect.Put put -> {
+        holderOf(put.key()).add(put.key());
+        written.put(put.key(), put.bytes());
+      }
       case Effect.WriteManifest manifest -> manifests.add(manifest);
       case Effect.Delete(List<String> keys) -> keys.forEach(key -> holderOf(key).remove(key));
       case Effect.AbortUploads _ -> {}
     }
     return new Event.Done();
+  }
+
+  static ManifestKey keyOf(Effect.WriteManifest manifest) {
+    return new ManifestKey(manifest.path(), manifest.version(), manifest.job());
   }
 
   private Set<String> holderOf(String key) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import java.time.Duration;
@@ -68,6 +69,9 @@ final class Workflow {
         return "failed";
       }
       rig.nextAttempt("host").finish();
+      if (rig.status(job).state() == JobState.PUBLISHING) {
+        return "publishing";
+      }
       outputs.put(to, new Output(versionOf(job), false, days));
     }
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
@@ -80,6 +84,25 @@ final class Workflow {
         idOf(
             reserve(ReserveRequest.removal(key, rig.now.toEpochMilli(), path, at(path).version())));
     outputs.put(path, new Output(versionOf(job), true, List.of()));
+  }
+
+  /** Deletes every manifest of a path but the newest. */
+  void prune(String path) {
+    rig.manifests.removeIf(old -> old.path().equals(path) && old.version() < at(path).version());
+  }
+
+  /** Puts an older log back, and accepts the loss, which may publish a version again. */
+  void restoreLog(byte[] backup) {
+    rig.restartFrom(backup);
+    assertThat(rig.request(number -> new Event.Vouch(number, Event.Vouch.Kind.ACCEPT_LOSS)))
+        .isInstanceOf(Effect.Vouched.class);
+    rig.objects.stream()
+        .flatMap(key -> ManifestKey.parse(key).stream())
+        .filter(key -> key.version() > at(key.path()).version())
+        .forEach(
+            key ->
+                outputs.put(
+                    key.path(), new Output(key.version(), key.isTombstone(), days(key.path()))));
   }
 
   /** Lets every job leave the history. */

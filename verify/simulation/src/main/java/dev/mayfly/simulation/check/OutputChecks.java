@@ -5,6 +5,7 @@ import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.simulation.job.Row;
 import dev.mayfly.simulation.storage.Bucket;
@@ -111,6 +112,13 @@ public final class OutputChecks implements Bucket.Watcher {
   @Override
   public void putting(String key, ByteString bytes) {
     if (key.startsWith(MarkerKey.PREFIX)) {
+      return;
+    }
+    if (key.startsWith(ReceiptKey.PREFIX)) {
+      JobState state = accounts.job(ReceiptKey.parse(key).orElseThrow().job()).state;
+      Invariant.ALL_OR_NOTHING.require(
+          state == JobState.PUBLISHING || state == JobState.SUCCEEDED,
+          () -> key + " appeared while its job was " + state);
       return;
     }
     Optional<JobAccount> owner = accounts.ownerOf(key);

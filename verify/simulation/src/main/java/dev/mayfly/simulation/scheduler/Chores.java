@@ -59,6 +59,9 @@ final class Chores {
               () -> new Event.Listed(bucket.get(key).map(_ -> key).stream().toList()),
               ended,
               failed);
+      case Effect.Get(String key, _) ->
+          storage.read(
+              () -> new Event.Got(bucket.get(key).orElse(ByteString.EMPTY)), ended, failed);
       case Effect.ListMarkers _ ->
           storage.read(() -> new Event.Listed(bucket.list(MarkerKey.PREFIX)), ended, failed);
       case Effect.ListKeys(String prefix) ->

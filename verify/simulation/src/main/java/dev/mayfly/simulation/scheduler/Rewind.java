@@ -4,10 +4,12 @@ import com.google.protobuf.ByteString;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Receipts;
 import dev.mayfly.simulation.storage.Bucket;
 import dev.mayfly.simulation.storage.Listing;
 import dev.mayfly.simulation.world.Branch;
@@ -15,6 +17,7 @@ import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,6 +118,7 @@ public final class Rewind implements Bucket.Watcher {
             job == null || job.state() == JobState.SUCCEEDED,
             () -> manifest + " is published, but its job is not shown as succeeded");
       }
+      requireReceiptsRecalled();
       for (Job job : core.state().jobs()) {
         Invariant.ALL_OR_NOTHING.require(
             job.state() != JobState.SUCCEEDED
@@ -125,6 +129,19 @@ public final class Rewind implements Bucket.Watcher {
     }
     letSweep();
     leader.stop();
+  }
+
+  private void requireReceiptsRecalled() {
+    Set<String> known = Receipts.settled(core.state());
+    List<ManifestKey> manifests = manifests(bucket);
+    bucket.list(ReceiptKey.PREFIX).stream()
+        .flatMap(key -> ReceiptKey.parse(key).stream())
+        .map(ReceiptKey::job)
+        .filter(job -> manifests.stream().anyMatch(manifest -> manifest.isBy(job)))
+        .forEach(
+            job ->
+                Invariant.ALL_OR_NOTHING.require(
+                    known.contains(job), () -> "job " + job + " has published, and is unknown"));
   }
 
   /** Long enough for a first sweep, a last one, and for jobs to be forgotten. */

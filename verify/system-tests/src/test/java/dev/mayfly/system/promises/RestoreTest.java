@@ -4,6 +4,7 @@ import static dev.mayfly.system.fixture.TestCluster.SCHEDULER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Folders;
@@ -70,6 +71,31 @@ class RestoreTest {
       assertThat(cluster.lines("bill")).containsExactly("n", "7");
       assertThat(mayfly("sql", TOTAL + " ORDER BY n").assertSucceeded().lines())
           .containsExactly("n", "0", "1", "2");
+    }
+  }
+
+  @Test
+  void appendsThatTheLogHasLostAreNotAppliedAgain() throws Exception {
+    try (TestCluster started = TestCluster.start(folder)) {
+      cluster = started;
+      mayfly("sql", "SELECT CAST(0 AS BIGINT) AS n", "--output=total").assertSucceeded();
+      append(1).assertSucceeded();
+      backUp(SCHEDULER);
+      append(2).assertSucceeded();
+      append(3).assertSucceeded();
+      mayfly("prune", "total").assertSucceeded();
+
+      restore(SCHEDULER);
+      mayfly("accept-loss").assertSucceeded();
+      for (int day : List.of(2, 3, 1, 4)) {
+        append(day).assertSucceeded();
+      }
+
+      assertThat(mayfly("sql", TOTAL + " ORDER BY n").assertSucceeded().lines())
+          .containsExactly("n", "0", "1", "2", "3", "4");
+      for (JobStatus job : cluster.client().api().jobs()) {
+        assertThat(mayfly("status", job.id()).assertSucceeded()).contains(job.id());
+      }
     }
   }
 

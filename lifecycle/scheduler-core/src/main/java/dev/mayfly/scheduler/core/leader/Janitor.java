@@ -148,7 +148,9 @@ final class Janitor {
   private void forget(Job job) {
     deleteUnder(
         job,
-        job.stages().isEmpty() ? Layout.jobFolder(job.id()) : Layout.logFolder(job.id()),
+        job.stages().isEmpty() && job.state() != JobState.SUCCEEDED
+            ? Layout.jobFolder(job.id())
+            : Layout.logFolder(job.id()),
         keys -> keys,
         () ->
             context.propose(

@@ -38,6 +38,7 @@ final class Publisher {
   private final Recovery recovery;
   private final Vouching vouching;
   private final Adoption adoption;
+  private final ReceiptShelf receipts;
 
   /** Jobs of earlier leaders. A log that went back by a moment may not know that one published. */
   private final Set<Job> inherited;
@@ -57,6 +58,7 @@ final class Publisher {
     this.context = context;
     this.chores = chores;
     this.recovery = recovery;
+    receipts = new ReceiptShelf(context, chores, vouching);
   }
 
   /** Takes the next step, if there is one. Every step can be repeated. */
@@ -104,9 +106,9 @@ final class Publisher {
     } else if (job.state() == JobState.PUBLISHING) {
       BooleanSupplier sinceCheck = checked.remove(job);
       if (sinceCheck != null && sinceCheck.getAsBoolean()) {
-        writeManifest(job, sinceCheck);
+        receipts.write(job, () -> writeManifest(job, sinceCheck));
       } else {
-        afterNewMarker(job, unbroken -> writeManifest(job, unbroken));
+        afterNewMarker(job, unbroken -> receipts.write(job, () -> writeManifest(job, unbroken)));
       }
     }
   }

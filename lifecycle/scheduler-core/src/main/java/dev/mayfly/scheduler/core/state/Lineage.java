@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lineage {
   /** Eight months of jobs at the target's load. */
-  private static final int MOST_RESULTS = 100_000;
+  static final int MOST_RESULTS = 100_000;
 
   private static final long MOST_BYTES = 24L << 20;
 
@@ -67,6 +67,14 @@ final class Lineage {
       this.sources = sources;
     }
 
+    /** Notes the version of a tombstone above it. Zero stands for none. */
+    void remove(long tombstone) {
+      if (!gone && tombstone > 0) {
+        gone = true;
+        removedBy = tombstone;
+      }
+    }
+
     private long bytes() {
       long names =
           (long) job.length() + path.length() + key.analyst().length() + key.key().length();
@@ -101,6 +109,15 @@ final class Lineage {
   /** What a key's jobs have published, oldest first. */
   List<Result> of(SubmitKey key) {
     return byKey.getOrDefault(key, List.of());
+  }
+
+  boolean hasDropped() {
+    return !results.isEmpty() && results.firstEntry().getKey() > 1;
+  }
+
+  /** The ids of the jobs of all results. */
+  Stream<String> jobs() {
+    return results.values().stream().map(result -> result.job);
   }
 
   Optional<Result> of(Job job) {
@@ -224,12 +241,7 @@ final class Lineage {
   /** Notes what a job has sealed. */
   void sealed(Job job) {
     if (job.removes()) {
-      for (Result removed : at(job.output())) {
-        if (!removed.gone) {
-          removed.gone = true;
-          removed.removedBy = job.seal.getVersion();
-        }
-      }
+      at(job.output()).forEach(removed -> removed.remove(job.seal.getVersion()));
       return;
     }
     Optional<Result> base = base(job.sources, job.output());

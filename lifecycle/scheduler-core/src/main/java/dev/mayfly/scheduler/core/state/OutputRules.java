@@ -66,6 +66,9 @@ final class OutputRules {
     if (!state.earlierRules) {
       state.lineage.loseAbove(job.output(), seal.getSeen().getVersion());
       state.lineage.sealed(job);
+      if (Receipts.isDue(job)) {
+        job.seal = job.seal.toBuilder().setMarker(state.markers().floor()).build();
+      }
     }
     changes.accept(new Change.Sealed(job));
     return Verdict.DONE;

@@ -2,7 +2,10 @@ package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.AdoptManifest;
 import dev.mayfly.proto.JobFailure;
+import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.KeepOutput;
+import dev.mayfly.proto.RecallJob;
+import dev.mayfly.proto.Receipt;
 import dev.mayfly.proto.Seal;
 import dev.mayfly.proto.Vouch;
 import dev.mayfly.scheduler.api.JobState;
@@ -26,6 +29,7 @@ final class VouchingRules {
       case SUSPECT -> Verdict.DONE;
       case ACCEPT_LOSS -> acceptLoss(vouch.getAcceptLoss(), at);
       case KEEP -> keep(vouch.getKeep());
+      case RECALL -> recall(vouch.getRecall(), at);
       case STEP_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };
@@ -66,19 +70,69 @@ final class VouchingRules {
     if (job == null || job.state == JobState.SUCCEEDED) {
       return Verdict.REFUSED;
     }
-    job.seal = Seal.newBuilder().setVersion(adopt.getVersion()).setAtMs(at).build();
+    succeed(job, Seal.newBuilder().setVersion(adopt.getVersion()).setAtMs(at).build(), at);
+    return Verdict.DONE;
+  }
+
+  /** Takes in a job that published in a lost history, so that its key is not applied again. */
+  private Verdict recall(RecallJob recall, long at) {
+    Receipt receipt = recall.getReceipt();
+    Job job = state.job(receipt.getReservation().getJob());
+    if (job != null && job.state == JobState.SUCCEEDED) {
+      return Verdict.REFUSED;
+    }
+    long[] sources = state.lineage.note(state.lineage.readBy(receipt.getReservation()));
+    if (job == null) {
+      job = remade(recall, sources, Math.min(at, receipt.getSeal().getAtMs()));
+    } else {
+      job.sources = sources;
+      succeed(job, receipt.getSeal(), at);
+    }
+    job.pruned = recall.getPruned();
+    state.lineage.of(job).ifPresent(result -> result.remove(recall.getRemovedBy()));
+    return Verdict.DONE;
+  }
+
+  /** Nothing shows which of its objects are dead, so it counts as swept. */
+  private Job remade(RecallJob recall, long[] sources, long sealedAt) {
+    Receipt receipt = recall.getReceipt();
+    Job job =
+        new Job(
+            receipt.getReservation().toBuilder().clearReads().setFirstTriedAtMs(sealedAt).build(),
+            sealedAt);
+    job.state = JobState.SUCCEEDED;
+    job.spec = JobSpec.newBuilder().setName(receipt.getName()).build();
+    job.seal = receipt.getSeal();
+    job.submittedAtMs = sealedAt;
+    job.endedAtMs = sealedAt;
+    job.swept = true;
+    job.sources = sources;
+    noteResult(job);
+    job.sources = new long[0];
+    state.add(job);
+    if (recall.getForgotten()) {
+      state.forget(job);
+    }
+    return job;
+  }
+
+  private void noteResult(Job job) {
+    state
+        .lineage
+        .of(job)
+        .ifPresentOrElse(known -> known.gone = false, () -> state.lineage.sealed(job));
+  }
+
+  private void succeed(Job job, Seal seal, long at) {
+    job.seal = seal;
     job.failure = null;
     if (!state.earlierRules) {
-      state
-          .lineage
-          .of(job)
-          .ifPresentOrElse(known -> known.gone = false, () -> state.lineage.sealed(job));
+      noteResult(job);
     }
     if (job.state.ended()) {
       job.state = JobState.SUCCEEDED;
     } else {
       endings.endJob(job, JobState.SUCCEEDED, at);
     }
-    return Verdict.DONE;
   }
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.server.chores;
 
+import com.google.protobuf.ByteString;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.proto.BadFile;
@@ -8,6 +9,8 @@ import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.storage.DamagedObjectException;
+import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.S3Store;
@@ -67,6 +70,7 @@ public final class ChoreRunner implements AutoCloseable {
               Effect.WriteManifest _,
               Effect.FindManifest _,
               Effect.FindKey _,
+              Effect.Get _,
               Effect.SurveyOutput _,
               Effect.Reissue _,
               Effect.ListMarkers _ ->
@@ -109,6 +113,9 @@ public final class ChoreRunner implements AutoCloseable {
       case Effect.FindKey(var key) -> {
         return new Event.Listed(store.head(key).map(ObjectInfo::key).stream().toList());
       }
+      case Effect.Get(var key, var mostBytes) -> {
+        return new Event.Got(small(key, mostBytes));
+      }
       case Effect.ListMarkers(var expected) -> {
         return new Event.Listed(markers(expected));
       }
@@ -123,6 +130,17 @@ public final class ChoreRunner implements AutoCloseable {
       case Effect.AbortUploads(var prefix) -> store.abortUploads(prefix);
     }
     return new Event.Done();
+  }
+
+  private ByteString small(String key, int mostBytes) throws IOException {
+    try {
+      return store.head(key).filter(object -> object.size() <= mostBytes).isPresent()
+          ? ByteString.copyFrom(store.get(key))
+          : ByteString.EMPTY;
+    } catch (NoSuchObjectException | DamagedObjectException e) {
+      LOG.warn("{} is lost: {}", key, e.toString());
+      return ByteString.EMPTY;
+    }
   }
 
   /** The files and the path take several requests each, and a finished job waits for both. */

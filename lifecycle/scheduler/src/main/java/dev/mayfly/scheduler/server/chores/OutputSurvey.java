@@ -17,12 +17,14 @@ import java.util.Map;
 
 /** Finds out which versions at an output path have all their files. Thread-safe. */
 record OutputSurvey(ObjectStore store) {
-  /** Looks at these jobs' versions, and at others until it has found a whole one. */
+  /**
+   * Looks at these jobs' versions and at tombstones, and at others until it has found a whole one.
+   */
   Event.Surveyed survey(String path, List<String> jobs) throws IOException {
     List<ManifestKey> whole = new ArrayList<>();
     List<ManifestKey> broken = new ArrayList<>();
     for (ManifestKey key : new Manifests(store).keys(path).reversed()) {
-      if (whole.isEmpty() || jobs.stream().anyMatch(key::isBy)) {
+      if (whole.isEmpty() || key.isTombstone() || jobs.stream().anyMatch(key::isBy)) {
         try {
           (key.isTombstone() || hasItsFiles(key) ? whole : broken).add(key);
         } catch (NotAManifestException mayYetBeRepaired) {

@@ -1,0 +1,22 @@
+package dev.mayfly.scheduler.core.leader;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+
+/** Joins steps that call back. */
+final class Steps {
+  private Steps() {}
+
+  /** Starts a step for each subject, and goes on when all have called back. */
+  static <T> void forAll(List<T> subjects, BiConsumer<T, Runnable> step, Runnable then) {
+    int[] left = {subjects.size() + 1};
+    Runnable done =
+        () -> {
+          if (--left[0] == 0) {
+            then.run();
+          }
+        };
+    subjects.forEach(subject -> step.accept(subject, done));
+    done.run();
+  }
+}
