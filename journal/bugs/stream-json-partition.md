@@ -22,6 +22,9 @@ numbers must have seven digits, so that `base_20270104/` stays a plain folder. A
 location that may not be listed counts as having no log. A name that ends in `._COPYING_` is left out, as
 `_temporary/` is.
 
+A tester of the clients, also a model, later read an Iceberg table as `t/d*/*.parquet`. Its `metadata/` was
+looked for only if the location spelled out `data`. The keys of the files now decide that.
+
 ## Test
 
 `ManagedTablesTest`.

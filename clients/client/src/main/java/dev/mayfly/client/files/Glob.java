@@ -32,7 +32,7 @@ record Glob(String prefix, Pattern pattern) {
     while (at < glob.length()) {
       int length = 1;
       char c = glob.charAt(at);
-      if (glob.startsWith("**/", at)) {
+      if (glob.startsWith("**/", at) && (at == 0 || glob.charAt(at - 1) == '/')) {
         regex.append("(?:.*/)?");
         length = 3;
       } else if (glob.startsWith("**", at)) {

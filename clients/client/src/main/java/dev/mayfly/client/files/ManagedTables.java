@@ -58,7 +58,8 @@ final class ManagedTables {
     taken.forEach(file -> refuseByName(file.key()));
     // Looking above the location costs requests, so the files must be such as those tools write.
     if (taken.stream().anyMatch(file -> MAY_HAVE_A_LOG.matcher(file.key()).find())) {
-      Parallel.map(logFoldersAbove(spelled), Parallel.TRANSFERS, log -> listIfAllowed(store, log))
+      Parallel.map(
+              logFoldersAbove(spelled, taken), Parallel.TRANSFERS, log -> listIfAllowed(store, log))
           .forEach(nearby::addAll);
     }
     String checked = null;
@@ -104,13 +105,16 @@ final class ManagedTables {
     }
   }
 
-  private static List<String> logFoldersAbove(String spelled) {
+  private static List<String> logFoldersAbove(String spelled, List<ObjectInfo> taken) {
     List<String> folders = new ArrayList<>();
     int end = 0;
     do {
+      String root = spelled.substring(0, end);
+      boolean hasData =
+          taken.stream().anyMatch(file -> file.key().startsWith("data", root.length()));
       for (String log : BY_LOG_FOLDER.keySet()) {
-        if (!log.equals("metadata/") || spelled.startsWith("data", end)) {
-          folders.add(spelled.substring(0, end) + log);
+        if (hasData || !log.equals("metadata/")) {
+          folders.add(root + log);
         }
       }
       end = spelled.indexOf('/', end) + 1;

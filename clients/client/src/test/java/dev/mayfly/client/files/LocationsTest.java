@@ -34,6 +34,14 @@ class LocationsTest {
   }
 
   @Test
+  void twoStarsTakeTheirSlashWithThemOnlyIfTheyAreAWholeName() throws IOException {
+    put("g/2027-summary.csv", "g/2027-01/a.csv", "g/2027/01/b.csv");
+
+    assertThat(resolve("g/2027**/*.csv")).containsExactly("g/2027-01/a.csv", "g/2027/01/b.csv");
+    assertThat(resolve("g/**/*.csv")).hasSize(3);
+  }
+
+  @Test
   void anOldManifestIsThatVersion() throws IOException {
     Manifest old = publish("daily", 1);
     String newest = dataOf(publish("daily", 2));

@@ -52,6 +52,13 @@ class ManagedTablesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"t/d*/*.parquet", "t/da?a/", "t/*/*.parquet", "t/data/*"})
+  void anIcebergTableIsRefusedHoweverItsDataIsSpelled(String location) {
+    assertThatThrownBy(() -> resolve(location, "t/metadata/v1.metadata.json", "t/data/a.parquet"))
+        .hasMessageContainingAll("'t/'", "Iceberg");
+  }
+
   @Test
   void foldersThatOnlyResembleThoseAreRead() throws IOException {
     String[] keys = {
