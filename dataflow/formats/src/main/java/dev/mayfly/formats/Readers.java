@@ -20,7 +20,7 @@ final class Readers {
   private Readers() {}
 
   static Syntax syntax(FileRange range, TableFormat format) {
-    return FileKind.of(range.file().key(), format.options()).syntax();
+    return FileKind.of(range.file(), format.options()).syntax();
   }
 
   /** Also parses the columns that only other scans read, since they decide what is a bad record. */

@@ -191,7 +191,7 @@ public final class Scan implements Closeable {
   }
 
   private RowReader openNext() throws IOException {
-    FileKind kind = FileKind.of(files.get(index).key(), format.options());
+    FileKind kind = FileKind.of(files.get(index), format.options());
     whole =
         kind.syntax() != FileKind.Syntax.PARQUET && !TextFile.isSeekable(kind, format.options());
     markedText = restored.mark().text();

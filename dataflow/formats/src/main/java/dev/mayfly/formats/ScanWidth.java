@@ -31,7 +31,7 @@ final class ScanWidth {
     double workSeconds = 0;
     long reads = 0;
     for (InputFile file : files) {
-      FileKind kind = FileKind.of(file.key(), options);
+      FileKind kind = FileKind.of(file, options);
       double fetch = (double) file.size() / speeds.linkBytesPerSecond();
       double seconds = kind.compression() == Compression.NONE ? fetch : PARSING * fetch;
       workSeconds += Math.max(leastSeconds, seconds);

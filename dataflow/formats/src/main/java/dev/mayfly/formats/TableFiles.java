@@ -58,7 +58,7 @@ public final class TableFiles {
 
     List<InputFile> files = new ArrayList<>();
     for (InputFile file : listed) {
-      FileKind kind = FileKind.of(file.key(), options);
+      FileKind kind = FileKind.of(file, options);
       if (file.size() > 0) {
         files.add(file);
       } else if (kind.syntax() == Syntax.PARQUET) {
@@ -103,7 +103,7 @@ public final class TableFiles {
   }
 
   private long estimatedBytes(InputFile file) {
-    FileKind kind = FileKind.of(file.key(), options);
+    FileKind kind = FileKind.of(file, options);
     if (kind.syntax() == Syntax.PARQUET) {
       return file.size() * PARQUET_EXPANSION;
     }
@@ -149,7 +149,7 @@ public final class TableFiles {
   }
 
   private TaskCutter.Weighed weighed(InputFile file) {
-    FileKind kind = FileKind.of(file.key(), options);
+    FileKind kind = FileKind.of(file, options);
     if (kind.syntax() == Syntax.PARQUET) {
       return new TaskCutter.Weighed(file, weight(file), narrowestParquet, Cuts.AT_ROW_GROUPS);
     }

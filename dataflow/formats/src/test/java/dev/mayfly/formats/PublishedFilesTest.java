@@ -53,6 +53,18 @@ class PublishedFilesTest {
         .containsExactly(Row.of(0x1p60), Row.of(0x1p53));
   }
 
+  @ParameterizedTest
+  @EnumSource(OutputFormat.class)
+  void anOutputHasItsOwnFormatAndCompression(OutputFormat format) throws IOException {
+    List<Row> rows = List.of(Row.of("a"), Row.of("b"));
+    byte[] bytes = MemoryTable.write(format, Schema.parse("who VARCHAR"), rows);
+    for (String other : List.of("csv", "jsonl", "parquet")) {
+      MemoryTable table = new MemoryTable("who VARCHAR", "format", other, "compression", "gzip");
+      assertThat(table.with("0." + format.extension(), bytes).published("who VARCHAR", 2).rows())
+          .isEqualTo(rows);
+    }
+  }
+
   @Test
   void theCountOfRowsTellsAHeaderFromARowOfTheSameText() throws IOException {
     for (String header : List.of("true", "false")) {

@@ -50,7 +50,7 @@ public final class TableColumns {
     List<InputFile> files = TableFiles.of(found.files(), options).files();
     List<InputFile> plain = files.stream().filter(file -> !file.isPublished()).toList();
     if (plain.stream()
-        .anyMatch(file -> FileKind.of(file.key(), options).syntax() != FileKind.Syntax.PARQUET)) {
+        .anyMatch(file -> FileKind.of(file, options).syntax() != FileKind.Syntax.PARQUET)) {
       return Optional.empty();
     }
     List<Source> sources =

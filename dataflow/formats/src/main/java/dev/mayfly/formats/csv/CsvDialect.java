@@ -26,7 +26,7 @@ record CsvDialect(byte separator, int quote, int escape, int maxQuotedSize, bool
     Character separator = options.separator();
     Character quote = options.quote();
     Character escape = options.escape();
-    char usual = FileKind.of(file.key(), options).syntax() == Syntax.TSV ? '\t' : ',';
+    char usual = FileKind.of(file, options).syntax() == Syntax.TSV ? '\t' : ',';
     int quoteByte = quote == null ? NO_QUOTE : quote.charValue();
     return new CsvDialect(
         (byte) (separator == null ? usual : separator.charValue()),

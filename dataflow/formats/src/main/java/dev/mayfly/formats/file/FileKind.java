@@ -1,6 +1,7 @@
 package dev.mayfly.formats.file;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.TableOptions;
 import java.util.Locale;
 import java.util.Map;
@@ -39,8 +40,14 @@ public record FileKind(Syntax syntax, Compression compression) {
           "parquet",
           Syntax.PARQUET);
 
+  /** A file that Mayfly wrote is what its name says. For any other, the options come first. */
+  public static FileKind of(InputFile file, TableOptions options) {
+    Syntax written = file.written() == null ? null : SYNTAXES.get(extension(file.key()));
+    return written == null ? of(file.key(), options) : new FileKind(written, Compression.NONE);
+  }
+
   /** Takes what the options leave open from the end of a key, in any letter case. */
-  public static FileKind of(String key, TableOptions options) {
+  private static FileKind of(String key, TableOptions options) {
     String name = key.toLowerCase(Locale.ROOT);
     Compression named = compression(name);
     if (named != Compression.NONE) {
@@ -76,9 +83,9 @@ public record FileKind(Syntax syntax, Compression compression) {
   }
 
   /** Whether a file has this syntax. One whose name gives none has not. */
-  public static boolean isNamedAs(Syntax syntax, String key, TableOptions options) {
+  public static boolean isNamedAs(Syntax syntax, InputFile file, TableOptions options) {
     try {
-      return of(key, options).syntax() == syntax;
+      return of(file, options).syntax() == syntax;
     } catch (BadInputException e) {
       return false;
     }

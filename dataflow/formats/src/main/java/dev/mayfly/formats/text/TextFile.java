@@ -56,7 +56,7 @@ public final class TextFile {
 
   public TextFile(FileRange range, TableOptions options) {
     this.range = range;
-    FileKind kind = FileKind.of(range.file().key(), options);
+    FileKind kind = FileKind.of(range.file(), options);
     this.compression = kind.compression();
     this.seekable = isSeekable(kind, options);
     this.charset = range.file().written() != null ? UTF_8 : Charset.forName(options.encoding());

@@ -139,6 +139,6 @@ final class Previews {
   }
 
   private static List<InputFile> only(Syntax syntax, List<InputFile> files, TableOptions options) {
-    return files.stream().filter(file -> FileKind.isNamedAs(syntax, file.key(), options)).toList();
+    return files.stream().filter(file -> FileKind.isNamedAs(syntax, file, options)).toList();
   }
 }

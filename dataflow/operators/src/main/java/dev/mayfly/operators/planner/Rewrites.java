@@ -46,6 +46,6 @@ final class Rewrites {
     return listings.files(scan).stream()
         .filter(FolderFilters.of(scan, options))
         .limit(1)
-        .anyMatch(file -> FileKind.of(file.key(), options).syntax() == FileKind.Syntax.PARQUET);
+        .anyMatch(file -> FileKind.of(file, options).syntax() == FileKind.Syntax.PARQUET);
   }
 }
