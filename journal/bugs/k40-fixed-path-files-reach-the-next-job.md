@@ -6,11 +6,22 @@
 
 **Cause.** The host started every worker in its own working folder, and a worker sees the machine's whole file system.
 
-**Fix.** A worker now starts in its sandbox's folder, which ends with it. **An absolute path elsewhere is still open.**
-Closing that takes a mount namespace with a read-only view of the machine, which a host without privileges often may not
-make, and which would also cut jobs off from folders that their operator means them to share. It was not built.
+**Fix.** A worker starts in its sandbox's folder, which ends with it. Each sandbox also gets a `/tmp` of its own, which is the one
+place where a job can write on Lambda. It is an overlay in a mount namespace, or in a user namespace if the host has no privileges, so jobs still
+read the host's files there. A worker that has changed it exits, and does not restart in place. On Lambda the image's entry point
+has all of `/tmp` emptied.
 
-**Test.** `InvokeTest.aFileAtARelativePathEndsWithItsSandbox`. `aFileAtAFixedPathEndsWithItsSandbox` is marked as a
-known bug. The script shows the fixed path only.
+| Other way | Why not |
+|---|---|
+| An empty `/tmp` | It hides an installation, a trust store or a job's lookup file that lies there |
+| A read-only view of the machine | It refuses what Lambda allows, and cuts jobs off from folders that an operator shares with them |
+| Covering the host's own folder in `/tmp` too | The sandbox's folder lies in it, and so do the files through which tests and scripts talk to jobs. An overlay also remembers that a file was missing, so a job that polls for one never sees it |
 
-**Cost.** A worker's command that is given to a host by hand needs absolute paths.
+**Tests.** `InvokeTest.aFileAtARelativePathEndsWithItsSandbox`, `aSandboxReadsTheHostsTmpAndWhatItWritesThereEndsWithIt` and
+`IsolationTest.aFileInTmpDoesNotReachTheJobThatWaits`. The tester's script gives `x` three times when its file is in `/tmp`, both as root and as `nobody`.
+
+**Cost.** About 16 ms more for each cold start, measured on a busy machine. A worker's command that is given to a host by hand needs absolute paths.
+
+**Still open.** A file in any other folder of the host stays there, and so does one in `/tmp` on a host that allows no mounts. The script as it was
+written shows that, since its file lies beside the cluster's folder. Three other scripts need a file that a job writes in just
+that place to stay, and nothing tells the two apart. `InvokeTest.aFileInAnotherFolderOfTheHostEndsWithItsSandbox` is marked.

@@ -8,7 +8,7 @@
 
 **Fix.** `worker.args` sets `-XX:-AOTAdapterCaching`.
 
-**Test.** `WorkerIT.theImagesEntryPointTrainsACacheAndStartsFromItWithNoOldFiles` shows that the cache still loads. No
-test shows the crash.
+**Test.** `WorkerIT.theImagesEntryPointTrainsACacheAndStartsFromItWithNoOldFiles` shows that the cache still loads, and reads the
+option from the running worker. It fails without the option. No test shows the crash.
 
 **Cost.** A worker makes those adapters as it starts.

@@ -276,6 +276,16 @@ class WorkerIT {
         Peer peer = cached.invoke(LIFE)) {
       assertThat(cached.describe(peer, "MaxRAM")).matches("1073741824 .mayfly-job-\\d+.jar.");
     }
+
+    Path tmp = Files.createDirectories(scratch.resolve("tmp"));
+    Path leftOver = Files.createFile(tmp.resolve("left by a job"));
+    image.putAll(Map.of("LAMBDA_TASK_ROOT", "/var/task", "TMPDIR", tmp.toString()));
+    try (Stand onLambda = new Stand(scratch, image, List.of("sh", bootstrap));
+        Peer peer = onLambda.invoke(LIFE)) {
+      assertThat(leftOver).doesNotExist();
+      // Before JDK 25.0.5, a cache with adapters can crash a JVM on another kind of processor.
+      assertThat(onLambda.describe(peer, "AOTAdapterCaching")).startsWith("false ");
+    }
   }
 
   @Test

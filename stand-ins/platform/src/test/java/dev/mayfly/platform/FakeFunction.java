@@ -44,6 +44,11 @@ public final class FakeFunction {
       case "env" -> new TreeMap<>(System.getenv()).toString();
       case "note" -> note(Path.of("note"));
       case "shared" -> note(Path.of(System.getenv("TMPDIR")).resolveSibling("note"));
+      case "tmp" -> note(Path.of("/tmp/mayfly-test-note-" + number));
+      case "filltmp" -> {
+        Files.write(Path.of("/tmp/mayfly-test-big"), new byte[number << 20]);
+        yield work(60_000);
+      }
       case "spawn" -> spawn();
       case "forge" -> String.valueOf(post("someone-else/response", "forged"));
       case "big" -> "x".repeat(number);

@@ -5,6 +5,7 @@ import static dev.mayfly.platform.Rig.error;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static software.amazon.awssdk.services.lambda.model.InvocationType.DRY_RUN;
 import static software.amazon.awssdk.services.lambda.model.InvocationType.EVENT;
 
@@ -14,10 +15,12 @@ import dev.mayfly.platform.admin.InvocationView.Origin;
 import dev.mayfly.platform.admin.Meter;
 import dev.mayfly.platform.admin.PlatformClient;
 import dev.mayfly.testports.KnownBug;
+import java.io.File;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
@@ -227,8 +230,41 @@ final class InvokeTest extends SharedRig {
     assertThat(answerOfALaterSandbox("note")).isEqualTo("x");
   }
 
+  /** Some containers allow no mounts, and the host then says so. */
+  private void assumePrivateMounts() throws IOException {
+    assumeTrue(
+        Boolean.getBoolean("mayfly.ci") || !rig.log("host-1").contains("allows no private mount"));
+  }
+
   @Test
-  void aFileAtAFixedPathEndsWithItsSandbox() throws Exception {
+  void aSandboxReadsTheHostsTmpAndWhatItWritesThereEndsWithIt() throws Exception {
+    assumePrivateMounts();
+    long name = ProcessHandle.current().pid();
+    Path hosts = Files.writeString(Path.of("/tmp/mayfly-test-note-" + name), "host");
+    try {
+      assertThat(answerOfALaterSandbox("tmp " + name)).isEqualTo("hostx");
+      assertThat(hosts).hasContent("host");
+    } finally {
+      Files.delete(hosts);
+    }
+    File sandboxes = rig.folder.resolve("host-1/sandboxes").toFile();
+    await(
+        "the end of their layers",
+        () -> {
+          rig.admin.dropWarm();
+          return sandboxes.list((_, each) -> each.endsWith(".tmp")).length == 0;
+        });
+  }
+
+  @Test
+  void filesInTmpCountAgainstTheCapOnDisk() throws Exception {
+    assumePrivateMounts();
+    rig.admin.changeProfile(Map.of("diskMb", 1));
+    assertThat(error(rig.invoke("filltmp 2"))).contains("No space left on device");
+  }
+
+  @Test
+  void aFileInAnotherFolderOfTheHostEndsWithItsSandbox() throws Exception {
     String answer = answerOfALaterSandbox("shared");
     KnownBug.shows(
         "k40-fixed-path-files-reach-the-next-job", "xx", () -> assertThat(answer).isEqualTo("x"));

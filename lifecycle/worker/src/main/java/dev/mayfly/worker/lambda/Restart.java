@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,6 +24,9 @@ public final class Restart {
   private static final int FD_CLOEXEC = 1;
   private static final int STANDARD_STREAMS = 3;
 
+  /** A host that gives each sandbox its own /tmp names the folder that holds what was changed. */
+  private static final String TMP_CHANGES = "MAYFLY_TMP_CHANGES";
+
   // Read before any job's code can change them.
   private final String folder = System.getProperty("user.dir");
   private final boolean ownsScratch = Scratch.isOwn();
@@ -34,6 +38,7 @@ public final class Restart {
    */
   public void attempt() throws IOException {
     if (!ownsScratch
+        || hasChangedTmp()
         || Exit.mayHaveChildren()
         || inheritance.isEmpty()
         || !inheritance.equals(inheritance())
@@ -55,6 +60,13 @@ public final class Restart {
     // A host has the worker die with it, but only the first thread has that setting.
     Libc.call("prctl", PR_SET_PDEATHSIG, SIGKILL, 0);
     Libc.call("execve", program, arguments, environment);
+  }
+
+  /** Only the end of the sandbox undoes that. */
+  private static boolean hasChangedTmp() {
+    String folder = System.getenv(TMP_CHANGES);
+    String[] changes = folder == null ? null : new File(folder).list();
+    return changes != null && changes.length > 0;
   }
 
   /** The settings that execve(2) hands on from this thread. Empty if the system does not tell. */

@@ -1,13 +1,16 @@
 package dev.mayfly.platform.host;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.mayfly.platform.link.ToHost;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +46,7 @@ final class Launcher {
 
   private final HostSettings settings;
   private final Path folders;
+  private final @Nullable PrivateTmp privateTmp;
 
   Launcher(HostSettings settings) throws IOException {
     this.settings = settings;
@@ -49,6 +54,34 @@ final class Launcher {
     requireSetpriv();
     delete(folders);
     Files.createDirectories(folders);
+    privateTmp = findPrivateTmp();
+  }
+
+  private @Nullable PrivateTmp findPrivateTmp() throws IOException {
+    Path layers = layersOf("trial");
+    String problem = "";
+    for (PrivateTmp way : PrivateTmp.ways(folders)) {
+      ProcessBuilder builder =
+          new ProcessBuilder("true").directory(folders.toFile()).redirectErrorStream(true);
+      try {
+        way.cover(builder, layers);
+        Process trial = builder.start();
+        problem = new String(trial.getInputStream().readAllBytes(), UTF_8).strip();
+        if (trial.onExit().join().exitValue() == 0) {
+          return way;
+        }
+      } catch (IOException e) {
+        problem = e.toString();
+      } finally {
+        delete(layers);
+      }
+    }
+    LOG.warn("Sandboxes share this machine's /tmp, since it allows no private mount: {}", problem);
+    return null;
+  }
+
+  private Path layersOf(String folderName) {
+    return folders.resolve(folderName + ".tmp");
   }
 
   private static void requireSetpriv() throws IOException {
@@ -83,6 +116,9 @@ final class Launcher {
         () -> {
           try {
             Files.createDirectories(folder);
+            if (privateTmp != null) {
+              privateTmp.cover(builder, layersOf(folderName));
+            }
             return new WorkerProcess(builder.start());
           } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -93,7 +129,8 @@ final class Launcher {
 
   /** The size of a sandbox's files, without those that vanish while they are counted. */
   long bytesIn(String folderName) {
-    return bytesIn(folders.resolve(folderName).toFile());
+    return bytesIn(folders.resolve(folderName).toFile())
+        + bytesIn(PrivateTmp.changesIn(layersOf(folderName)).toFile());
   }
 
   private static long bytesIn(File file) {
@@ -104,7 +141,11 @@ final class Launcher {
   }
 
   void deleteFolder(String folderName) {
-    Thread.startVirtualThread(() -> delete(folders.resolve(folderName)));
+    Thread.startVirtualThread(
+        () -> {
+          delete(folders.resolve(folderName));
+          delete(layersOf(folderName));
+        });
   }
 
   private Map<String, String> environment(ToHost.Invoke invoke, Path folder) {
@@ -134,16 +175,18 @@ final class Launcher {
     return variables;
   }
 
-  private static void delete(Path folder) {
-    if (!Files.exists(folder)) {
-      return;
-    }
-    try (Stream<Path> paths = Files.walk(folder)) {
-      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
+  private static void delete(Path path) {
+    try {
+      if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+        // An overlay leaves a folder that its owner may not read.
+        Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
+        try (Stream<Path> children = Files.list(path)) {
+          children.toList().forEach(Launcher::delete);
+        }
       }
+      Files.deleteIfExists(path);
     } catch (IOException | UncheckedIOException e) {
-      LOG.warn("Can't delete {}: {}", folder, e.toString());
+      LOG.warn("Can't delete {}: {}", path, e.toString());
     }
   }
 }

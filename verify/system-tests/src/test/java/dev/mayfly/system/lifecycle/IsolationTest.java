@@ -3,6 +3,7 @@ package dev.mayfly.system.lifecycle;
 import static dev.mayfly.api.dataflow.Measure.count;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.dataflow.Dataflow;
@@ -14,6 +15,7 @@ import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.fixture.TestJar;
+import dev.mayfly.system.jobs.AppendingTask;
 import dev.mayfly.system.jobs.ProcessSettingsTask;
 import dev.mayfly.system.jobs.UntidyTask;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -107,6 +110,32 @@ class IsolationTest {
         found.add(lines);
       }
       assertThat(found).extracting(List::getFirst).containsOnly(found.getFirst().getFirst());
+    }
+  }
+
+  @Test
+  void aFileInTmpDoesNotReachTheJobThatWaits() throws Exception {
+    Path file = Path.of("/tmp/mayfly-test-" + UUID.randomUUID());
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.workers(1))) {
+      assumeTrue(
+          Boolean.getBoolean("mayfly.ci")
+              || !Files.readString(cluster.folder().resolve("logs/host-1.log"))
+                  .contains("allows no private mount"));
+      cluster.nodes().stop("host-1");
+      List<String> outputs = List.of("a", "b", "c");
+      List<String> ids = new ArrayList<>();
+      for (String output : outputs) {
+        List<TaskGraph.Task> one = List.of(new TaskGraph.Task(0, 1));
+        ids.add(cluster.submit(Counting.oneStage(new AppendingTask(file), one, output)).id());
+      }
+      cluster.nodes().start("host-1");
+
+      for (int job = 0; job < ids.size(); job++) {
+        cluster.client().await(ids.get(job));
+        assertThat(cluster.lines(outputs.get(job))).containsExactly("x");
+      }
+    } finally {
+      Files.deleteIfExists(file);
     }
   }
 
