@@ -9,4 +9,4 @@
 **Fix.** The check at the start allows for that. It is part of the [fix for damaged
 segments](damaged-segment-hangs-three-members.md).
 
-**Test.** `DiskTest`. That case was not run against the old code.
+**Test.** `DiskTest.aSegmentThatWasOnlyJustCreatedDoesNotStopTheStart`, which fails without the fix.

@@ -28,4 +28,6 @@ The first version let any two members outvote the third, and did not use what a 
 **Test.** `TwoHistoriesTest`.
 
 **Cost.** One more entry for each term. The snapshot's file has version 2, and version 1 is still read. Members of 0.3.0
-and 0.4.0 can't start together. Histories that parted before 0.4.0 ran on them are not told apart.
+and 0.4.0 can't start together. Histories that parted before 0.4.0 ran on them are not told apart. A member whose uncommitted tail is from a
+later term than an opening that it missed looks like another history too. It then catches up from an empty log. That loses nothing,
+since only a leader that is vouched for can cause it, and such a leader has every committed entry.

@@ -11,6 +11,6 @@ counted only the bodies.
 **Fix.** The parser stops at 12 million tokens, on every route. Requests with a body of over 64 KiB also take turns, 16 MiB at a time,
 from parsing until their answer.
 
-**Test.** `HttpApiTest.aPlanOfCountlessValuesIsRefusedWhileItIsRead`.
+**Test.** `HttpApiTest.aPlanOfCountlessValuesIsRefusedWhileItIsRead` and `LargeBodiesTest`.
 
 **Cost.** A plan of 16 MiB or more is submitted alone.

@@ -12,5 +12,5 @@ from the second snapshot, with the first one's state.
 **Fix.** The check and the install are one step. The member also stops if an entry does not follow the last one in its state,
 whatever the reason, and a restart loads the newer snapshot.
 
-**Test.** `LogMachineTest.aMemberStopsRatherThanSkipEntries` covers the second guard. The race needs a slow `fsync`, so the first
-is checked only by the tester's script, which delays that call.
+**Test.** `LogMachineTest.aMemberStopsRatherThanSkipEntries` covers the second guard. `PeerRequestsTest` covers the first. It holds
+Ratis's own lock in place of a slow `fsync`, and fails without the fix.

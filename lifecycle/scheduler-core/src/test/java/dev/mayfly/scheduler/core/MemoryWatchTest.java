@@ -58,6 +58,20 @@ class MemoryWatchTest {
   }
 
   @Test
+  void aJobTakesNoMoreRoomForBeingSealed() {
+    String other = rig.submit(BO, stage(1));
+    rig.dial();
+    String sealed = rig.submit(ANA, stage(1));
+    rig.storageFails = work -> work instanceof Effect.WriteManifest;
+
+    note(rig.dial(), Commit.Kind.FINISHED, 9 * MIB);
+    rig.passSeconds(1);
+
+    assertThat(rig.status(sealed).state()).isEqualTo(JobState.PUBLISHING);
+    assertThat(rig.status(other).state()).isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
   void theHistoryKeepsOnlyItsShare() {
     List<String> jobs = new ArrayList<>();
     for (int i = 0; i < 3; i++) {

@@ -20,9 +20,11 @@ public final class Footprint {
 
   private Footprint() {}
 
-  /** It is quick but for the files of a sealed job. */
+  /** It is quick but for the files of a job that has ended. */
   public static long of(Job job) {
-    long bytes = JOB + of(job.reservation) + of(job.spec) + of(job.failure) + of(job.files);
+    long bytes = JOB + of(job.reservation) + of(job.spec) + of(job.failure);
+    // Until then, its files are its tasks' segments.
+    bytes += job.state.ended() ? of(job.files) : 0;
     bytes += MESSAGE * (job.tries.size() + job.spec.getOutput().getColumnsCount());
     if (!job.findings.isEmpty()) {
       bytes += 3 * of(job.findings.toMessage());

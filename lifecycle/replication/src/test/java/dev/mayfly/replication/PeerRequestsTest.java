@@ -1,0 +1,115 @@
+package dev.mayfly.replication;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(90)
+class PeerRequestsTest {
+  @TempDir Path root;
+
+  @Test
+  void aSecondSnapshotThatComesWhileTheFirstIsBeingStoredIsRefused() throws Exception {
+    byte[] snapshot = someSnapshot();
+    try (Members members = new Members(root, "a", "b", "c");
+        LogFolder folder = new LogFolder(members.settings("a"))) {
+      LogSettings settings = members.settings("a");
+      Ledger ledger = new Ledger();
+      Delivery delivery = new Delivery(ledger);
+      AddressBook addresses = new AddressBook(settings);
+      VoteFloor floor = new VoteFloor();
+      floor.learn(List.of());
+      var transport = new PeerTransport(addresses, new Handshake(settings), floor, new Fitness());
+      var machine = new LogMachine(delivery, folder, Members.TUNING, () -> {});
+      try (LocalRaft raft = LocalRaft.start(settings, machine, transport)) {
+        var requests =
+            new PeerRequests(
+                new SelfReport(raft, floor, addresses, folder, delivery),
+                new Succession("a", raft, floor, List.of(), () -> {}));
+        RaftGroupId group = raft.server().getGroupIds().iterator().next();
+        Member leader = addresses.other("b");
+
+        // The ledger's lock holds up the load, and Ratis's own stands for a slow disk before it.
+        synchronized (ledger) {
+          FutureTask<byte[]> first;
+          FutureTask<byte[]> second;
+          synchronized (raft.server().getDivision(group)) {
+            first = untilBlocked(requests, leader, install(group, 100, snapshot));
+            second = untilBlocked(requests, leader, install(group, 200, snapshot));
+          }
+
+          assertThat(InstallSnapshotReplyProto.parseFrom(first.get()).getResult())
+              .isEqualTo(InstallSnapshotResult.SUCCESS);
+          assertThatThrownBy(second::get).hasMessageContaining("still loading the last snapshot");
+        }
+        Members.await("the load", () -> machine.appliedIndex() == 100);
+      }
+    }
+  }
+
+  private byte[] someSnapshot() throws Exception {
+    try (Members lone = new Members(root, "lone")) {
+      lone.startAll();
+      lone.commit(1, 1 << 20);
+      lone.commit(1, 1 << 20);
+      Members.await("a snapshot", () -> lone.node("lone").ledger().snapshotted);
+      lone.stop("lone");
+      return Files.readAllBytes(
+          SnapshotStore.latestOf(lone.files("lone", "")).orElseThrow().getFile().getPath());
+    }
+  }
+
+  private static FutureTask<byte[]> untilBlocked(
+      PeerRequests requests, Member caller, byte[] request) {
+    var answer = new FutureTask<>(() -> requests.answer(caller, PeerCall.SNAPSHOT, request));
+    Thread thread = Thread.ofPlatform().start(answer);
+    Members.await("a lock", () -> thread.getState() == Thread.State.BLOCKED);
+    return answer;
+  }
+
+  private static byte[] install(RaftGroupId group, long index, byte[] snapshot) throws Exception {
+    FileChunkProto.Builder file =
+        FileChunkProto.newBuilder()
+            .setFilename("sm/snapshot.1_" + index)
+            .setTotalSize(snapshot.length)
+            .setData(ByteString.copyFrom(snapshot))
+            .setFileDigest(ByteString.copyFrom(MessageDigest.getInstance("MD5").digest(snapshot)))
+            .setDone(true);
+    return InstallSnapshotRequestProto.newBuilder()
+        .setServerRequest(
+            RaftRpcRequestProto.newBuilder()
+                .setRequestorId(ByteString.copyFrom("b", UTF_8))
+                .setReplyId(ByteString.copyFrom("a", UTF_8))
+                .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(group))
+                .setCallId(index))
+        .setLeaderTerm(1)
+        .setSnapshotChunk(
+            SnapshotChunkProto.newBuilder()
+                .setRequestId("request-" + index)
+                .setTermIndex(TermIndexProto.newBuilder().setTerm(1).setIndex(index))
+                .addFileChunks(file)
+                .setTotalSize(snapshot.length)
+                .setDone(true))
+        .build()
+        .toByteArray();
+  }
+}
