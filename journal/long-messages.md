@@ -18,5 +18,6 @@ Three things keep the longer frames safe.
   itself back. It does not take a periodic checkpoint, because those pause while a backup runs.
 - Heads count against the leader's memory, and a grant's inline lists still hold 128 KiB at most.
 
-A long frame delays the heartbeats behind it, by 0.3 s for 24 MiB at 625 Mbit/s. A link that needs more than one and a
-half heartbeat periods for a frame makes the worker redial and send it again. That was not tested.
+A long frame delays the heartbeats behind it, by 0.3 s for 24 MiB at 625 Mbit/s. On slow links that broke each of the three hops in turn:
+[up to the leader](bugs/long-checkpoint-never-crosses-a-slow-link.md), [between members](bugs/large-checkpoint-on-a-slow-link-deposes-every-leader.md)
+and [down to a worker](bugs/long-grant-never-crosses-a-slow-link.md). Every watch now counts arriving bytes as a sign of life.

@@ -16,27 +16,35 @@ final class PeerLink implements AutoCloseable {
   private final String name;
   private final AddressBook addresses;
   private final Handshake handshake;
+  private final Runnable moved;
   private volatile Socket socket = new Socket();
   private volatile boolean closed;
   private @Nullable Wire wire;
   private @Nullable Member dialled;
 
-  PeerLink(String name, AddressBook addresses, Handshake handshake) {
+  /** {@code moved} hears each time that a long request advances. */
+  PeerLink(String name, AddressBook addresses, Handshake handshake, Runnable moved) {
+    this.moved = moved;
     this.name = name;
     this.addresses = addresses;
     this.handshake = handshake;
   }
 
+  /** The limit starts again whenever more of a long request has gone. */
   byte[] call(PeerCall call, byte[] request, Duration limit) throws IOException {
     try {
       Wire open = connect();
       return Wire.within(
           limit,
           socket,
-          () -> {
-            open.send(call.ordinal(), request);
-            return open.receive(Wire.MAX_FRAME_BYTES).body();
-          });
+          extend ->
+              open.call(
+                  call,
+                  request,
+                  () -> {
+                    extend.run();
+                    moved.run();
+                  }));
     } catch (IOException e) {
       hangUp();
       throw e;
@@ -55,7 +63,7 @@ final class PeerLink implements AutoCloseable {
       if (closed) {
         throw new IOException("the link to " + name + " is closed");
       }
-      wire = Wire.within(QUICK, socket, () -> handshake.dial(socket, target));
+      wire = Wire.within(QUICK, socket, _ -> handshake.dial(socket, target));
       dialled = target;
     }
     return wire;

@@ -81,7 +81,7 @@ final class PeerServer implements AutoCloseable {
 
   private void serve(Socket socket, Handler handler) {
     try (socket) {
-      Handshake.Caller caller = Wire.within(PeerLink.QUICK, socket, () -> handshake.accept(socket));
+      Handshake.Caller caller = Wire.within(PeerLink.QUICK, socket, _ -> handshake.accept(socket));
       unproved.remove(socket);
       socket.setSoTimeout((int) IDLE_LIMIT.toMillis());
       try {
@@ -100,7 +100,7 @@ final class PeerServer implements AutoCloseable {
   }
 
   private static void answerOne(Handshake.Caller caller, Handler handler) throws IOException {
-    Wire.Frame request = caller.wire().receive(Wire.MAX_FRAME_BYTES);
+    Wire.Frame request = caller.wire().receiveRequest();
     byte[] answer;
     try {
       answer = handler.answer(caller.member(), PeerCall.values()[request.kind()], request.body());

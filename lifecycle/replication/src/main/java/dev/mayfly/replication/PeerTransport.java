@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -49,6 +50,7 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
   private final Handshake handshake;
   private final VoteFloor floor;
   private final Fitness fitness;
+  private final AtomicLong moves = new AtomicLong();
   private volatile long lastFollowedNanos = System.nanoTime();
 
   PeerTransport(AddressBook addresses, Handshake handshake, VoteFloor floor, Fitness fitness) {
@@ -65,7 +67,12 @@ final class PeerTransport implements ServerFactory, RaftServerRpc {
   }
 
   PeerLink link(String name) {
-    return new PeerLink(name, addresses, handshake);
+    return new PeerLink(name, addresses, handshake, moves::incrementAndGet);
+  }
+
+  /** Grows while a long entry or a snapshot is on its way to another member. */
+  long moves() {
+    return moves.get();
   }
 
   void checkNotGivenWay(long term) throws IOException {

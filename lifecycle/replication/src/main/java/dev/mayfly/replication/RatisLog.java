@@ -57,7 +57,7 @@ final class RatisLog implements ReplicatedLog {
         LocalRaft.start(
             settings, new LogMachine(delivery, folder, settings.tuning(), upkeep::wake), transport);
     appends = new Appends(raft, delivery);
-    stalls = new StallWatch(settings, raft, appends, delivery, fitness);
+    stalls = new StallWatch(settings, raft, transport, appends, delivery, fitness);
     self = new SelfReport(raft, floor, addresses, folder, delivery);
     probers = probers(PeerCall.REPORT, Report::decode);
     historians = probers(PeerCall.HISTORY, History::decode);

@@ -25,6 +25,7 @@ final class StallWatch implements AutoCloseable {
   private final LogThreads.Loop watch = new LogThreads.Loop();
   private final LogThreads.Loop probes = new LogThreads.Loop();
   private final LocalRaft raft;
+  private final PeerTransport transport;
   private final Appends appends;
   private final Delivery delivery;
   private final Fitness fitness;
@@ -37,12 +38,19 @@ final class StallWatch implements AutoCloseable {
   private volatile long step;
   private volatile long probingSince = Long.MAX_VALUE;
   private List<Long> progress = List.of();
+  private long moves;
   private long progressedAt;
   private long restsUntil;
   private long mustApply = -1;
 
   StallWatch(
-      LogSettings settings, LocalRaft raft, Appends appends, Delivery delivery, Fitness fitness) {
+      LogSettings settings,
+      LocalRaft raft,
+      PeerTransport transport,
+      Appends appends,
+      Delivery delivery,
+      Fitness fitness) {
+    this.transport = transport;
     this.raft = raft;
     this.appends = appends;
     this.delivery = delivery;
@@ -76,7 +84,13 @@ final class StallWatch implements AutoCloseable {
     long term = raft.term();
     boolean leads = !alone && raft.leads(term) && fitness.gaveWayIn < term;
     List<Long> reached = raft.progress();
+    // A long entry may take a slow link longer than this patience. That excuses no failure to
+    // apply.
+    long moved = transport.moves();
+    boolean sending = moved != moves && raft.machine().appliedIndex() >= raft.commitIndex();
+    moves = moved;
     if (!leads
+        || sending
         || !reached.equals(progress)
         || (delivery.leadingTerm() == term && !appends.anyOpen())) {
       progress = reached;

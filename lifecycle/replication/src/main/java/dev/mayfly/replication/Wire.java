@@ -21,6 +21,14 @@ final class Wire {
 
   private static final Logger LOG = LoggerFactory.getLogger(Wire.class);
   private static final int FAILURE = 255;
+
+  /**
+   * An empty frame that says that a request is still arriving. Its sender sees only its buffers.
+   */
+  private static final int ARRIVING = 254;
+
+  private static final Duration ARRIVING_EVERY = Duration.ofMillis(250);
+  private static final int PIECE_BYTES = 1 << 16;
   private static final ScheduledThreadPoolExecutor DEADLINES =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("log-deadlines").daemon().factory());
@@ -34,7 +42,8 @@ final class Wire {
 
   /** Work on a socket. */
   interface Exchange<T> {
-    T run() throws IOException;
+    /** {@code moved} starts its time limit again. */
+    T run(Runnable moved) throws IOException;
   }
 
   private final DataInputStream in;
@@ -48,16 +57,44 @@ final class Wire {
 
   /** Closes the socket when time is up: unlike a read timeout, that ends a stuck write too. */
   static <T> T within(Duration limit, Socket socket, Exchange<T> exchange) throws IOException {
-    long start = System.nanoTime();
-    Future<?> deadline =
-        DEADLINES.schedule(() -> close(socket), limit.toNanos(), TimeUnit.NANOSECONDS);
-    try {
-      return exchange.run();
-    } catch (IOException e) {
-      boolean late = System.nanoTime() - start >= limit.toNanos();
-      throw late ? new IOException("no answer in " + limit.toMillis() + " ms", e) : e;
-    } finally {
-      deadline.cancel(false);
+    try (Deadline deadline = new Deadline(limit, socket)) {
+      try {
+        return exchange.run(deadline::restart);
+      } catch (IOException e) {
+        throw deadline.passed ? new IOException("no answer in " + limit.toMillis() + " ms", e) : e;
+      }
+    }
+  }
+
+  private static final class Deadline implements AutoCloseable {
+    private final Duration limit;
+    private final Socket socket;
+    private Future<?> timer;
+    private volatile boolean passed;
+
+    Deadline(Duration limit, Socket socket) {
+      this.limit = limit;
+      this.socket = socket;
+      timer = schedule();
+    }
+
+    private Future<?> schedule() {
+      return DEADLINES.schedule(this::pass, limit.toNanos(), TimeUnit.NANOSECONDS);
+    }
+
+    private void pass() {
+      passed = true;
+      Wire.close(socket);
+    }
+
+    void restart() {
+      close();
+      timer = schedule();
+    }
+
+    @Override
+    public void close() {
+      timer.cancel(false);
     }
   }
 
@@ -70,10 +107,31 @@ final class Wire {
   }
 
   void send(int kind, byte[] body) throws IOException {
+    send(kind, body, () -> {});
+  }
+
+  private void send(int kind, byte[] body, Runnable moved) throws IOException {
     out.writeByte(kind);
     out.writeInt(body.length);
-    out.write(body);
+    for (int at = 0; at < body.length; at += PIECE_BYTES) {
+      if (at > 0) {
+        moved.run();
+      }
+      out.write(body, at, Math.min(PIECE_BYTES, body.length - at));
+    }
     out.flush();
+  }
+
+  /** Sends a request and returns its answer. It calls {@code moved} as a long request advances. */
+  byte[] call(PeerCall call, byte[] request, Runnable moved) throws IOException {
+    send(call.ordinal(), request, moved);
+    while (true) {
+      Frame frame = receive(MAX_FRAME_BYTES);
+      if (frame.kind() != ARRIVING) {
+        return frame.body();
+      }
+      moved.run();
+    }
   }
 
   /** Makes the other side's {@link #receive} throw. */
@@ -81,7 +139,16 @@ final class Wire {
     send(FAILURE, cause.getBytes(StandardCharsets.UTF_8));
   }
 
+  /** Receives what the other side's {@link #call} sends, and tells it while that takes long. */
+  Frame receiveRequest() throws IOException {
+    return receive(MAX_FRAME_BYTES, true);
+  }
+
   Frame receive(int maxBytes) throws IOException {
+    return receive(maxBytes, false);
+  }
+
+  private Frame receive(int maxBytes, boolean tells) throws IOException {
     int kind = in.read();
     if (kind < 0) {
       throw new IOException("the connection was closed");
@@ -91,7 +158,14 @@ final class Wire {
       throw new IOException("the other side is not a log member with the same TLS setting");
     }
     byte[] body = new byte[length];
-    in.readFully(body);
+    long toldAt = System.nanoTime();
+    for (int at = 0; at < length; at += PIECE_BYTES) {
+      if (tells && at > 0 && System.nanoTime() - toldAt >= ARRIVING_EVERY.toNanos()) {
+        toldAt = System.nanoTime();
+        send(ARRIVING, new byte[0]);
+      }
+      in.readFully(body, at, Math.min(PIECE_BYTES, length - at));
+    }
     if (kind == FAILURE) {
       throw new IOException(new String(body, StandardCharsets.UTF_8));
     }

@@ -45,6 +45,19 @@ class GivingWayTest {
     }
   }
 
+  /** The sockets' buffers take much of the entry at once, so only the followers see it move. */
+  @Test
+  void butNotOneWhoseEntryIsStillCrossingASlowLink() throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.tuning = LogTuning.DEFAULT;
+      members.useRelays();
+      members.startAll();
+      members.slowLinksTo(200_000);
+
+      members.commit(1, 2_000_000);
+    }
+  }
+
   /** Opening a pipe that nobody reads blocks as a hung disk does. */
   @Test
   void oneWhoseDiskHangs() throws Exception {

@@ -76,6 +76,10 @@ final class Members implements AutoCloseable {
         .forEach(ends -> relays.get(ends).cut());
   }
 
+  void slowLinksTo(long bytesPerSecond) {
+    relays.values().forEach(relay -> relay.bytesPerSecond = bytesPerSecond);
+  }
+
   void heal() {
     relays.values().forEach(Relay::heal);
   }

@@ -6,12 +6,16 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 
 /** Forwards connections to a local port, and can swallow their bytes as a cut cable does. */
 final class Relay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
   private volatile boolean cut;
+
+  /** For each connection. */
+  volatile long bytesPerSecond = Long.MAX_VALUE;
 
   Relay(int target) throws IOException {
     Thread.startVirtualThread(() -> acceptAll(target));
@@ -63,6 +67,7 @@ final class Relay implements AutoCloseable {
       for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
         lostBytes |= cut;
         if (!lostBytes) {
+          LockSupport.parkNanos(1_000_000_000L * count / bytesPerSecond);
           to.getOutputStream().write(buffer, 0, count);
         }
       }

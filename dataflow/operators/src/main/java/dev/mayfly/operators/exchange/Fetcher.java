@@ -24,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -62,15 +63,25 @@ public final class Fetcher implements Closeable {
     }
   }
 
+  /** One request, whose first {@code arrived} bytes may be read before it is done. */
+  private record Fetch(byte[] bytes, AtomicInteger arrived, Future<?> done) {}
+
   private final TaskContext context;
   private final List<Read> reads;
   private final int chunkBytes;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
-  private final Deque<Future<byte[]>> fetches = new ArrayDeque<>();
+  private final Deque<Fetch> fetches = new ArrayDeque<>();
   private final Chunks chunks = new Chunks();
   private final AtomicLong unfetched = new AtomicLong();
   private long bytesInFlight;
+
+  /**
+   * No request is added past this many bytes in flight. A resumed task starts with one request and
+   * widens this as it reads, since many on a slow link could leave its whole life without a block.
+   */
+  private long window;
+
   private Cursor delivered;
   private Cursor requested;
 
@@ -78,9 +89,14 @@ public final class Fetcher implements Closeable {
     this.context = setup.context();
     this.reads = reads;
     this.chunkBytes = Math.clamp(setup.memory() / 4, LEAST_CHUNK_BYTES, MOST_CHUNK_BYTES);
+    this.window = setup.saved() == null ? widest() : 1;
     this.delivered = from;
     this.requested = from;
     request();
+  }
+
+  private long widest() {
+    return Math.min(WINDOW_BYTES, chunkBytes);
   }
 
   public Cursor cursor() {
@@ -97,39 +113,51 @@ public final class Fetcher implements Closeable {
 
   /** Returns the next block, or null if none came within a slice of time. Not for use once done. */
   public byte @Nullable [] poll() throws IOException {
-    if (!chunks.fill(Operator.SLICE.toNanos())) {
-      return null;
+    if (!chunks.hasBlock()) {
+      chunks.awaitMore();
+      if (!chunks.hasBlock()) {
+        return null;
+      }
     }
     Read read = reads.get(delivered.index());
     Place place = new Place(read.object().key(), read.offset() + delivered.offset());
     byte[] block = Blocks.read(chunks, read.length() - delivered.offset(), place);
     delivered = delivered.after(block.length, read);
+    window = Math.min(widest(), window + block.length);
     return block;
   }
 
   private void request() {
     while (requested.index() < reads.size()
         && fetches.size() < CONCURRENT_FETCHES
-        && bytesInFlight < Math.min(WINDOW_BYTES, chunkBytes)) {
+        && bytesInFlight < window) {
       Read read = reads.get(requested.index());
       long start = read.offset() + requested.offset();
       int length = (int) Math.min(chunkBytes, read.length() - requested.offset());
       unfetched.addAndGet(length);
-      fetches.add(threads.submit(() -> fetch(read.object(), start, length)));
+      byte[] bytes = new byte[length];
+      AtomicInteger arrived = new AtomicInteger();
+      fetches.add(
+          new Fetch(
+              bytes, arrived, threads.submit(() -> fetch(read.object(), start, bytes, arrived))));
       bytesInFlight += length;
       requested = requested.after(length, read);
     }
   }
 
   /** Runs on a fetching thread. */
-  private byte[] fetch(StoredObject object, long start, int length) throws IOException {
-    byte[] bytes = new byte[length];
-    try (InputStream in = context.read(object, start, length)) {
-      if (in.readNBytes(bytes, 0, length) != length) {
-        throw new LostObjectException(object.key(), "is too short");
+  private byte[] fetch(StoredObject object, long start, byte[] bytes, AtomicInteger arrived)
+      throws IOException {
+    try (InputStream in = context.read(object, start, bytes.length)) {
+      while (arrived.get() < bytes.length) {
+        int count = in.read(bytes, arrived.get(), bytes.length - arrived.get());
+        if (count < 0) {
+          throw new LostObjectException(object.key(), "is too short");
+        }
+        arrived.addAndGet(count);
       }
     }
-    unfetched.addAndGet(-length);
+    unfetched.addAndGet(-bytes.length);
     return bytes;
   }
 
@@ -142,16 +170,30 @@ public final class Fetcher implements Closeable {
   private final class Chunks extends InputStream {
     private ByteBuffer chunk = ByteBuffer.allocate(0);
 
-    /** Returns whether there are bytes to read, after waiting this long at most. */
-    boolean fill(long nanos) throws IOException {
-      if (chunk.hasRemaining()) {
-        return true;
-      }
+    /** Whether the chunk's request is done. Until then it is the first of the fetches. */
+    private boolean whole = true;
+
+    /** Whether the next block has arrived, or as much of it as this chunk holds. */
+    boolean hasBlock() {
+      return whole ? chunk.hasRemaining() : Blocks.startsWhole(chunk);
+    }
+
+    /**
+     * Waits a slice of time for a request, and then shows what has arrived of it. On a slow link,
+     * the whole of it may take longer than a worker lives.
+     */
+    void awaitMore() throws IOException {
       request();
+      Fetch first = fetches.element();
+      if (whole) {
+        chunk = ByteBuffer.wrap(first.bytes(), 0, 0);
+        whole = false;
+      }
       try {
-        chunk = ByteBuffer.wrap(fetches.element().get(nanos, TimeUnit.NANOSECONDS));
+        first.done().get(Operator.SLICE.toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException stillFetching) {
-        return false;
+        chunk.limit(first.arrived().get());
+        return;
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while fetching a segment");
@@ -163,21 +205,28 @@ public final class Fetcher implements Closeable {
           case null, default -> throw new IOException(e);
         }
       }
-      fetches.removeFirst().cancel(false);
-      bytesInFlight -= chunk.remaining();
+      whole = true;
+      chunk.limit(chunk.capacity());
+      fetches.removeFirst();
+      bytesInFlight -= chunk.capacity();
       request();
-      return true;
+    }
+
+    private void fill() throws IOException {
+      while (!chunk.hasRemaining()) {
+        awaitMore();
+      }
     }
 
     @Override
     public int read() throws IOException {
-      fill(Long.MAX_VALUE);
+      fill();
       return chunk.get() & 0xFF;
     }
 
     @Override
     public int read(byte[] buffer, int offset, int length) throws IOException {
-      fill(Long.MAX_VALUE);
+      fill();
       int count = Math.min(length, chunk.remaining());
       chunk.get(buffer, offset, count);
       return count;

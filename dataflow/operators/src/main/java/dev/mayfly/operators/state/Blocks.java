@@ -245,6 +245,11 @@ public final class Blocks {
     return at;
   }
 
+  /** Whether the bytes that remain hold all of the block with which they start. */
+  public static boolean startsWhole(ByteBuffer bytes) {
+    return bytes.remaining() >= HEADER && bytes.getInt(bytes.position()) <= bytes.remaining();
+  }
+
   /**
    * Reads and checks the next block.
    *

@@ -113,6 +113,21 @@ class LeaseTest {
   }
 
   @Test
+  void grantThatIsStillArrivingIsNotSentAgain() {
+    String job = rig.submit(ANA, stage(1));
+    ScriptedWorker worker = rig.dial();
+    worker.working = false;
+    worker.receiving = true;
+    rig.passSeconds(30);
+    assertThat(worker.working).isFalse();
+    assertThat(rig.status(job).counts().grants()).isOne();
+
+    worker.receiving = false;
+    rig.passSeconds(2);
+    assertThat(worker.working).isTrue();
+  }
+
+  @Test
   void taskThatKillsItsWorkersFailsWithTheCause() {
     String job = rig.submit(ANA, stage(1));
     for (int i = 0; i < 20; i++) {

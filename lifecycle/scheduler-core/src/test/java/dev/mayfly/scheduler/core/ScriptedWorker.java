@@ -25,6 +25,7 @@ final class ScriptedWorker {
   Grant grant;
   boolean working;
   boolean silent;
+  boolean receiving;
   boolean stuck;
   long starvedMs;
   long delayMsPerBeat;
@@ -108,7 +109,8 @@ final class ScriptedWorker {
     if (connection == 0 || silent) {
       return;
     }
-    Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setTimeLeftMs(timeLeftMs);
+    Heartbeat.Builder heartbeat =
+        Heartbeat.newBuilder().setTimeLeftMs(timeLeftMs).setReceiving(receiving);
     if (working) {
       if (!stuck && !awaitsStorage) {
         position = Math.min(grant.getEnd(), position + positionsPerBeat);

@@ -29,6 +29,7 @@ final class LeaderLink {
   private Duration heartbeatAt = DurationMath.NEVER;
   private Duration silentAt = DurationMath.NEVER;
   private long sequence;
+  private boolean receiving;
 
   /** When the oldest heartbeat that has no acknowledgement was sent. */
   private Duration askedAt = DurationMath.NEVER;
@@ -80,6 +81,12 @@ final class LeaderLink {
 
   void heard() {
     silentAt = DurationMath.NEVER;
+    receiving = false;
+  }
+
+  void heardAPart() {
+    heard();
+    receiving = true;
   }
 
   void stopWaiting(Duration now) {
@@ -126,7 +133,7 @@ final class LeaderLink {
     // Counted from a question, so that a pause of this process is not taken for the leader's.
     silentAt = DurationMath.min(silentAt, now.plus(DurationMath.scale(period, SILENT_PERIODS)));
     askedAt = DurationMath.min(askedAt, now);
-    heartbeat.setRoundTripMicros(roundTrip.toNanos() / 1000);
+    heartbeat.setRoundTripMicros(roundTrip.toNanos() / 1000).setReceiving(receiving);
     roundTrip = Duration.ZERO;
     send(FromWorker.newBuilder().setHeartbeat(heartbeat.setSequence(++sequence)).build());
   }

@@ -103,6 +103,13 @@ public final class LeaseKeeper {
     tick(now);
   }
 
+  /** More of a scheduler's message has come. Answers to heartbeats queue behind a long one. */
+  public void arriving(int connection) {
+    if (link.isUp() && link.owns(connection)) {
+      link.heardAPart();
+    }
+  }
+
   /** A scheduler sent a message. */
   public void received(int connection, ToWorker message, Duration now) {
     if (ended || !link.owns(connection)) {
@@ -191,6 +198,11 @@ public final class LeaseKeeper {
   /** An attempt has one more large write, which waits for {@link Action.Write}. */
   public void writeQueued(long token, long bytes, Duration now) {
     ifHeld(token, held -> held.turn.queued(bytes, now));
+  }
+
+  /** The attempt's open segments may hold so many bytes that have yet to be queued. */
+  public void writesBuffered(long token, long bytes) {
+    ifHeld(token, held -> held.turn.buffered(bytes));
   }
 
   /** One of those writes has ended, and storage took this many bytes. */

@@ -28,6 +28,7 @@ final class WriteTurn {
   private int ended;
   private long bytes;
   private long unsentBytes;
+  private long bufferedBytes;
   private double bytesPerSecond;
   private Duration enteredAt = Duration.ZERO;
   private Duration waited = Duration.ZERO;
@@ -39,14 +40,18 @@ final class WriteTurn {
     this.actions = actions;
   }
 
-  /** How long the writes that have not ended should take, once they have their turn. */
+  /** How long what is buffered or queued should take to write, once it has its turn. */
   Duration backlog() {
-    return DurationMath.ofSeconds((double) unsentBytes / bytesPerSecond);
+    return DurationMath.ofSeconds((double) (bufferedBytes + unsentBytes) / bytesPerSecond);
   }
 
   /** Whether a full store has kept the attempt waiting. */
   boolean wasHeldUp() {
     return waited.compareTo(LONG_WAIT) >= 0;
+  }
+
+  void buffered(long size) {
+    bufferedBytes = size;
   }
 
   void queued(long size, Duration now) {

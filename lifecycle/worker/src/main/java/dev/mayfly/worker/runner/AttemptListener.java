@@ -15,6 +15,9 @@ public interface AttemptListener {
 
   void writeEnded(long token, long bytes);
 
+  /** Its open segments may hold so many bytes that have yet to be queued. */
+  void writesBuffered(long token, long bytes);
+
   void saved(long token, Saved saved);
 
   void failed(long token, Failure failure);

@@ -29,6 +29,11 @@ final class QueuedWrites implements WriteTurns {
     reports.writeEnded(token, bytes);
   }
 
+  @Override
+  public void buffered(long bytes) {
+    reports.writesBuffered(token, bytes);
+  }
+
   /** Lets the first one go. Returns false if none waits. */
   boolean release() {
     CompletableFuture<Void> first = waiting.poll();

@@ -29,6 +29,9 @@ final class ControlConnection {
   interface Listener {
     void connected(int connection);
 
+    /** More of a message has come, but not all. */
+    void arriving(int connection);
+
     void received(int connection, ToWorker message);
 
     void closed(int connection, String problem);
@@ -87,7 +90,7 @@ final class ControlConnection {
       thread("send").start(() -> write(out));
       listener.connected(id);
       while (true) {
-        listener.received(id, ToWorker.parseFrom(Frames.read(in)));
+        listener.received(id, ToWorker.parseFrom(Frames.read(in, () -> listener.arriving(id))));
       }
     } catch (EOFException e) {
       problem = "closed the connection";

@@ -198,6 +198,11 @@ final class Session implements ControlConnection.Listener, AttemptListener {
   }
 
   @Override
+  public void arriving(int connection) {
+    tell(_ -> keeper.arriving(connection));
+  }
+
+  @Override
   public void received(int connection, ToWorker message) {
     tell(now -> keeper.received(connection, message, now));
   }
@@ -231,6 +236,11 @@ final class Session implements ControlConnection.Listener, AttemptListener {
   @Override
   public void writeEnded(long token, long bytes) {
     tell(now -> keeper.writeEnded(token, bytes, now));
+  }
+
+  @Override
+  public void writesBuffered(long token, long bytes) {
+    tell(_ -> keeper.writesBuffered(token, bytes));
   }
 
   @Override

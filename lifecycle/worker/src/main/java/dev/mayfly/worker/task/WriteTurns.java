@@ -14,6 +14,9 @@ public interface WriteTurns {
 
         @Override
         public void ended(long bytes) {}
+
+        @Override
+        public void buffered(long bytes) {}
       };
 
   /** Completes when one more write may begin. Those who ask are served in order. */
@@ -21,4 +24,7 @@ public interface WriteTurns {
 
   /** Follows each write that was asked for, with the bytes that storage took. */
   void ended(long bytes);
+
+  /** Says how many bytes the open segments may hold, which a checkpoint would have to write. */
+  void buffered(long bytes);
 }

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,7 @@ final class Writes {
   /** By key, for the segments that the next checkpoint will commit. */
   private final Map<String, ByteString> notes = new HashMap<>();
 
+  private final AtomicLong bufferedBytes = new AtomicLong();
   private volatile long uncommittedBytes;
   private int created;
   private int finished;
@@ -248,12 +250,25 @@ final class Writes {
       checkOpen();
       if (buffer.length < CHUNK) {
         long needed = Math.max(2L * count, (long) count + wanted);
-        buffer = Arrays.copyOf(buffer, Math.clamp(needed, FIRST_BUFFER, CHUNK));
+        resize(Math.clamp(needed, FIRST_BUFFER, CHUNK));
       } else {
         byte[] chunk = buffer;
         enqueue(() -> upload().writePart(chunk));
         buffer = new byte[CHUNK];
       }
+    }
+
+    /** A hand-off must leave time for a segment's large buffer. The pacer allows for the state. */
+    private void resize(int length) {
+      int change = timed(length) - timed(buffer.length);
+      buffer = Arrays.copyOf(buffer, length);
+      if (change != 0) {
+        turns.buffered(bufferedBytes.addAndGet(change));
+      }
+    }
+
+    private int timed(int length) {
+      return segment && length > SMALL_WRITE_BYTES ? length : 0;
     }
 
     @Override
@@ -262,7 +277,7 @@ final class Writes {
       byte[] rest = count == buffer.length ? buffer : Arrays.copyOf(buffer, count);
       enqueue(size == 0 ? () -> etag = sandbox.store().put(key, rest) : () -> commit(rest));
       done = true;
-      buffer = new byte[0];
+      resize(0);
       StoredObject object = new StoredObject(key, size, (int) crc.getValue(), rows);
       synchronized (Writes.this) {
         open.remove(this);

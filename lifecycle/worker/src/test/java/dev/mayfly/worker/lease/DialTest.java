@@ -69,6 +69,24 @@ class DialTest {
   }
 
   @Test
+  void staysWhileALongMessageKeepsArrivingAndSaysSo() {
+    Rig rig = new Rig(LIFE, 1).welcome();
+    rig.answersHeartbeats = false;
+    for (int part = 0; part < 40; part++) {
+      rig.keeper.arriving(rig.connection);
+      rig.pass(ofMillis(500));
+    }
+    assertThat(rig.all(Dial.class)).hasSize(1);
+    assertThat(rig.sent(FromWorker::hasHeartbeat).getLast().getHeartbeat().getReceiving()).isTrue();
+
+    rig.pass(ofMillis(2500));
+    assertThat(rig.all(Dial.class)).hasSizeGreaterThan(1);
+    rig.welcome().await(Action.Send.class);
+    assertThat(rig.sent(FromWorker::hasHeartbeat).getLast().getHeartbeat().getReceiving())
+        .isFalse();
+  }
+
+  @Test
   void reportsEachWaitForAnAcknowledgementOnceEvenIfItWasInVain() {
     Rig rig = Rig.working(LIFE, 1);
     rig.answersHeartbeats = false;

@@ -108,6 +108,19 @@ class WriteTurnTest {
   }
 
   @Test
+  void theHandOffAllowsForWhatOpenSegmentsHold() {
+    Rig light = Rig.working(Duration.ofMinutes(10), 1);
+    light.keeper.writeQueued(1, 0, light.now);
+    light.await(Action.Write.class);
+
+    rig.keeper.writesBuffered(1, 80_000_000);
+    rig.keeper.writeQueued(1, 0, rig.now);
+    rig.await(Action.Write.class);
+
+    assertThat(light.now.minus(rig.now)).isCloseTo(Duration.ofSeconds(4), Duration.ofMillis(10));
+  }
+
+  @Test
   void aLifeThatEndsAfterALongWaitForATurnIsStoragesFault() {
     queue(1);
     rig.await(Action.End.class);

@@ -28,6 +28,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -241,6 +242,40 @@ class AttemptTest {
     String key = FOLDER + grant.getJar().getStored().getName();
     store.delete(List.of(key));
     assertLost(failure(grants.again(grant)), key);
+  }
+
+  @Test
+  void theHandOffHearsWhatAnOpenSegmentHolds() throws Exception {
+    List<Long> heard = new ArrayList<>();
+    WriteTurns listens =
+        new WriteTurns() {
+          @Override
+          public CompletableFuture<Void> ask(long bytes) {
+            return AT_ONCE.ask(bytes);
+          }
+
+          @Override
+          public void ended(long bytes) {}
+
+          @Override
+          public void buffered(long bytes) {
+            heard.add(bytes);
+          }
+        };
+    Scripted writes =
+        Scripted.once(
+            context -> {
+              ObjectWriter out = context.createSegment("bin");
+              out.write(new byte[1000]);
+              out.write(new byte[(3 << 20) - 1000]);
+              out.finish(1);
+            });
+
+    try (Attempt attempt = new Attempt(sandbox, grants.of(writes, 0, 1).build(), "w", listens)) {
+      finish(attempt);
+    }
+
+    assertThat(heard).containsExactly(3L << 20, 0L);
   }
 
   @Test

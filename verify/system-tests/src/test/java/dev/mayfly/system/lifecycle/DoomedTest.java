@@ -1,18 +1,33 @@
 package dev.mayfly.system.lifecycle;
 
+import static dev.mayfly.api.dataflow.Measure.count;
+import static dev.mayfly.api.dataflow.Term.column;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.dataflow.Dataflow;
+import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.system.fixture.TestJar;
 import dev.mayfly.system.jobs.DoomedTask;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -78,6 +93,41 @@ class DoomedTest {
           .contains("a worker lives");
       // Saving takes seconds by then, so with its usual margin of 0.8 s no hand-off would be done.
       assertThat(job.status().counts().handoffs()).isPositive();
+    }
+  }
+
+  /** Its table of 10 MB would spill if the worker knew that a life restores less than 5 MB. */
+  @Test
+  void aGroupingThatOutgrowsWhatALifeCanRestoreSucceeds() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(
+            folder,
+            spec ->
+                spec.lifetime(Duration.ofSeconds(5))
+                    .schedulerOption("stuck-after", "2s")
+                    .schedulerOption("default-deadline", "90s")
+                    .platformOption("bandwidth-mbit", "8"))) {
+      Random random = new Random(1);
+      String keys =
+          Stream.generate(() -> new UUID(random.nextLong(), random.nextLong()) + "\n")
+              .limit(280_000)
+              .collect(Collectors.joining("", "id\n", ""));
+      cluster.store().put("in/ids.csv", keys.getBytes(UTF_8));
+      Output groups =
+          Dataflow.read("in/", Schema.parse("id VARCHAR"))
+              .groupBy(column("id"))
+              .aggregate(count().as("n"))
+              .write("csv");
+      TaskGraph plan = Planner.plan(groups, cluster.client().catalog());
+      JobStatus ended =
+          cluster
+              .submit(Submission.of("groups", TestJar.path(), plan, "out"))
+              .await("it ends", job -> job.state().ended());
+
+      KnownBug.shows(
+          "short-lives-on-a-slow-link",
+          "FAILED",
+          () -> assertThat(ended.state()).isEqualTo(JobState.SUCCEEDED));
     }
   }
 

@@ -156,7 +156,10 @@ record Reception(
       fenced(token, "heartbeat");
       proxy.tellLeaseLost(token, "the lease has ended");
     }
-    if (attempt != null && attempt.working() && proxy.grantIsOverdue()) {
+    if (attempt != null
+        && attempt.working()
+        && !heartbeat.getReceiving()
+        && proxy.grantIsOverdue()) {
       attempts.remind(proxy, attempt);
     }
   }
