@@ -160,6 +160,8 @@ class DiskTest {
           .as("a second segment")
           .isNotEqualTo(segment.resolveSibling("log_inprogress_0"));
       assertThat(RecordingFile.readAllEvents(root.resolve("syncs.jfr")))
+          // The JVM adds events of its own now and then.
+          .filteredOn(event -> event.getEventType().getName().equals("jdk.FileForce"))
           .extracting(sync -> sync.getString("path"))
           .contains(segment.resolveSibling("").toString());
     }
