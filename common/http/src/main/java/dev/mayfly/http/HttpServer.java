@@ -198,10 +198,9 @@ public final class HttpServer implements AutoCloseable {
           channel.pipeline().addLast(tls);
         }
         channel.pipeline().addLast(new HttpRequestDecoder(limits), new HttpResponseEncoder());
-        if (options.tls() != null) {
-          channel.pipeline().addLast(new ChunkedWriteHandler());
-        }
-        channel.pipeline().addLast(new Connection(channel, options, handler));
+        channel
+            .pipeline()
+            .addLast(new ChunkedWriteHandler(), new Connection(channel, options, handler));
       }
     };
   }

@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.io.EOFException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 
@@ -14,14 +13,15 @@ import java.util.concurrent.TimeUnit;
 final class PacedFile {
   private final Channel channel;
   private final Response.FileRange range;
+  private final FileChunks chunks;
   private final Pace pace;
   private final Runnable onProgress;
   private final ChannelPromise done;
-  private long sent;
 
   PacedFile(Channel channel, Response.Paced body, Runnable onProgress) {
     this.channel = channel;
     this.range = body.range();
+    this.chunks = new FileChunks(range);
     this.pace = new Pace(body.bytesPerSecond());
     this.onProgress = onProgress;
     this.done = channel.newPromise();
@@ -35,20 +35,16 @@ final class PacedFile {
   }
 
   private void sendTurn() {
-    int wanted = (int) Math.min(Pace.TURN_BYTES, range.length() - sent);
-    ByteBuf turn = channel.alloc().ioBuffer(wanted);
+    long before = chunks.progress();
+    ByteBuf turn;
     try {
-      if (turn.writeBytes(range.file(), range.offset() + sent, wanted) < 0) {
-        throw new EOFException("the file ends before its range does");
-      }
+      turn = chunks.next(channel.alloc(), Pace.TURN_BYTES);
     } catch (IOException e) {
-      turn.release();
       fail(e);
       return;
     }
-    int count = turn.readableBytes();
-    sent += count;
-    boolean last = sent == range.length();
+    long count = chunks.progress() - before;
+    boolean last = chunks.isEndOfInput();
     // The client may ask again as soon as it has the last byte, so the end must go with that.
     ChannelFuture written = channel.write(turn);
     if (last) {

@@ -2,6 +2,7 @@ package dev.mayfly.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.storage.Frames;
 import java.nio.channels.FileChannel;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,14 +24,26 @@ public record Response(int status, Map<String, String> headers, Body body) {
   }
 
   /**
-   * Part of a file, sent without copying unless TLS is on. The server closes the file.
+   * Part of a file, sent without copying unless it is framed or TLS is on. The server closes the
+   * file.
    *
-   * @param sent hears of each count of bytes that leaves
+   * @param size how many of the file's bytes
+   * @param frameBytes how many go in each of its {@link Frames}, or zero if it has none
+   * @param sent hears of each count of the file's bytes that leaves
    */
-  public record FileRange(FileChannel file, long offset, long length, LongConsumer sent)
-      implements Body {
-    public FileRange(FileChannel file, long offset, long length) {
-      this(file, offset, length, _ -> {});
+  public record FileRange(
+      FileChannel file, long offset, long size, int frameBytes, LongConsumer sent) implements Body {
+    public FileRange(FileChannel file, long offset, long size, int frameBytes) {
+      this(file, offset, size, frameBytes, _ -> {});
+    }
+
+    @Override
+    public long length() {
+      return framed() ? Frames.lengthOf(size, frameBytes) : size;
+    }
+
+    boolean framed() {
+      return frameBytes > 0;
     }
   }
 

@@ -14,7 +14,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.stream.ChunkedNioFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.LongConsumer;
@@ -22,8 +21,6 @@ import java.util.function.LongConsumer;
 /** Turns responses into Netty messages. Runs on the connection's network thread. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write also fails the last one.
 final class ResponseWriter implements ChannelProgressiveFutureListener {
-  private static final int TLS_CHUNK_BYTES = 64 << 10;
-
   private final Channel channel;
   private final Runnable onProgress;
 
@@ -80,9 +77,9 @@ final class ResponseWriter implements ChannelProgressiveFutureListener {
       case Response.Paced paced -> message(paced.range());
       case Response.FileRange range -> {
         sent = range.sent();
-        yield channel.pipeline().get(SslHandler.class) == null
-            ? new DefaultFileRegion(range.file(), range.offset(), range.length())
-            : new ChunkedNioFile(range.file(), range.offset(), range.length(), TLS_CHUNK_BYTES);
+        yield channel.pipeline().get(SslHandler.class) == null && !range.framed()
+            ? new DefaultFileRegion(range.file(), range.offset(), range.size())
+            : new FileChunks(range);
       }
     };
   }

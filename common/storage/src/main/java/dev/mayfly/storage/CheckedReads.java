@@ -2,24 +2,31 @@ package dev.mayfly.storage;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads ranges of pinned files. If a file has {@link BlockChecksums}, no byte of a block is
- * delivered before it is checked, and a block that fails is read again. Thread-safe, though each
+ * delivered before it is checked, and a block that fails is read again. Other bytes are guarded on
+ * their way by TLS, by {@link Frames}, or else by a {@link TwinRead}. Thread-safe, though each
  * stream belongs to one thread.
  */
 final class CheckedReads {
-  /**
-   * A range is widened to whole blocks of up to this size. Of larger ones, its ends go unchecked.
-   */
+  /** Of bytes that keep failing their check. */
+  static final int MOST_READS = 8;
+
+  /** A range is widened to whole blocks of up to this size. Its ends may lie within larger ones. */
   private static final int MOST_WIDENING = 1 << 20;
 
-  private static final int MOST_READS_OF_A_BLOCK = 8;
+  private static final int MOST_WHOLE_BYTES = Integer.MAX_VALUE - 8;
   private static final int REMEMBERED_FILES = 64;
+
+  private static final Pattern MD5 = Pattern.compile("[0-9a-f]{32}");
 
   private final S3Transport transport;
 
@@ -43,7 +50,7 @@ final class CheckedReads {
     ResumingRead first = new ResumingRead(transport, key, offset, length, etag);
     checksums = first.checksums().orElse(null);
     if (checksums == null) {
-      return first;
+      return first.isGuarded() ? first : new TwinRead(transport, key, offset, first, length);
     }
     synchronized (recent) {
       recent.putLast(key + "\0" + etag, checksums);
@@ -52,6 +59,34 @@ final class CheckedReads {
       }
     }
     return new Stream(key, etag, checksums, offset, offset + length, first);
+  }
+
+  /**
+   * Reads an object that has no checksums of ours. Its ETag is its MD5 unless it has parts or is
+   * encrypted, so bytes that differ from that count once two replies in a row have had them.
+   */
+  byte[] whole(String key) throws IOException {
+    byte[] earlier = null;
+    for (int reads = 0; reads < MOST_READS; reads++) {
+      try (var in = new ResumingRead(transport, key, 0, ResumingRead.WHOLE, null)) {
+        if (in.remaining() > MOST_WHOLE_BYTES) {
+          throw new IOException(
+              key + " has " + in.remaining() + " bytes, too many to hold at once");
+        }
+        byte[] bytes = new byte[(int) in.remaining()];
+        in.readNBytes(bytes, 0, bytes.length);
+        if (in.isGuarded() || !contradicts(in.etag(), bytes) || Arrays.equals(bytes, earlier)) {
+          return bytes;
+        }
+        earlier = bytes;
+      }
+    }
+    throw new IOException("replies about " + key + " keep being damaged on the way");
+  }
+
+  private static boolean contradicts(String etag, byte[] bytes) {
+    return MD5.matcher(etag).find()
+        && !etag.contains(HexFormat.of().formatHex(SigV4.digest("MD5").digest(bytes)));
   }
 
   private final class Stream extends InputStream {
@@ -67,6 +102,9 @@ final class CheckedReads {
 
     /** Of the source's next byte. Those from {@link #position} up to here are in the block. */
     private long fetched;
+
+    /** Set while the source is within a block that the range covers only in part. */
+    private @Nullable InputStream part;
 
     private byte[] block = new byte[0];
     private long blockStart;
@@ -112,16 +150,30 @@ final class CheckedReads {
       if (position >= fetched) {
         long next = checksums.blockEnd(fetched);
         if (fetched != checksums.blockStart(fetched) || next > fetchedEnd) {
-          int count = source.read(bytes, offset, (int) Math.min(length, next - fetched));
-          fetched += count;
-          position = fetched;
-          return count;
+          return readPart(bytes, offset, length, Math.min(next, fetchedEnd));
         }
         fetchBlock((int) (next - fetched));
       }
       int count = (int) Math.min(length, Math.min(fetched, end) - position);
       System.arraycopy(block, (int) (position - blockStart), bytes, offset, count);
       position += count;
+      return count;
+    }
+
+    private int readPart(byte[] bytes, int offset, int length, long partEnd) throws IOException {
+      if (part == null) {
+        part =
+            source.isGuarded()
+                ? source
+                : new TwinRead(transport, key, fetched, source, partEnd - fetched);
+      }
+      int count = part.read(bytes, offset, (int) Math.min(length, partEnd - fetched));
+      fetched += count;
+      position = fetched;
+      if (fetched == partEnd) {
+        source = part instanceof TwinRead twins ? twins.rest() : source;
+        part = null;
+      }
       return count;
     }
 
@@ -135,7 +187,7 @@ final class CheckedReads {
           return;
         }
         source.close();
-        if (reads == MOST_READS_OF_A_BLOCK) {
+        if (reads == MOST_READS) {
           throw new DamagedObjectException(
               key, "the " + length + " bytes at offset " + fetched + " fail their checksum");
         }
@@ -146,8 +198,11 @@ final class CheckedReads {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
       source.close();
+      if (part != null) {
+        part.close();
+      }
     }
   }
 }

@@ -1,11 +1,15 @@
 package dev.mayfly.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -13,8 +17,11 @@ import java.util.regex.Pattern;
  * The disks that one MinIO node reaches, from its answer to {@link #request}. The few numbers are
  * picked out of the JSON, since this package has no parser. A quote in a string is escaped, so no
  * name can pass for a field.
+ *
+ * @param nodes whether each answers, by its {@code host:port}. Empty for a single process
  */
-record MinioDisks(List<ErasureSet> sets) {
+record MinioDisks(List<ErasureSet> sets, SortedMap<String, Boolean> nodes) {
+  private static final Pattern NODE = Pattern.compile("\"https?://([^/\"]+)/");
   private static final Pattern PLACE =
       Pattern.compile("(?s).*\"pool_index\":(\\d+),\"set_index\":(\\d+)");
 
@@ -31,11 +38,12 @@ record MinioDisks(List<ErasureSet> sets) {
 
     /**
      * An object is listed if half of the answering disks have it. It may be on no more than a write
-     * quorum, and the disks that are away or empty may all be among those.
+     * quorum, and the disks that are away or empty may all be among those. If that leaves it on
+     * under half of the set, it can't be rebuilt, and no wait would bring it back.
      */
     boolean listsAll() {
-      return answering >= data
-          && writeQuorum() - (size - answering) - healing >= (answering + 1) / 2;
+      int copies = Math.max(writeQuorum() - healing, (size + 1) / 2);
+      return answering >= data && copies - (size - answering) >= (answering + 1) / 2;
     }
   }
 
@@ -53,9 +61,15 @@ record MinioDisks(List<ErasureSet> sets) {
     }
     Map<String, Integer> answering = new HashMap<>();
     Map<String, Integer> healing = new HashMap<>();
+    SortedMap<String, Boolean> nodes = new TreeMap<>();
     for (String disk : json.split("\\{\"endpoint\":", -1)) {
+      boolean answers = disk.contains("\"state\":\"ok\"");
+      Matcher node = NODE.matcher(disk);
+      if (node.lookingAt()) {
+        nodes.merge(node.group(1), answers, Boolean::logicalOr);
+      }
       Matcher place = PLACE.matcher(disk);
-      if (disk.contains("\"state\":\"ok\"") && place.lookingAt()) {
+      if (answers && place.lookingAt()) {
         String set = place.group(1) + "/" + place.group(2);
         answering.merge(set, 1, Integer::sum);
         healing.merge(set, disk.contains("\"healing\":true") ? 1 : 0, Integer::sum);
@@ -73,7 +87,7 @@ record MinioDisks(List<ErasureSet> sets) {
                 healing.getOrDefault(set, 0)));
       }
     }
-    return Optional.of(new MinioDisks(sets));
+    return Optional.of(new MinioDisks(sets, nodes));
   }
 
   private static List<Integer> numbers(String json, String field) {
@@ -83,15 +97,35 @@ record MinioDisks(List<ErasureSet> sets) {
         : List.of();
   }
 
+  /** The node that would keep track of a walk of this prefix, if it is away. */
+  Optional<String> missingKeeper(String bucket, String prefix) {
+    if (nodes.isEmpty()) {
+      return Optional.empty();
+    }
+    long hash = XxHash64.of((prefix.isEmpty() ? bucket : bucket + "/" + prefix).getBytes(UTF_8));
+    var keeper =
+        List.copyOf(nodes.entrySet()).get((int) Long.remainderUnsigned(hash, nodes.size()));
+    return keeper.getValue() ? Optional.empty() : Optional.of(keeper.getKey());
+  }
+
+  /** False for a single process. */
+  boolean allNodesAnswer() {
+    return !nodes.isEmpty() && !nodes.containsValue(false);
+  }
+
   boolean allAnswer() {
     return sets.stream().allMatch(set -> set.answering == set.size);
   }
 
-  /** Whether a listing is whole if each set has a write quorum and so many more sound disks. */
+  /**
+   * Whether a listing is whole if each set has a write quorum and so many more disks that answer.
+   */
   boolean listAllWith(int spare) {
     return sets.stream()
         .allMatch(
-            set -> new ErasureSet(set.size, set.data, set.writeQuorum() + spare, 0).listsAll());
+            set ->
+                new ErasureSet(set.size, set.data, set.writeQuorum() + spare, set.healing)
+                    .listsAll());
   }
 
   /** Says why a listing by this node does not count, if it does not. */

@@ -3,12 +3,13 @@ package dev.mayfly.storage;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,16 +52,17 @@ final class MinioListing {
    * @param last its last key under the prefix, or "" if it had none
    * @param next its own marker for the rest, or "" if it gave none
    */
-  private record Page(String last, boolean truncated, String next, boolean disksAreAway) {}
+  private record Page(
+      String last, boolean truncated, String next, boolean disksAreAway, Endpoint source) {}
 
   private final S3Transport transport;
   private final String prefix;
   private final @Nullable String quorumKey;
   private final Finder finder;
-  private final NavigableMap<String, ObjectInfo> found = new TreeMap<>(Keys::compare);
+  private final NavigableMap<String, ObjectInfo> found = new ConcurrentSkipListMap<>(Keys::compare);
 
-  /** The listed objects that may have expired. */
-  private final List<String> doubtful = new ArrayList<>();
+  /** The listed objects that may have expired, or that two pages describe differently. */
+  private final Set<String> doubtful = new HashSet<>();
 
   /** Read with the first object. */
   private @Nullable List<LifecycleRule> rules;
@@ -84,20 +86,32 @@ final class MinioListing {
       return new Listing(transport, prefix).all();
     }
     if (walk(prefix) || first.disksAreAway()) {
-      walkElsewhere();
+      walkElsewhere(first.source());
     }
     if (!found.isEmpty()) {
       lookBeyond(prefix, found.lastKey());
     }
-    AtOnce.failing(doubtful, key -> finder.head(key).isPresent()).forEach(found::remove);
+    AtOnce.failing(List.copyOf(doubtful), this::lookUp).forEach(found::remove);
     return List.copyOf(found.values());
+  }
+
+  /** Returns whether the object exists. */
+  private boolean lookUp(String key) throws IOException {
+    Optional<ObjectInfo> object = finder.head(key);
+    object.ifPresent(current -> found.put(key, current));
+    return object.isPresent();
   }
 
   /** Asks for the walk without a cap, and returns whether any disk was away meanwhile. */
   private boolean walk(String within) throws IOException {
     boolean disksWereAway = false;
-    for (String marker = prefix + TAG + "return:]"; !marker.isEmpty(); ) {
+    String start = prefix + TAG + "return:]";
+    for (String marker = start; !marker.isEmpty(); ) {
       Page page = fetch(request(within, marker));
+      if (!transport.isSecure() && !marker.equals(start)) {
+        // A second copy shows damage on the way. The plain first page is that for the first.
+        var _ = fetch(request(within, marker));
+      }
       disksWereAway |= page.disksAreAway();
       marker = page.next().startsWith(prefix) && page.next().contains(TAG) ? page.next() : "";
     }
@@ -106,27 +120,69 @@ final class MinioListing {
 
   /**
    * One node, which the request's prefix picks, keeps track of such a walk. If that is down, MinIO
-   * uses the capped one. A shorter prefix picks anew. The folder above is walked only for a listing
-   * that has several keys, since most are empty and it may be the whole bucket.
+   * uses the capped one. A shorter prefix picks anew. If none will do, this waits for the node.
    */
-  private void walkElsewhere() throws IOException {
-    int folder = prefix.lastIndexOf('/', prefix.length() - 2) + 1;
-    String within = prefix;
-    try {
-      for (int tries = 1;
-          tries < MOST_PREFIXES && !within.isEmpty() && !hasKeeper(within);
-          tries++) {
-        within = within.substring(0, within.offsetByCodePoints(within.length(), -1));
-        if (within.length() <= folder && found.size() < 2) {
+  private void walkElsewhere(Endpoint source) throws IOException {
+    String bucket = transport.settings.bucket();
+    for (Retries retries = transport.newRetries(); ; ) {
+      MinioDisks disks = transport.quorum.disks().orElse(null);
+      if (disks == null) {
+        walkByTrial();
+        return;
+      } else if (disks.nodes().isEmpty()) {
+        return;
+      }
+      String missing = disks.missingKeeper(bucket, prefix).orElse("");
+      for (String within : shorterPrefixes()) {
+        if (disks.missingKeeper(bucket, within).isEmpty() && walkIfAllowed(within)) {
           return;
         }
-        var _ = walk(within);
       }
+      retries.afterFailure(
+          source,
+          new IOException(
+              "MinIO can't be sure to list all of '%s' while its node %s is away; bring that back, or name a longer prefix"
+                  .formatted(prefix, missing)));
+      var _ = fetch(request(prefix, ""));
+    }
+  }
+
+  /**
+   * For a key that may not ask which nodes are away. The folder above is walked only for a listing
+   * that has several keys, since most are empty and it may be the whole bucket.
+   */
+  private void walkByTrial() throws IOException {
+    int folder = prefix.lastIndexOf('/', prefix.length() - 2) + 1;
+    for (String within : shorterPrefixes().stream().limit(MOST_PREFIXES).toList()) {
+      boolean isShorter = within.length() < prefix.length();
+      if (isShorter
+          && ((within.length() <= folder && found.size() < 2) || !walkIfAllowed(within))) {
+        return;
+      }
+      if (hasKeeper(within)) {
+        return;
+      }
+    }
+  }
+
+  /** From the prefix itself to the empty one. */
+  private List<String> shorterPrefixes() {
+    return IntStream.iterate(
+            prefix.codePointCount(0, prefix.length()), left -> left >= 0, left -> left - 1)
+        .mapToObj(left -> prefix.substring(0, prefix.offsetByCodePoints(0, left)))
+        .toList();
+  }
+
+  /** False if this key may not list it, or it ends in a name such as ".". */
+  private boolean walkIfAllowed(String within) throws IOException {
+    try {
+      var _ = walk(within);
+      return true;
     } catch (S3Exception refused) {
-      // This key may list only the prefix itself, or the shorter one ends in a name such as ".".
       if (!refused.isDenial() && !KeyRefusals.isOne(refused)) {
         throw refused;
       }
+      return false;
     }
   }
 
@@ -184,14 +240,16 @@ final class MinioListing {
   }
 
   private Page fetch(S3Request request) throws IOException {
-    String page = transport.call(request).text();
+    S3Transport.Answer answer = transport.call(request);
+    String page = answer.text();
     boolean encoded = S3Store.isUrlEncoded(page);
     String last = "";
     for (String entry : Xml.all(page, "Contents")) {
       ObjectInfo object = Listing.objectOf(entry, encoded);
       if (object.key().startsWith(prefix)) {
         last = object.key();
-        if (found.put(last, object) == null && mayHaveExpired(last, entry)) {
+        ObjectInfo earlier = found.put(last, object);
+        if (earlier == null ? mayHaveExpired(last, entry) : !earlier.equals(object)) {
           doubtful.add(last);
         }
       }
@@ -199,7 +257,7 @@ final class MinioListing {
     boolean truncated = S3Store.isTruncated(page);
     boolean hasNext = truncated && !Xml.text(page, "NextMarker").isEmpty();
     String next = hasNext ? S3Store.key(page, "NextMarker", encoded) : "";
-    return new Page(last, truncated, next, request.disksWereAway);
+    return new Page(last, truncated, next, request.disksWereAway, answer.reply().endpoint);
   }
 
   private boolean mayHaveExpired(String key, String entry) throws IOException {

@@ -52,6 +52,11 @@ final class MinioQuorum {
     this.severalNodes = severalNodes;
   }
 
+  /** As they were last counted. Empty if they never were, or this key may not ask. */
+  Optional<MinioDisks> disks() {
+    return Optional.ofNullable(count).flatMap(Count::disks);
+  }
+
   /** Throws if the endpoint may not have the request. */
   void before(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
     if (request.quorumKeys.isEmpty()) {
@@ -111,6 +116,8 @@ final class MinioQuorum {
         || System.nanoTime() - last.atNanos() > COUNT_NANOS
         || !(hasSpare || insists(retries))
         || !maintenance.get().header("x-minio-healing-drives").isEmpty()
+        || last.disks().flatMap(MinioDisks::doubt).isPresent()
+        || (!hasSpare && last.disks().filter(MinioDisks::allNodesAnswer).isPresent())
         || !last.disks().map(disks -> disks.listAllWith(hasSpare ? 1 : 0)).orElse(true)) {
       last = new Count(disksOf(endpoint, retries), System.nanoTime());
       count = last;

@@ -32,6 +32,12 @@ public interface ObjectStore {
    */
   InputStream read(String key, long offset, long length, @Nullable String etag) throws IOException;
 
+  /** As {@link #read}, for a caller that has checksums of its own. It may fetch fewer bytes. */
+  default InputStream readUnchecked(String key, long offset, long length, @Nullable String etag)
+      throws IOException {
+    return read(key, offset, length, etag);
+  }
+
   /**
    * Returns a whole, small object.
    *

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
@@ -82,6 +83,13 @@ final class Reply implements Closeable {
       } else if (length == bytes.length) {
         bytes = Arrays.copyOf(bytes, 2 * length);
       }
+    }
+    String expected = header(Frames.BODY_CHECKSUM);
+    if (length > 0
+        && !expected.isEmpty()
+        && !expected.equals(
+            Integer.toHexString(Frames.checksum(ByteBuffer.wrap(bytes, 0, length))))) {
+      throw new IOException("the reply was damaged on the way");
     }
     return new String(bytes, 0, length, UTF_8);
   }

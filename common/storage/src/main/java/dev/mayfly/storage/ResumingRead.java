@@ -32,6 +32,8 @@ final class ResumingRead extends InputStream {
   private long position;
   private long remaining;
   private @Nullable Reply reply;
+  private @Nullable Frames frames;
+  private boolean guarded;
   private boolean closed;
 
   /** Sends the first request, so that a missing or changed object is reported at once. */
@@ -46,8 +48,18 @@ final class ResumingRead extends InputStream {
     this.reply = open(transport.newRetries());
   }
 
+  /** The version that is being read. */
+  String etag() {
+    return Objects.requireNonNull(etag);
+  }
+
   long remaining() {
     return remaining;
+  }
+
+  /** Whether damage to the latest reply on its way would be noticed here. */
+  boolean isGuarded() {
+    return guarded;
   }
 
   /** Those that the first reply carries. Ask before reading. */
@@ -78,11 +90,16 @@ final class ResumingRead extends InputStream {
         reply = source;
       }
       try {
-        if (transport.isLate(source)) {
+        if ((frames == null || !frames.hasData()) && transport.isLate(source)) {
           release();
           continue;
         }
-        return advance(source.read(bytes, offset, (int) Math.min(length, remaining)));
+        int most = (int) Math.min(length, remaining);
+        int count =
+            frames == null ? source.read(bytes, offset, most) : frames.read(bytes, offset, most);
+        if (count != 0) {
+          return advance(count);
+        }
       } catch (IOException e) {
         release();
         cuts = e instanceof SocketTimeoutException ? 0 : cuts + 1;
@@ -128,6 +145,9 @@ final class ResumingRead extends InputStream {
     if (etag != null) {
       request.header("if-match", etag);
     }
+    if (!transport.isSecure()) {
+      request.header(Frames.HEADER, "wanted");
+    }
     Reply opened;
     try {
       opened = transport.stream(request, retries);
@@ -163,10 +183,14 @@ final class ResumingRead extends InputStream {
           opened.endpoint.uri + " sent another range of " + key + " than was asked");
     }
     String version = opened.header("etag");
-    if ((etag != null && !etag.equals(version)) || opened.contentLength() < remaining) {
+    String framed = opened.header(Frames.HEADER);
+    long length = framed.isEmpty() ? opened.contentLength() : Reply.number(framed, 10);
+    if ((etag != null && !etag.equals(version)) || length < remaining) {
       throw new ObjectChangedException(key);
     }
+    frames = framed.isEmpty() ? null : new Frames(opened, length);
+    guarded = frames != null || opened.endpoint.isSecure();
     etag = version;
-    remaining = remaining == WHOLE ? opened.contentLength() : remaining;
+    remaining = remaining == WHOLE ? length : remaining;
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores an object in one request, without ever overwriting it with a copy of itself. MinIO undoes
@@ -13,6 +14,9 @@ import java.util.concurrent.ThreadLocalRandom;
 final class S3Put {
   /** Marks an object as one call's, for when the reply that stored it is lost. */
   static final String MARK_HEADER = "x-amz-meta-mayfly-upload";
+
+  /** What lies elsewhere is a manifest, which any leader may write again, even a deposed one. */
+  private static final String WORKING_FOLDER = "_mayfly/";
 
   private S3Put() {}
 
@@ -24,6 +28,17 @@ final class S3Put {
   static String send(S3Transport transport, String key, byte[] bytes, int length)
       throws IOException {
     String mark = newMark();
+    // MinIO ignores the condition while the object lacks a read quorum. A listing still shows it,
+    // or waits, and a read of what is listed waits for that quorum.
+    if (!transport.kind.isTrusted()
+        && transport.nodes() > 1
+        && !key.startsWith(WORKING_FOLDER)
+        && transport.isListed(key)) {
+      Optional<String> stored = etagIfHolds(transport, key, null, bytes, length);
+      if (stored.isPresent()) {
+        return stored.get();
+      }
+    }
     S3Request create = new S3Request("PUT", key).data(bytes, length);
     create.header(S3Request.IF_ABSENT, "*").header(MARK_HEADER, mark);
     create.inquiry =
@@ -58,10 +73,17 @@ final class S3Put {
     } else if (stored.contentLength() != length) {
       return Optional.empty();
     }
+    return etagIfHolds(transport, key, etag, bytes, length);
+  }
+
+  private static Optional<String> etagIfHolds(
+      S3Transport transport, String key, @Nullable String etag, byte[] bytes, int length)
+      throws IOException {
     try (var in = new ResumingRead(transport, key, 0, ResumingRead.WHOLE, etag)) {
-      byte[] found = in.readNBytes(length);
-      boolean same = Arrays.equals(found, 0, found.length, bytes, 0, length);
-      return same ? Optional.of(etag) : Optional.empty();
+      boolean same =
+          in.remaining() == length
+              && Arrays.equals(in.readNBytes(length), 0, length, bytes, 0, length);
+      return same ? Optional.of(in.etag()) : Optional.empty();
     } catch (NoSuchObjectException | ObjectChangedException replaced) {
       return Optional.empty();
     }

@@ -21,7 +21,6 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   private static final long DISK_BYTES_PER_MILLI = 2_000;
 
   private static final int MAX_DELETE_BATCH = 1_000;
-  private static final int MAX_GET_BYTES = Integer.MAX_VALUE - 8;
 
   private final StorageSettings settings;
   private final Patience patience;
@@ -86,6 +85,10 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     return failure instanceof S3Exception answer && answer.isDenial();
   }
 
+  public StorageSettings settings() {
+    return settings;
+  }
+
   /** The requests sent since this store was made. */
   public RequestCounts requests() {
     return transport.requests();
@@ -125,13 +128,24 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   @Override
   public InputStream read(String key, long offset, long length, @Nullable String etag)
       throws IOException {
+    requireRange(offset, length);
+    return length > 0 && etag != null
+        ? checkedReads.open(Keys.check(key), offset, length, etag)
+        : readUnchecked(key, offset, length, etag);
+  }
+
+  private static void requireRange(long offset, long length) {
     if (offset < 0 || length < 0 || offset + length < 0) {
       throw new IllegalArgumentException(length + " bytes at " + offset + " is not a range");
     }
+  }
+
+  @Override
+  public InputStream readUnchecked(String key, long offset, long length, @Nullable String etag)
+      throws IOException {
+    requireRange(offset, length);
     if (length > 0) {
-      return etag == null
-          ? new ResumingRead(transport, Keys.check(key), offset, length, null)
-          : checkedReads.open(Keys.check(key), offset, length, etag);
+      return new ResumingRead(transport, Keys.check(key), offset, length, etag);
     }
     // HTTP has no way to ask for an empty range.
     ObjectInfo info = head(key).orElseThrow(() -> new NoSuchObjectException(key));
@@ -143,14 +157,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
 
   @Override
   public byte[] get(String key) throws IOException {
-    try (var in = new ResumingRead(transport, Keys.check(key), 0, ResumingRead.WHOLE, null)) {
-      if (in.remaining() > MAX_GET_BYTES) {
-        throw new IOException(key + " has " + in.remaining() + " bytes, too many to hold at once");
-      }
-      byte[] bytes = new byte[(int) in.remaining()];
-      in.readNBytes(bytes, 0, bytes.length);
-      return bytes;
-    }
+    return checkedReads.whole(Keys.check(key));
   }
 
   @Override

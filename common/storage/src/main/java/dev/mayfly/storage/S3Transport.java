@@ -25,9 +25,9 @@ final class S3Transport {
   final Patience patience;
   final StoreKind kind;
 
-  private final MinioQuorum quorum;
+  final MinioQuorum quorum;
+  final StorageSettings settings;
 
-  private final StorageSettings settings;
   private final SigV4 signer;
   private final EndpointDialer dialer;
   private final Liveness liveness;
@@ -120,6 +120,11 @@ final class S3Transport {
     }
   }
 
+  /** Whether TLS guards every reply. */
+  boolean isSecure() {
+    return endpoints.stream().allMatch(Endpoint::isSecure);
+  }
+
   int nodes() {
     return endpoints.size();
   }
@@ -176,7 +181,7 @@ final class S3Transport {
     return interpret(request, race(endpoint, request, retries), false);
   }
 
-  private boolean isListed(String key) throws IOException {
+  boolean isListed(String key) throws IOException {
     S3Request request = S3Store.listing(key).parameter("max-keys", "1");
     request.listsObjects = true;
     // A false miss of the engine's own object redoes committed work, so it is worth an upload.

@@ -108,4 +108,9 @@ public record StorageSettings(
     }
     return environment;
   }
+
+  /** The same store, reached at only one of its nodes. */
+  StorageSettings withEndpoint(URI node) {
+    return new StorageSettings(List.of(node), bucket, region, credentials, proxy, tls, kind);
+  }
 }

@@ -2,6 +2,9 @@ package dev.mayfly.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +20,9 @@ class MinioDisksTest {
     "uuhd, 2, false",
     "uuuud, 3, true",
     "uuudd, 3, false",
+    "uuuuh, 3, true",
+    "uuuuuuh, 4, true",
+    "uuuuuhdd, 4, false",
     "uuuuuudd, 4, true",
     "uuuuuddd, 4, false",
     "uuud/uuud/uuud, 2, true",
@@ -44,5 +50,20 @@ class MinioDisksTest {
     MinioDisks disks = MinioDisks.parse(json).orElseThrow();
     assertThat(disks.doubt().isEmpty()).isEqualTo(counts);
     assertThat(disks.allAnswer()).isEqualTo(!sets.contains("d"));
+  }
+
+  /** Of the four, only the second answers. The hashes were worked out with another XXH64. */
+  @ParameterizedTest
+  @CsvSource({
+    "'', ''",
+    "sales/, a:1",
+    "logs/2027/01/07/región=south/part-, c:1",
+    "abcdefghijklmnopqrstuvwxy, ''"
+  })
+  void thePrefixPicksTheKeeperOfAWalk(String prefix, String missing) {
+    var nodes = new TreeMap<>(Map.of("a:1", false, "b:1", true, "c:1", false, "d:1", false));
+
+    assertThat(new MinioDisks(List.of(), nodes).missingKeeper("bucket", prefix).orElse(""))
+        .isEqualTo(missing);
   }
 }

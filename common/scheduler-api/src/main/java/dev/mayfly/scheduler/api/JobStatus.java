@@ -37,6 +37,15 @@ public record JobStatus(
     Cost cost) {
   /** The same, as the answer to a repeated key. */
   public JobStatus asRepeat() {
+    return with(waitingFor, true);
+  }
+
+  /** The same, with another reason for waiting. */
+  public JobStatus withWaitingFor(String reason) {
+    return with(reason, repeat);
+  }
+
+  private JobStatus with(@Nullable String reason, boolean isRepeat) {
     return new JobStatus(
         id,
         name,
@@ -49,13 +58,13 @@ public record JobStatus(
         limits,
         progress,
         stages,
-        waitingFor,
+        reason,
         waited,
         cancelledBy,
         failure,
         manifest,
         pruned,
-        true,
+        isRepeat,
         counts,
         cost);
   }

@@ -23,7 +23,9 @@ import dev.mayfly.scheduler.server.metrics.MeteredStore;
 import dev.mayfly.scheduler.server.metrics.Metrics;
 import dev.mayfly.scheduler.server.workers.WorkerPort;
 import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.NodeWatch;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -38,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -100,7 +103,8 @@ final class Scheduler implements AutoCloseable {
       throws IOException {
     Scheduler scheduler = new Scheduler(options, environment);
     try {
-      scheduler.startParts(new MeteredStore(store, scheduler.metrics), fatal);
+      scheduler.startParts(
+          new MeteredStore(store, scheduler.metrics), scheduler.watchNodes(store), fatal);
     } catch (IOException | RuntimeException e) {
       scheduler.close();
       throw e;
@@ -108,7 +112,17 @@ final class Scheduler implements AutoCloseable {
     return scheduler;
   }
 
-  private void startParts(ObjectStore store, Consumer<Throwable> fatal) throws IOException {
+  /** Returns what names the store's silent nodes while this member leads. */
+  private Supplier<List<String>> watchNodes(ObjectStore store) {
+    return store instanceof S3Store s3
+        ? own(NodeWatch.start(s3.settings(), () -> running.isDone() && running.join().leads()))
+            ::silent
+        : List::of;
+  }
+
+  private void startParts(
+      ObjectStore store, Supplier<List<String>> silentNodes, Consumer<Throwable> fatal)
+      throws IOException {
     Users users = new Users(options.users);
     Files.createDirectories(options.dir);
     Upgrade.check(options.dir, logSettings(), settings);
@@ -141,6 +155,7 @@ final class Scheduler implements AutoCloseable {
             outputs,
             own(new TimelineArchive(driver, store)),
             options.limits(),
+            silentNodes,
             metrics);
     own(
         HttpServer.start(

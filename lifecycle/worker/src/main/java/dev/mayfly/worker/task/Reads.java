@@ -34,9 +34,25 @@ final class Reads {
    * Bytes to read.
    *
    * @param etag set for a user's file, and only then
+   * @param hasBlockChecksums whether {@link CheckedInput} checks it, so that the store need not
    */
   private record Range(
-      String key, long offset, long length, @Nullable String etag, Checksum checksum) {}
+      String key,
+      long offset,
+      long length,
+      @Nullable String etag,
+      Checksum checksum,
+      boolean hasBlockChecksums) {
+    Range(String key, long offset, long length, Checksum checksum) {
+      this(key, offset, length, null, checksum, false);
+    }
+
+    InputStream readFrom(ObjectStore store) throws IOException {
+      return hasBlockChecksums && BucketKey.parse(key) == null
+          ? store.readUnchecked(key, offset, length, etag)
+          : BucketKey.read(store, key, offset, length, etag);
+    }
+  }
 
   private final ObjectStore store;
   private final String jobFolder;
@@ -61,13 +77,15 @@ final class Reads {
   }
 
   private InputStream openUnchecked(InputFile file, long offset, long length) throws IOException {
-    return open(new Range(file.key(), offset, length, file.etag(), Checksum.NONE));
+    return open(
+        new Range(
+            file.key(), offset, length, file.etag(), Checksum.NONE, !file.checksums().isEmpty()));
   }
 
   InputStream open(StoredObject object, long offset, long length) throws IOException {
     Objects.checkFromIndexSize(offset, length, object.size());
     Checksum checksum = length == object.size() ? Checksum.crc32c(object.crc32c()) : Checksum.NONE;
-    return open(new Range(object.key(), offset, length, null, checksum));
+    return open(new Range(object.key(), offset, length, checksum));
   }
 
   InputStream open(Blob blob) throws IOException {
@@ -77,8 +95,7 @@ final class Reads {
   private Range range(Slice slice) {
     Checksum checksum =
         slice.hasCrc32C() ? Checksum.crc32c(slice.getCrc32C()) : Checksum.sha256(slice.getSha256());
-    return new Range(
-        jobFolder + slice.getName(), slice.getOffset(), slice.getLength(), null, checksum);
+    return new Range(jobFolder + slice.getName(), slice.getOffset(), slice.getLength(), checksum);
   }
 
   private InputStream open(Range range) throws IOException {
@@ -93,10 +110,7 @@ final class Reads {
     Stream stream;
     activity.awaits(range.key());
     try {
-      stream =
-          new Stream(
-              range,
-              BucketKey.read(store, range.key(), range.offset(), range.length(), range.etag()));
+      stream = new Stream(range, range.readFrom(store));
     } catch (IOException e) {
       throw blame(range, e);
     } finally {

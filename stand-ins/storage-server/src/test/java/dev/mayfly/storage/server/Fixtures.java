@@ -11,6 +11,7 @@ import dev.mayfly.storage.Patience;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.server.faults.FaultProfile;
+import java.io.ByteArrayInputStream;
 import java.io.File;
 import java.io.IOException;
 import java.net.URI;
@@ -57,6 +58,16 @@ final class Fixtures {
     try (ObjectStore.Upload upload = store.upload(key)) {
       upload.write(bytes);
       upload.commit();
+    }
+  }
+
+  /** Stores it as the command does, with the checksums of its blocks, and returns its ETag. */
+  static String putAsAFile(ObjectStore store, String key, byte[] bytes) throws IOException {
+    try (ObjectStore.Upload upload = store.upload(key)) {
+      upload.preview(new ByteArrayInputStream(bytes), bytes.length);
+      upload.write(bytes);
+      upload.stage();
+      return upload.commit();
     }
   }
 

@@ -8,7 +8,6 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StoreKind;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -41,11 +40,7 @@ class HealingNodeTest {
       // In another bucket, a listing begins no upload.
       Throwable refusal = catchThrowable(() -> store.bucket("other").listSome("sales/"));
       assertThat(counts.get()).isPositive();
-
-      KnownBug.shows(
-          "healing-minio-node-passes-a-doubted-listing",
-          "not to be null",
-          () -> assertThat(refusal).isNotNull().hasMessageContaining("still healing"));
+      assertThat(refusal).hasMessageContaining("still healing");
     } finally {
       node.stop(0);
     }

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,15 +25,9 @@ final class Minio {
   final List<URI> endpoints = new ArrayList<>();
   final Map<Integer, Process> processes = new HashMap<>();
   private final Path folder;
-  private final String host;
 
   Minio(Path folder) {
-    this(folder, "127.0.0.1");
-  }
-
-  Minio(Path folder, String host) {
     this.folder = folder;
-    this.host = host;
   }
 
   Path folder() {
@@ -43,8 +38,10 @@ final class Minio {
   S3Store startAll(int nodes) throws IOException {
     Fixtures.require("minio");
     while (endpoints.size() < nodes) {
-      endpoints.add(URI.create("http://" + host + ":" + TestPorts.reserve()));
+      endpoints.add(URI.create("http://127.0.0.1:" + TestPorts.reserve()));
     }
+    // MinIO numbers its nodes in this order.
+    endpoints.sort(Comparator.comparing(URI::getAuthority));
     for (int node = 0; node < nodes; node++) {
       start(node);
     }
@@ -78,6 +75,13 @@ final class Minio {
                 "off",
                 "MINIO_CALLHOME_ENABLE",
                 "off",
+                "MINIO_FS_OSYNC",
+                "off",
+                "MINIO_CONN_USER_TIMEOUT",
+                "2s",
+                // In a container, MinIO takes no address on loopback for its own unless it is told.
+                "_MINIO_SERVER_LOCAL",
+                endpoints.get(node).getAuthority(),
                 "MINIO_ROOT_USER",
                 Fixtures.KEYS.accessKey(),
                 "MINIO_ROOT_PASSWORD",
@@ -98,6 +102,12 @@ final class Minio {
 
   void kill(int node) throws InterruptedException {
     assertThat(processes.get(node).destroyForcibly().waitFor()).isEqualTo(137);
+  }
+
+  /** Sends a node a signal, such as STOP. */
+  void signal(int node, String signal) throws Exception {
+    Fixtures.run(
+        new ProcessBuilder("sh", "-c", "kill -" + signal + " " + processes.get(node).pid()));
   }
 
   /** Waits until each node's writes reach all disks, which takes seconds after any has started. */

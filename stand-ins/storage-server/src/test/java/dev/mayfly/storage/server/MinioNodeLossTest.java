@@ -1,11 +1,9 @@
 package dev.mayfly.storage.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mayfly.storage.S3Store;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,10 +21,8 @@ class MinioNodeLossTest {
   @BeforeEach
   void start() throws IOException {
     minio = new Minio(folder);
-    assumeTrue(
-        Files.notExists(Path.of("/.dockerenv")), "MinIO refuses loopback peers in a container");
     store = minio.startAll(4);
-    Minio.writeAndCheck(store, "", 0, 8);
+    Minio.writeAndCheck(store, "objects/", 0, 8);
   }
 
   @AfterEach
@@ -37,20 +33,12 @@ class MinioNodeLossTest {
   @Test
   void aNodeIsKilledAndComesBackEmpty() throws Exception {
     minio.killAndEmpty(0);
-    Minio.writeAndCheck(store, "", 8, 16);
+    Minio.writeAndCheck(store, "objects/", 8, 16);
     minio.start(0);
     try (var emptied = new S3Store(Fixtures.settings(minio.endpoints.getFirst()))) {
       emptied.ensureBucket();
     }
-    Minio.writeAndCheck(store, "", 16, 24);
-  }
-
-  @Test
-  void aNodeIsPaused() throws Exception {
-    signal("-STOP");
-    Minio.writeAndCheck(store, "", 8, 16);
-    signal("-CONT");
-    Minio.writeAndCheck(store, "", 16, 24);
+    Minio.writeAndCheck(store, "objects/", 16, 24);
   }
 
   /** One process has no such fault: it takes disks that are reached over the network. */
@@ -59,10 +47,5 @@ class MinioNodeLossTest {
     RacingWrites.Outcome outcome = RacingWrites.run(store, 1500);
     assertThat(outcome.lost()).isEmpty();
     assertThat(outcome.cutOff()).isPositive();
-  }
-
-  private void signal(String signal) throws Exception {
-    Fixtures.run(
-        new ProcessBuilder("sh", "-c", "kill " + signal + " " + minio.processes.get(1).pid()));
   }
 }

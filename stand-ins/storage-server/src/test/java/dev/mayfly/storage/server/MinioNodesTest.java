@@ -2,8 +2,8 @@ package dev.mayfly.storage.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.mayfly.storage.NodeWatch;
 import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.testports.KnownBug;
@@ -12,85 +12,50 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Listings from separate MinIO processes, some of which are stopped. In a container MinIO takes no
- * peers on loopback, so each story runs in a JVM with a network of its own.
- */
+/** Separate MinIO processes, some of which are stopped or frozen. */
 @Timeout(600)
 final class MinioNodesTest {
-  private static final String ADDRESS = "10.99.0.1";
-  private static final String IN_OWN_NETWORK =
-      "ip link set lo up && ip addr add " + ADDRESS + "/32 dev lo && exec \"$@\"";
+  private static final String NESTED = "x/c/";
 
-  @ParameterizedTest
-  @ValueSource(strings = {"leftovers", "five"})
-  void aListingIsWholeOrAnError(String story, @TempDir Path folder) throws Exception {
-    tell(story, folder);
+  private Minio minio;
+  private S3Store store;
+
+  @BeforeEach
+  void prepare(@TempDir Path folder) {
+    minio = new Minio(folder);
   }
 
-  @Test
-  void writesGoOnBesideAFrozenNode(@TempDir Path folder) throws Exception {
-    tell("frozen", folder);
+  @AfterEach
+  void stop() throws InterruptedException {
+    minio.stopAll();
   }
 
-  private static void tell(String story, Path folder) throws Exception {
-    Fixtures.require("minio");
-    assumeTrue(inOwnNetwork("true").start().waitFor() == 0, "needs 'unshare -Urn' and 'ip'");
-    String output =
-        Fixtures.run(
-            inOwnNetwork(
-                Fixtures.jdkTool("java"),
-                "-Dmayfly.home=" + System.getProperty("mayfly.home", "."),
-                "-cp",
-                System.getProperty("java.class.path"),
-                MinioNodesTest.class.getName(),
-                story,
-                folder.toString()));
-    assertThat(output).contains("passed " + story);
-  }
-
-  private static ProcessBuilder inOwnNetwork(String... command) {
-    var builder = new ProcessBuilder("unshare", "-Urn", "sh", "-c", IN_OWN_NETWORK, "sh");
-    builder.command().addAll(List.of(command));
-    return builder;
-  }
-
-  public static void main(String[] arguments) throws Exception {
-    boolean five = arguments[0].equals("five");
-    Minio minio = new Minio(Path.of(arguments[1]), ADDRESS);
-    try (S3Store store = minio.startAll(five ? 5 : 4)) {
-      minio.awaitEveryDisk();
-      if (five) {
-        twoMissAWriteAndTwoOthersStop(minio, store);
-      } else if (arguments[0].equals("frozen")) {
-        oneNodeFreezes(minio);
-      } else {
-        leftoversOnThreeDisks(minio, store);
-      }
-    } finally {
-      minio.stopAll();
-    }
-    System.out.println("passed " + arguments[0]);
+  private void start(int nodes) throws Exception {
+    store = minio.startAll(nodes);
+    minio.awaitEveryDisk();
   }
 
   /**
    * Each disk but the last has more than a page of files that were deleted while it was away. One
    * of the nodes keeps track of the table's uncapped walks, so each is stopped in turn.
    */
-  private static void leftoversOnThreeDisks(Minio minio, S3Store store) throws Exception {
+  @Test
+  void leftoversEndNoListingDuringARollingRestart() throws Exception {
+    start(4);
     List<String> live = put(store, "sales/day=9/");
-    for (int disk = 0; disk < 3; disk++) {
-      minio.leave(disk, live.getFirst(), "sales/day=" + disk + "/", 1_100);
-    }
+    leaveOnThreeDisks(live.getFirst(), "sales/");
     assertThat(Fixtures.keys(store, "sales/")).isEqualTo(live);
     for (int node = 0; node < 4; node++) {
       minio.kill(node);
@@ -100,12 +65,37 @@ final class MinioNodesTest {
     }
   }
 
-  private static void twoMissAWriteAndTwoOthersStop(Minio minio, S3Store store) throws Exception {
-    List<String> keys = put(store, "sales/");
-    for (int disk = 0; disk < 2; disk++) {
-      Path written = minio.stored(disk, keys.getFirst());
-      Files.move(written, Files.createTempDirectory(minio.folder(), "missed").resolve("object"));
+  /**
+   * The second node keeps the walks of {@code g/}, of {@code g} and of the whole bucket. It also
+   * keeps those of {@code x/c/} and {@code x/c}, but not those of {@code x/}.
+   */
+  @Test
+  void aShortNameWhoseKeeperIsDownIsListedWholeOrRefused() throws Exception {
+    start(4);
+    for (String table : List.of(NESTED, "g/")) {
+      store.put(table + "day=9/0", new byte[1]);
+      leaveOnThreeDisks(table + "day=9/0", table);
     }
+    minio.kill(1);
+
+    assertThat(Fixtures.keys(store, NESTED)).containsExactly(NESTED + "day=9/0");
+    try (var brief = new S3Store(store.settings(), Fixtures.BRIEF)) {
+      assertThatThrownBy(() -> brief.list("g/"))
+          .hasMessageContaining(minio.endpoints.get(1).getAuthority() + " is away");
+    }
+  }
+
+  private void leaveOnThreeDisks(String model, String table) throws IOException {
+    for (int disk = 0; disk < 3; disk++) {
+      minio.leave(disk, model, table + "day=" + disk + "/", 1_100);
+    }
+  }
+
+  @Test
+  void aListingIsRefusedIfTwoOfFiveMissedAWriteAndTwoOthersStop() throws Exception {
+    start(5);
+    List<String> keys = put(store, "sales/");
+    missOnTwoDisks(keys.getFirst());
     minio.kill(4);
     assertThat(Fixtures.keys(store, "sales/")).isEqualTo(keys);
     minio.kill(3);
@@ -116,17 +106,93 @@ final class MinioNodesTest {
     }
   }
 
-  private static void oneNodeFreezes(Minio minio) throws Exception {
-    long frozen = minio.processes.get(1).pid();
-    Fixtures.run(new ProcessBuilder("sh", "-c", "kill -STOP " + frozen));
-    try (S3Store healthy = new S3Store(Fixtures.settings(minio.endpoints.getFirst()))) {
-      var write = new FutureTask<>(() -> healthy.put("k", new byte[1]));
-      Thread.startVirtualThread(write);
+  /** MinIO ignores the condition then, and undoes a write that fails by deleting the object. */
+  @Test
+  void aRepeatedWriteDoesNotDestroyAnObjectThatLacksAReadQuorum() throws Exception {
+    start(5);
+    byte[] bytes = Fixtures.random(100);
+    List<String> keys = List.of("out/repeated", "out/late");
+    for (String key : keys) {
+      store.put(key, bytes);
+      missOnTwoDisks(key);
+    }
+    minio.kill(3);
+    minio.kill(4);
+    var nodes = Fixtures.settings(minio.endpoints.subList(0, 3).toArray(URI[]::new));
+    // A client without safeguards sends what one with them would have had on its way.
+    try (var careful = new S3Store(nodes.withKind(StoreKind.MINIO), Fixtures.BRIEF);
+        var late = new S3Store(nodes, Fixtures.BRIEF)) {
+      failToWrite(careful, "out/repeated", bytes);
+      failToWrite(late, "out/late", bytes);
+    }
+
+    assertThat(minio.stored(2, "out/repeated/xl.meta")).as("its third copy").exists();
+    KnownBug.shows(
+        "k11-minio-skips-a-condition",
+        "its third copy",
+        () -> assertThat(minio.stored(2, "out/late/xl.meta")).as("its third copy").exists());
+  }
+
+  /** One disk refuses the write's last step, as one does whose request is cut off just then. */
+  private void failToWrite(S3Store writer, String key, byte[] bytes) throws IOException {
+    Files.createFile(minio.stored(0, key));
+    assertThatThrownBy(() -> writer.put(key, bytes)).isInstanceOf(IOException.class);
+  }
+
+  private void missOnTwoDisks(String key) throws IOException {
+    for (int disk = 0; disk < 2; disk++) {
+      Path aside = Files.createTempDirectory(minio.folder(), "missed").resolve("object");
+      Files.move(minio.stored(disk, key), aside);
+    }
+  }
+
+  /** Unwatched, MinIO ends no write of this size until the node wakes. */
+  @Test
+  void writesGoOnBesideAFrozenNode() throws Exception {
+    start(4);
+    Minio.writeAndCheck(store, "objects/", 0, 8);
+    minio.signal(1, "STOP");
+    Future<String> caught = startWrite(minio.endpoints.getFirst());
+    // By its end MinIO has given up on small requests to the node, and has sent it the large one.
+    store.put("small", new byte[1]);
+    Thread.sleep(2_000);
+    try (NodeWatch watch = NodeWatch.start(store.settings(), () -> true)) {
+      for (int node : List.of(0, 2, 3)) {
+        awaitAQuickWrite(minio.endpoints.get(node));
+      }
+      assertThat(watch.silent()).containsExactly(minio.endpoints.get(1).toString());
+      Minio.writeAndCheck(store, "objects/", 8, 16);
       KnownBug.shows(
           "k16-frozen-minio-node-stops-every-job",
           "TimeoutException",
-          () -> write.get(2, TimeUnit.SECONDS));
+          () -> caught.get(1, TimeUnit.SECONDS));
+
+      minio.signal(1, "CONT");
+      Minio.writeAndCheck(store, "objects/", 16, 24);
     }
+  }
+
+  private static void awaitAQuickWrite(URI node) throws Exception {
+    for (int tries = 1; ; tries++) {
+      try {
+        startWrite(node).get(3, TimeUnit.SECONDS);
+        return;
+      } catch (TimeoutException slow) {
+        assertThat(tries).as("writes that hung at %s", node).isLessThan(30);
+      }
+    }
+  }
+
+  private static Future<String> startWrite(URI node) {
+    var write =
+        new FutureTask<>(
+            () -> {
+              try (var client = new S3Store(Fixtures.settings(node))) {
+                return client.put("large/" + UUID.randomUUID(), new byte[1 << 20]);
+              }
+            });
+    Thread.startVirtualThread(write);
+    return write;
   }
 
   private static List<String> put(S3Store store, String prefix) throws IOException {

@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ public final class Api implements RequestHandler, AutoCloseable {
       StoredOutputs outputs,
       TimelineArchive timelines,
       LimitPolicy limits,
+      Supplier<List<String>> silentStorageNodes,
       Metrics metrics) {}
 
   private record Route(Pattern request, int maxBody, Function<Call, Response> action) {

@@ -39,6 +39,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** What the leader answers about jobs and the fleet. Each method blocks its caller. */
 final class JobRoutes {
@@ -52,6 +53,7 @@ final class JobRoutes {
   private final StoredOutputs outputs;
   private final TimelineArchive timelines;
   private final LimitPolicy limits;
+  private final Supplier<List<String>> silentNodes;
   private final Turns<List<String>> reservations = new Turns<>();
 
   JobRoutes(Api.Services services) {
@@ -60,6 +62,7 @@ final class JobRoutes {
     outputs = services.outputs();
     timelines = services.timelines();
     limits = services.limits();
+    silentNodes = services.silentStorageNodes();
   }
 
   JobStatus reserve(Call call) {
@@ -234,7 +237,9 @@ final class JobRoutes {
   }
 
   List<JobStatus> list(Call call) {
-    return JobSearch.list(call, read(SchedulerCore::jobs), driver.now().toEpochMilli());
+    return JobSearch.list(call, read(SchedulerCore::jobs), driver.now().toEpochMilli()).stream()
+        .map(this::namingSilentNodes)
+        .toList();
   }
 
   Totals totals(Call call) {
@@ -300,7 +305,19 @@ final class JobRoutes {
   }
 
   private JobStatus job(String id) {
-    return read(core -> core.job(id)).orElseThrow(() -> unknown(id));
+    return namingSilentNodes(read(core -> core.job(id)).orElseThrow(() -> unknown(id)));
+  }
+
+  /** Any request of a job may be waiting for such a node, without a failure that would say so. */
+  private JobStatus namingSilentNodes(JobStatus job) {
+    List<String> silent = silentNodes.get();
+    if (silent.isEmpty() || job.state().ended() || job.state() == JobState.RESERVED) {
+      return job;
+    }
+    String nodes = "no answer from " + String.join(", ", silent);
+    String other = job.waitingFor();
+    return job.withWaitingFor(
+        other == null ? "storage: " + nodes : other + " (storage: " + nodes + ")");
   }
 
   private static RefusedException unknown(String job) {

@@ -1,7 +1,6 @@
 package dev.mayfly.storage.server.disk;
 
 import java.io.IOException;
-import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
@@ -19,22 +18,33 @@ final class Reserve {
   private static final Pattern BOOKKEEPING =
       Pattern.compile("^_mayfly/(?!jobs/|logs/)|/manifest-\\d{10}-[\\w-]+\\.json$");
 
+  interface FreeSpace {
+    long bytes() throws IOException;
+  }
+
   private final Path file;
-  private final FileStore disk;
+  private final FreeSpace disk;
   private final int bytes;
   private volatile boolean held;
 
   Reserve(Path folder) throws IOException {
+    this(
+        folder,
+        Files.getFileStore(folder).getTotalSpace(),
+        Files.getFileStore(folder)::getUsableSpace);
+  }
+
+  Reserve(Path folder, long diskBytes, FreeSpace disk) {
     file = folder.resolve("reserve");
-    disk = Files.getFileStore(folder);
-    bytes = (int) Math.min(MOST_BYTES, disk.getTotalSpace() / SHARE_OF_THE_DISK);
+    this.disk = disk;
+    bytes = (int) Math.min(MOST_BYTES, diskBytes / SHARE_OF_THE_DISK);
     held = Files.exists(file);
   }
 
   /** Before a write begins. */
   void makeRoomFor(String key) {
     try {
-      if (held && BOOKKEEPING.matcher(key).find() && disk.getUsableSpace() < bytes) {
+      if (held && BOOKKEEPING.matcher(key).find() && disk.bytes() < bytes) {
         giveUp();
       }
     } catch (IOException e) {
@@ -55,7 +65,7 @@ final class Reserve {
   }
 
   private synchronized boolean take() throws IOException {
-    if (!held && disk.getUsableSpace() >= 2L * bytes) {
+    if (!held && disk.bytes() >= 2L * bytes) {
       held = true;
       try {
         Files.write(file, new byte[bytes]);

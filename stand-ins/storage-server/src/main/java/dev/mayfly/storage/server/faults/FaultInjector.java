@@ -140,7 +140,8 @@ public final class FaultInjector {
       return false;
     }
     var half =
-        new Response.FileRange(range.file(), range.offset(), range.length() / 2, range.sent());
+        new Response.FileRange(
+            range.file(), range.offset(), range.size() / 2, range.frameBytes(), range.sent());
     exchange.respond(
         new Response(
             response.status(), response.headers(), new Response.Partial(range.length(), half)));

@@ -1,6 +1,7 @@
 package dev.mayfly.storage.server.s3;
 
 import dev.mayfly.http.Response;
+import dev.mayfly.storage.Frames;
 import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.server.disk.Description;
 import dev.mayfly.storage.server.disk.OpenObject;
@@ -112,7 +113,7 @@ final class ObjectOperations {
     // HTTP has a server ignore a range that it does not understand.
     Matcher range = RANGE.matcher(String.valueOf(call.exchange().header("range")));
     if (!range.matches()) {
-      return new Response(200, headers, new Response.FileRange(object.file(), 0, size));
+      return data(call, 200, headers, object, 0, size);
     }
     long first =
         range.group(1) != null
@@ -123,6 +124,23 @@ final class ObjectOperations {
       throw new S3Error(416, "InvalidRange", "The object has " + size + " bytes.");
     }
     headers.put("Content-Range", "bytes " + first + "-" + (end - 1) + "/" + size);
-    return new Response(206, headers, new Response.FileRange(object.file(), first, end - first));
+    return data(call, 206, headers, object, first, end - first);
+  }
+
+  private static Response data(
+      BucketCall call,
+      int status,
+      Map<String, String> headers,
+      OpenObject object,
+      long offset,
+      long size) {
+    boolean framed = call.exchange().header(Frames.HEADER) != null;
+    if (framed) {
+      headers.put(Frames.HEADER, Long.toString(size));
+    }
+    return new Response(
+        status,
+        headers,
+        new Response.FileRange(object.file(), offset, size, framed ? Frames.sizeFor(size) : 0));
   }
 }

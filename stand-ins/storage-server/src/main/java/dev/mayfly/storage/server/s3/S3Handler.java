@@ -164,7 +164,8 @@ public final class S3Handler implements RequestHandler {
         Response response = operation.action().run(payload);
         if (response.body() instanceof Response.FileRange range) {
           var counted =
-              new Response.FileRange(range.file(), range.offset(), range.length(), bytesOut::add);
+              new Response.FileRange(
+                  range.file(), range.offset(), range.size(), range.frameBytes(), bytesOut::add);
           return new Response(response.status(), response.headers(), counted);
         }
         return response;

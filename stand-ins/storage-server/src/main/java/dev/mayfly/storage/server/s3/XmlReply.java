@@ -3,7 +3,9 @@ package dev.mayfly.storage.server.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.http.Response;
+import dev.mayfly.storage.Frames;
 import dev.mayfly.storage.Xml;
+import java.nio.ByteBuffer;
 
 /** An element being built: a reply's root, or something to nest in it. */
 final class XmlReply {
@@ -30,7 +32,10 @@ final class XmlReply {
 
   Response withStatus(int status) {
     String document = "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n" + this;
-    return Response.of(status, "application/xml", document.getBytes(UTF_8));
+    byte[] body = document.getBytes(UTF_8);
+    return Response.of(status, "application/xml", body)
+        .withHeader(
+            Frames.BODY_CHECKSUM, Integer.toHexString(Frames.checksum(ByteBuffer.wrap(body))));
   }
 
   @Override
