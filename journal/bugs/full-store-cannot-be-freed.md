@@ -12,6 +12,6 @@ free space would not hold against other programs on the disk, and a file does.
 
 **Still open:** a full MinIO, which I did not try. Space must then be freed with an S3 tool.
 
-**Test.** `FullDiskTest`, on a `tmpfs` of 4 MiB.
+**Test.** `FullDiskTest`, on a `tmpfs` of 4 MiB, and `ReserveTest`, which needs no right to mount one.
 
 **Cost.** 4 MiB for each bucket, and up to twice that goes unused on a full disk.

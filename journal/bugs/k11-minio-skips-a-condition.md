@@ -1,17 +1,20 @@
-# MinIO skips `If-None-Match` without a read quorum (still open)
+# MinIO skips `If-None-Match` without a read quorum (partly open)
 
 **Found by.** A review of MinIO's source by a model.
 
-**How it showed.** It has not been seen on a running store. A second try of a write that is cut off could destroy the
-object that the first try stored.
+**How it showed.** Of five nodes, two missed a write and two others were killed. A conditional PUT of that key was then taken.
+When one disk failed its last step, MinIO undid it by deleting the object's third copy, which left too few to read.
 
 **Cause.** `putObject` goes on when the old object lacks a read quorum. On four disks, a node that can write reaches at
-least two of an object's three copies, so it takes a second fault, such as an emptied disk beside a stopped node. On
-five, two nodes that missed the write and two others that are down would do.
+least two of an object's three copies, so it takes an emptied disk beside a stopped node.
 
-**Fix.** None. A HEAD before each retry would not cover two copies that race, or another leader's first try. An upload
-for every write would triple the engine's writes.
+**Fix.** A repeat can do harm only after another try has been acknowledged. A writer that retries has had no such answer, so that
+leaves manifests, which any leader may write. With several endpoints, `S3Put` first lists such a key. The listing shows the object or
+waits, a read of a listed object waits for its quorum, and the same bytes are not written again. I tried a HEAD first, but MinIO answers it with 404.
 
-**Test.** None, since I did not reproduce it.
+**Still open:** a request that is already on its way, from a paused leader or as a late copy, while all those faults happen. Only
+the store can refuse that one, and it checks no other condition either in that state.
 
-**Cost.** Nothing.
+**Test.** `MinioNodesTest.aRepeatedWriteDoesNotDestroyAnObjectThatLacksAReadQuorum`. Its last part is expected to fail.
+
+**Cost.** Two or three more requests for each manifest.

@@ -11,9 +11,12 @@ page.
 
 **Fix.** The [walk without a cap](minio-listing-ends-early.md). One node keeps track of it, chosen by a hash of the
 request's prefix, and if that node is down MinIO silently uses the capped walk. That is the third stop of any rolling
-restart, for a quarter of all tables. So while a disk is away, the client sends an id of its own in the marker, which
-only the uncapped walk repeats. If it does not come back, the client lists again with the prefix one character shorter,
-up to seven times, and keeps the keys that match.
+restart, for a quarter of all tables. So while a disk is away, the client works out that hash, and walks the longest
+prefix of the table's whose node is up. If there is none, it waits and then fails.
+
+I first found the node by trial. An id in the marker comes back only from the uncapped walk, but only if there are two keys to
+show, and leftovers can hide those. A table with a short name was then listed as empty. Going on to the folders above would walk the
+whole bucket for each empty listing. The trials remain for a key that may not ask for the disks' state.
 
 I also considered a record of what each `put` stored and deleted, for readers to check against. It would not cover files
 that other tools or lifecycle rules store and delete, nor those that 0.3.0 left. Every table would cost more requests,
@@ -24,12 +27,10 @@ before the kill, and gave each page its own while a disk is away. That race is r
 in effect down, and a listing then goes ahead after 10 s so that the store can still be read. Such files can't be read, and fail
 a job. The test now lets each node come back.
 
-What is left: with a node down, all the prefixes can fall to it. With four nodes that is once in 65,000 tables, or once
-in 64 if the table's whole name is one letter. An empty result is checked only within its last name. The answer is then
-wrong only if over a thousand leftovers lie together on several disks. The same holds behind a load balancer, or with a
-key that may not ask for the disks' state.
+Such a key keeps that gap, as do nodes behind a load balancer, and the manual asks for neither. The disks' state can be 10 s old.
 
 **Test.** `MinioContractTest.whatDisksKeptOfDeletedFilesDoesNotEndAListing`, and `MinioNodesTest`, which stops each of
-four processes in turn.
+four processes in turn, and also the one that keeps a short name.
 
-**Cost.** While a disk is away, a listing takes up to 14 more requests, and may walk a table several times.
+**Cost.** While a disk is away, a table is walked twice. With one of four nodes down, the whole bucket can't be listed one time in four, and a table with a
+name of one letter one time in 64.

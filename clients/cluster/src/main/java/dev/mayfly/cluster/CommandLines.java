@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** How each node of a local cluster is run. */
 record CommandLines(Installation installation, Path folder, Topology topology) {
@@ -72,6 +73,16 @@ record CommandLines(Installation installation, Path folder, Topology topology) {
             ":", Ports.LOOPBACK, "" + ports.raft(n), "" + ports.workers(n), "" + ports.api(n));
   }
 
+  /** The folders that a node's MinIO process serves. */
+  List<Path> minioDisks(Node node) {
+    Path own = folder.resolve(node.name());
+    return topology.oneMinio()
+        ? IntStream.rangeClosed(1, topology.spec().storageNodes())
+            .mapToObj(drive -> own.resolve("drive-" + drive))
+            .toList()
+        : List.of(own);
+  }
+
   private List<String> minio(Node node) throws IOException {
     List<String> command = new ArrayList<>();
     command.addAll(List.of(Minio.require(installation).toString(), "server", "--quiet"));
@@ -79,7 +90,7 @@ record CommandLines(Installation installation, Path folder, Topology topology) {
     command.addAll(List.of("--certs-dir", folder.resolve(Certificates.FOLDER).toString()));
     for (int drive = 1; drive <= topology.spec().storageNodes(); drive++) {
       if (topology.oneMinio()) {
-        command.add(folder.resolve(node.name()).resolve("drive-" + drive).toString());
+        command.add(minioDisks(node).get(drive - 1).toString());
       } else {
         Node peer = topology.nodes(Role.STORAGE).get(drive - 1);
         // Every node must spell the list alike, and only an existing folder's URI ends in a slash.

@@ -95,6 +95,7 @@ final class Nodes {
   private void start(List<Node> nodes, Map<String, String> variables, Check afterwards)
       throws IOException {
     requireFreePorts(nodes);
+    new MinioFolders(minioDisks(lines.topology().nodes())).prepare(minioDisks(nodes));
     try {
       Parallel.map(nodes, Math.max(1, nodes.size()), node -> launch(node, variables));
       afterwards.run();
@@ -110,6 +111,13 @@ final class Nodes {
       }
       throw e;
     }
+  }
+
+  private List<Path> minioDisks(List<Node> nodes) {
+    return nodes.stream()
+        .filter(lines.topology()::runsMinio)
+        .flatMap(node -> lines.minioDisks(node).stream())
+        .toList();
   }
 
   private Node launch(Node node, Map<String, String> variables) throws IOException {

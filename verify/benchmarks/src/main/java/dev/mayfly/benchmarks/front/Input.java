@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.benchmarks.front.Traffic.Count;
 import dev.mayfly.benchmarks.pool.Table;
 import dev.mayfly.http.Pace;
+import dev.mayfly.storage.Frames;
 import dev.mayfly.storage.Xml;
 import dev.mayfly.storage.server.faults.S3Limits;
 import java.io.IOException;
@@ -84,8 +85,15 @@ record Input(
     }
     String placed =
         ranged ? "Content-Range: bytes " + from + "-" + (to - 1) + "/" + size + "\r\n" : "";
-    head(ranged ? 206 : 200, "ETag: " + etag(table, file) + "\r\n" + placed, to - from);
+    String headers = "ETag: " + etag(table, file) + "\r\n" + placed;
+    long length = to - from;
     WritableByteChannel paced = paced();
+    if (request.headers().containsKey(Frames.HEADER)) {
+      headers += Frames.HEADER + ": " + length + "\r\n";
+      paced = new FramingChannel(paced, length);
+      length = Frames.lengthOf(length, Frames.sizeFor(length));
+    }
+    head(ranged ? 206 : 200, headers, length);
     for (long at = from; at < to && !request.method().equals("HEAD"); at += STEP_BYTES) {
       long end = Math.min(to, at + STEP_BYTES);
       table.send(file, at, end, scratch, paced);

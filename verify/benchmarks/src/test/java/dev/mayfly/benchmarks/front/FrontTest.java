@@ -63,6 +63,16 @@ class FrontTest {
   }
 
   @Test
+  void inputIsFetchedOnce() throws IOException {
+    ObjectInfo file = store.head(Dimension.SPEEDS.key(0)).orElseThrow();
+    long before = store.requests().reads();
+    try (InputStream in = store.read(file.key(), 0, file.size(), file.etag())) {
+      assertThat(in.readAllBytes()).hasSize((int) file.size());
+    }
+    assertThat(store.requests().reads() - before).isOne();
+  }
+
+  @Test
   void otherRequestsReachTheStoreAndAreCountedApart() throws IOException {
     byte[] bytes = new byte[3 << 20];
     new SplittableRandom(1).nextBytes(bytes);

@@ -1,0 +1,143 @@
+package dev.mayfly.cluster;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Keeps MinIO from starting on a disk that has gone back in time. It rebuilds an empty disk, but
+ * believes an old one, which can then outvote what the store has acknowledged. So each disk's
+ * starts are counted on all disks, and one that knows of fewer than another does is old. So may a
+ * copy be, which shows in the time at which its count's file last changed, unless all are copies.
+ */
+record MinioFolders(List<Path> disks) {
+  private static final String STARTS = "mayfly-starts-of-";
+  private static final Pattern START = Pattern.compile("(\\d{1,18}) (.*)");
+  private static final String FORMAT = ".minio.sys/format.json";
+  private static final String HEALING = ".minio.sys/buckets/.healing.bin";
+
+  /**
+   * A disk's last start, as some disk knows it.
+   *
+   * @param changed when the disk's own count was written. Only the other disks hold that
+   */
+  private record Start(long number, String changed) {}
+
+  /** Before MinIO starts on some of the disks. One old disk among sound ones is set aside. */
+  void prepare(List<Path> starting) throws IOException {
+    if (starting.isEmpty()) {
+      return;
+    }
+    List<Path> used = disks.stream().filter(disk -> Files.exists(disk.resolve(FORMAT))).toList();
+    Set<Path> old = new HashSet<>();
+    Set<Path> copies = new HashSet<>();
+    boolean anyIsOriginal = false;
+    for (Path disk : used) {
+      Start own = startOf(disk, disk);
+      Start latest = latestStart(disk);
+      if (own.number() < latest.number()) {
+        old.add(disk);
+      }
+      if (latest.changed().isEmpty()) {
+        continue;
+      }
+      if (latest.changed().equals(changeTime(disk))) {
+        anyIsOriginal = true;
+      } else {
+        copies.add(disk);
+      }
+    }
+    for (Path disk : starting) {
+      Files.createDirectories(disk);
+    }
+    if (old.isEmpty() && !anyIsOriginal) {
+      for (Path disk : used) {
+        countStart(disk);
+      }
+    } else {
+      old.addAll(copies);
+    }
+    for (Path disk : starting) {
+      if (old.contains(disk)) {
+        requireOthersSound(disk, old);
+        setAside(disk);
+      }
+    }
+    for (Path disk : starting) {
+      countStart(disk);
+    }
+  }
+
+  private void requireOthersSound(Path disk, Set<Path> old) throws IOException {
+    if (old.size() > 1
+        || disks.stream()
+            .anyMatch(
+                any ->
+                    !Files.exists(any.resolve(FORMAT))
+                        || (!any.equals(disk) && Files.exists(any.resolve(HEALING))))) {
+      throw new IOException(
+          "MinIO was not started, since %s is a copy or is older than other storage folders, and could bring deleted files back and hide stored ones. It can't be rebuilt while another is old, empty or healing. Put the current folders back, or restore them all from one backup. To start on them as they are, delete the files %s* in each"
+              .formatted(disk, STARTS));
+    }
+  }
+
+  private void setAside(Path disk) throws IOException {
+    Path real = disk.toRealPath();
+    Path aside = real.resolveSibling(real.getFileName() + ".old-" + latestStart(disk).number());
+    Files.move(real, aside);
+    Files.createDirectory(real);
+    System.err.printf(
+        "mayfly: %s was a copy or was older than the other storage folders, so it starts empty and"
+            + " MinIO rebuilds it; what it held is in %s%n",
+        disk, aside);
+  }
+
+  /** On the disk itself first, so that a crash in between does not make it look old. */
+  private void countStart(Path disk) throws IOException {
+    long number = latestStart(disk).number() + 1;
+    Files.writeString(countFile(disk, disk), number + " ", CREATE, TRUNCATE_EXISTING, SYNC);
+    String start = number + " " + changeTime(disk);
+    for (Path witness : disks) {
+      if (!witness.equals(disk) && Files.isDirectory(witness)) {
+        Files.writeString(countFile(witness, disk), start, CREATE, TRUNCATE_EXISTING, SYNC);
+      }
+    }
+  }
+
+  /** No copy can keep it. */
+  private String changeTime(Path disk) throws IOException {
+    Path own = countFile(disk, disk);
+    return Files.exists(own) ? Files.getAttribute(own, "unix:ctime").toString() : "";
+  }
+
+  private Start latestStart(Path disk) throws IOException {
+    Start latest = startOf(disk, disk);
+    for (Path witness : disks) {
+      Start known = startOf(witness, disk);
+      latest = !witness.equals(disk) && known.number() >= latest.number() ? known : latest;
+    }
+    return latest;
+  }
+
+  private Start startOf(Path witness, Path disk) throws IOException {
+    Path file = countFile(witness, disk);
+    Matcher text = START.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
+    return text.matches()
+        ? new Start(Long.parseLong(text.group(1)), text.group(2))
+        : new Start(0, "");
+  }
+
+  private Path countFile(Path witness, Path disk) {
+    return witness.resolve(STARTS + (disks.indexOf(disk) + 1));
+  }
+}

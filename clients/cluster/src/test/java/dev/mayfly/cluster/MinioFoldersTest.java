@@ -1,0 +1,152 @@
+package dev.mayfly.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.testports.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Four disks that were backed up while stopped, and have been started since. */
+class MinioFoldersTest {
+  private static final String FORMAT = ".minio.sys/format.json";
+
+  /** The times of files advance in steps that are shorter than this. */
+  private static final int TICK_MILLIS = 50;
+
+  @TempDir Path folder;
+  private List<Path> disks;
+  private MinioFolders folders;
+
+  @BeforeEach
+  void runAndBackUp() throws IOException {
+    disks = Stream.of("a", "b", "c", "d").map(folder::resolve).toList();
+    folders = new MinioFolders(disks);
+    folders.prepare(disks);
+    for (Path disk : disks) {
+      create(disk.resolve(FORMAT));
+    }
+    backUp();
+    folders.prepare(disks);
+  }
+
+  @Test
+  void oneOldDiskStartsEmptyAndIsKeptAside() throws IOException {
+    restore(0);
+    folders.prepare(disks.subList(0, 1));
+
+    assertThat(disks.getFirst().resolve(FORMAT)).doesNotExist();
+    assertThat(folder.resolve("a.old-2").resolve(FORMAT)).exists();
+  }
+
+  @Test
+  void allDisksMayGoBackTogether() throws IOException {
+    for (int disk = 0; disk < disks.size(); disk++) {
+      restore(disk);
+    }
+    for (Path disk : disks) {
+      folders.prepare(List.of(disk));
+    }
+
+    assertThat(disks).allMatch(disk -> Files.exists(disk.resolve(FORMAT)));
+  }
+
+  @Test
+  void aClusterThatWasStartedOnceMayBeCopiedWhole() throws Exception {
+    List<Path> first = Stream.of("e", "f", "g", "h").map(folder::resolve).toList();
+    new MinioFolders(first).prepare(first);
+    Thread.sleep(TICK_MILLIS);
+    List<Path> copies = first.stream().map(disk -> Path.of(disk + "-copy")).toList();
+    for (int disk = 0; disk < first.size(); disk++) {
+      create(first.get(disk).resolve(FORMAT));
+      copy(first.get(disk), copies.get(disk));
+    }
+    new MinioFolders(copies).prepare(copies);
+
+    assertThat(copies).allMatch(disk -> Files.exists(disk.resolve(FORMAT)));
+  }
+
+  @Test
+  void twoOldDisksAreRefused() throws IOException {
+    restore(0);
+    restore(1);
+
+    assertThatThrownBy(() -> folders.prepare(disks)).hasMessageContaining("is older than");
+    assertThat(disks).allMatch(disk -> Files.exists(disk.resolve(FORMAT)));
+  }
+
+  @Test
+  void anOldDiskIsNotEmptiedBesideOneThatHeals() throws IOException {
+    restore(0);
+    create(disks.getLast().resolve(".minio.sys/buckets/.healing.bin"));
+
+    assertThatThrownBy(() -> folders.prepare(disks)).hasMessageContaining("is older than");
+  }
+
+  @Test
+  void aCopyFromSinceTheLastStartIsOldToo() throws Exception {
+    Path disk = disks.getFirst();
+    Files.move(disk, folder.resolve("current"));
+    Thread.sleep(TICK_MILLIS);
+    copy(folder.resolve("current"), disk);
+    folders.prepare(List.of(disk));
+
+    assertThat(disk.resolve(FORMAT)).doesNotExist();
+  }
+
+  @Test
+  void restartsLeaveTheDisksAlone() throws IOException {
+    for (Path disk : disks) {
+      folders.prepare(List.of(disk));
+    }
+    folders.prepare(disks);
+
+    assertThat(disks).allMatch(disk -> Files.exists(disk.resolve(FORMAT)));
+  }
+
+  /** A file system's snapshot takes away what came later, and changes no other file. */
+  @Test
+  void aSnapshotFromSinceTheLastStartIsOldToo() throws IOException {
+    Path disk = disks.getFirst();
+    for (Path each : disks) {
+      create(each.resolve("stored-later"));
+    }
+    Files.delete(disk.resolve("stored-later"));
+    folders.prepare(List.of(disk));
+
+    KnownBug.shows(
+        "minio-node-on-an-old-disk-gives-a-wrong-count",
+        "the old disk",
+        () -> assertThat(disk.resolve(FORMAT)).as("the old disk").doesNotExist());
+  }
+
+  private void backUp() throws IOException {
+    for (int disk = 0; disk < disks.size(); disk++) {
+      copy(disks.get(disk), folder.resolve("backup" + disk));
+    }
+  }
+
+  private void restore(int disk) throws IOException {
+    Files.move(disks.get(disk), folder.resolve("current" + disk));
+    Files.move(folder.resolve("backup" + disk), disks.get(disk));
+  }
+
+  private static void create(Path file) throws IOException {
+    Files.createDirectories(file.getParent());
+    Files.createFile(file);
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> tree = Files.walk(from)) {
+      for (Path path : tree.toList()) {
+        Files.copy(path, to.resolve(from.relativize(path)));
+      }
+    }
+  }
+}
