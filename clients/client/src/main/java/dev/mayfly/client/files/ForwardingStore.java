@@ -35,6 +35,12 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public InputStream readUnchecked(String key, long offset, long length, @Nullable String etag)
+      throws IOException {
+    return behind.readUnchecked(key, offset, length, etag);
+  }
+
+  @Override
   public byte[] get(String key) throws IOException {
     return behind.get(key);
   }
