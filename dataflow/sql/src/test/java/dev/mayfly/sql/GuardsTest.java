@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** CASE and FILTER keep rows away from what would fail on them. */
 final class GuardsTest {
@@ -52,6 +53,10 @@ final class GuardsTest {
     CASE WHEN n > 2 THEN (SELECT max(r) FROM (SELECT sum(v * 2) / count(*) AS r FROM sales)) ELSE 0 END => 0 0 17
     CASE WHEN n > 9 THEN (SELECT count(*) FROM sales WHERE v > (SELECT 10 * count_if(v * 2 > 5) / count(*) FROM sales)) ELSE 0 END => 0 0 0
     CASE WHEN n > 9 THEN (SELECT count(*) FROM (SELECT count(v * 2) AS c FROM sales) WHERE 8 / c > 1) ELSE 0 END => 0 0 0
+    coalesce(CASE WHEN n = 0 THEN -1 END, (SELECT sum(v / n) FROM sales)) => 17 -1 6
+    coalesce(NULL, nullif(n, 2), (SELECT sum(v / n) FROM sales), (SELECT sum(v / (n - 5)) FROM sales)) => 17 0 5
+    ifnull(n, (SELECT sum(1 / v) FROM sales)) => 2 0 5
+    nvl((SELECT max(v) FROM sales WHERE shop = id), (SELECT sum(1 / v) FROM sales)) => 20 0 4
     CASE WHEN n > 0 THEN (SELECT v + 1 FROM sales LIMIT 1) ELSE 0 END => 11 0 11
     CASE WHEN id < 3 THEN CASE WHEN n <> 0 THEN (SELECT sum(v / n) FROM sales) ELSE -1 END ELSE 0 END => 17 -1 0
     CASE WHEN (SELECT min(v) FROM sales WHERE shop = id) > 0 THEN (SELECT sum(v / n) FROM sales) ELSE -1 END => 17 -1 6
@@ -133,15 +138,31 @@ final class GuardsTest {
                 .containsOnly("0"));
   }
 
-  @Test
-  void aGroupingKeyMayStartALongerChain() {
-    String query =
-        "SELECT count(*) FROM shops GROUP BY (id > 0 AND n > 0)"
-            + " HAVING (id > 0 AND n > 0) AND count(*) > 1";
-    KnownBug.shows(
-        "grouped-and-is-no-longer-a-key-in-a-longer-and",
-        "is not being grouped",
-        () -> assertThat(engines.lines(query)).containsExactly("2"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM shops GROUP BY (id > 0 AND n > 0) HAVING (id > 0 AND n > 0) AND"
+            + " count(*) > 1",
+        "SELECT count(*) FROM shops GROUP BY id > 2 OR n > 0 HAVING id > 2 OR n > 0 OR count(*) >"
+            + " 5",
+        "SELECT if(id > 0 AND n > 0 AND id < 9 AND count(*) > 1, 2, 2) FROM shops WHERE n > 0 GROUP"
+            + " BY id > 0 AND n > 0 AND id < 9"
+      })
+  void aGroupingKeyMayStartALongerChain(String query) throws Exception {
+    assertThat(engines.lines(query)).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM shops WHERE 10 / n > 3 AND n <> 0",
+        "SELECT id FROM shops WHERE 10 / n > 3 AND id > 0 AND NOT n = 0",
+        "SELECT id FROM (SELECT id, n, 10 / n AS q FROM shops) WHERE q > 3 AND n > 0",
+        "SELECT id FROM (SELECT id, n, 10 / n AS q FROM shops) WHERE abs(n) > 0 AND q > 3",
+        "SELECT id FROM shops GROUP BY id HAVING 10 / max(n) > 3 AND max(n) > 0"
+      })
+  void aFilterTriesPlainComparisonsFirst(String query) throws Exception {
+    assertThat(engines.lines(query)).containsExactly("1");
   }
 
   static Stream<String> conditionsThatFailOnOtherRows() {

@@ -31,6 +31,17 @@ public final class Comparing implements ScalarFunction {
     };
   }
 
+  /** Whether a condition only compares columns and constants, which is cheap and can't fail. */
+  public static boolean isPlain(Expr expr) {
+    if (expr instanceof Expr.Compare compare) {
+      return isPlain(compare.left()) && isPlain(compare.right());
+    }
+    return expr instanceof Expr.Column
+        || expr instanceof Expr.Literal
+        || (expr instanceof Expr.IsNull test && isPlain(test.operand()))
+        || (expr instanceof Expr.Not not && isPlain(not.operand()));
+  }
+
   /** Whether a comparison is true of values that are less (-1), equal (0) or greater (1). */
   public static boolean holds(Expr.Comparison comparison, int order) {
     return ((answers(comparison) >> (1 + order)) & 1) == 1;

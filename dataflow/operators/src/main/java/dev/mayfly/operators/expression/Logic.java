@@ -37,20 +37,10 @@ final class Logic implements Evaluator {
 
   Logic(Expr.Logic logic) {
     for (Expr operand : logic.operands()) {
-      operands.add(new Operand(new Branch(operand), isCheap(operand)));
+      operands.add(new Operand(new Branch(operand), Comparing.isPlain(operand)));
     }
     operands.sort(Comparator.comparing(operand -> !operand.cheap()));
     decisive = logic.connective() == Expr.Connective.OR ? 1 : 0;
-  }
-
-  private static boolean isCheap(Expr expr) {
-    if (expr instanceof Expr.Compare compare) {
-      return isCheap(compare.left()) && isCheap(compare.right());
-    }
-    return expr instanceof Expr.Column
-        || expr instanceof Expr.Literal
-        || (expr instanceof Expr.IsNull test && isCheap(test.operand()))
-        || (expr instanceof Expr.Not not && isCheap(not.operand()));
   }
 
   @Override

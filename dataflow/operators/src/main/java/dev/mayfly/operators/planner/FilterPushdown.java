@@ -3,7 +3,9 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.expression.Comparing;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -95,10 +97,15 @@ final class FilterPushdown {
     return taken;
   }
 
-  /** One filter for each condition, so that none sees a row for which an earlier one was null. */
+  /**
+   * One filter for each condition, so that none sees a row for which an earlier one was null. Plain
+   * comparisons go first, as in any other AND.
+   */
   private static Plan filter(Plan plan, List<Expr> conditions) {
+    List<Expr> inOrder = new ArrayList<>(conditions);
+    inOrder.sort(Comparator.comparing(condition -> !Comparing.isPlain(condition)));
     Plan filtered = plan;
-    for (Expr condition : conditions) {
+    for (Expr condition : inOrder) {
       filtered = new Plan.Filter(filtered, condition);
     }
     return filtered;

@@ -11,6 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.prepare.Prepare;
 import org.apache.calcite.rel.RelNode;
@@ -89,6 +90,7 @@ final class Converter extends SqlToRelConverter {
   protected @Nullable RexNode convertExtendedExpression(SqlNode node, Blackboard board) {
     return switch (node.getKind()) {
       case IDENTIFIER -> column((SqlIdentifier) node, board);
+      case OTHER -> isMerged(node) ? merged((SqlCall) node, board) : null;
       case SCALAR_QUERY -> subquery(Meaning.Form.SCALAR, SqlKind.EQUALS, (SqlCall) node, board);
       case EXISTS -> subquery(Meaning.Form.EXISTS, SqlKind.EQUALS, (SqlCall) node, board);
       case IN -> subquery(Meaning.Form.ANY, SqlKind.EQUALS, (SqlCall) node, board);
@@ -181,25 +183,54 @@ final class Converter extends SqlToRelConverter {
 
   /** A column of an enclosing query as a parameter, or null for a column of this one. */
   private @Nullable RexNode column(SqlIdentifier name, Blackboard board) {
-    SqlValidatorScope owner = owner(name, board);
-    if (frames.isEmpty() || Objects.equals(owner, board.scope)) {
-      // Keys never get here. The validator misses a column that only a subquery reads.
-      if (grouped.contains(board)) {
-        throw Refusals.at(
-            name.getParserPosition(), "Expression '" + name + "' is not being grouped");
-      }
-      return null;
+    if (isOuter(name, board)) {
+      return parameter(board.scope.fullyQualify(name).identifier, List.of(name), board);
     }
+    // Keys never get here. The validator misses a column that only a subquery reads.
+    if (grouped.contains(board)) {
+      throw Refusals.at(name.getParserPosition(), "Expression '" + name + "' is not being grouped");
+    }
+    return null;
+  }
+
+  private static boolean isMerged(SqlNode node) {
+    return node instanceof SqlCall call
+        && call.getOperator() instanceof Opaque opaque
+        && opaque.meaning() instanceof Meaning.Merged;
+  }
+
+  /** Likewise. It is one parameter, since it may be a key where its parts are not. */
+  private @Nullable RexNode merged(SqlCall column, Blackboard board) {
+    List<SqlIdentifier> names = parts(column).toList();
+    return names.stream().allMatch(name -> isOuter(name, board))
+        ? parameter(column, names, board)
+        : null;
+  }
+
+  private static Stream<SqlIdentifier> parts(SqlNode column) {
+    return column instanceof SqlCall call
+        ? call.getOperandList().stream().flatMap(Converter::parts)
+        : Stream.of((SqlIdentifier) column);
+  }
+
+  private boolean isOuter(SqlIdentifier name, Blackboard board) {
+    return !frames.isEmpty() && !Objects.equals(owner(name, board), board.scope);
+  }
+
+  /** Has the query around this one compute a value from these columns of an enclosing query. */
+  private RexNode parameter(SqlNode value, List<SqlIdentifier> names, Blackboard board) {
     Frame frame = frames.pop();
-    SqlIdentifier qualified = board.scope.fullyQualify(name).identifier;
-    Refusals.refuseIf(
-        !Objects.equals(owner(qualified, frame.outside()), owner),
-        name,
-        "Reading " + name + " where another table hides its own");
-    frame.arguments().add(frame.outside().convertExpression(qualified));
+    for (SqlIdentifier name : names) {
+      SqlIdentifier qualified = board.scope.fullyQualify(name).identifier;
+      Refusals.refuseIf(
+          !Objects.equals(owner(qualified, frame.outside()), owner(name, board)),
+          name,
+          "Reading " + name + " where another table hides its own");
+    }
+    frame.arguments().add(frame.outside().convertExpression(value));
     frames.push(frame);
     int index = frame.arguments().size() - 1;
-    return opaque("parameter " + index, new Meaning.Parameter(index), name, List.of());
+    return opaque("parameter " + index, new Meaning.Parameter(index), value, List.of());
   }
 
   private SqlValidatorScope owner(SqlIdentifier name, Blackboard board) {

@@ -30,6 +30,9 @@ import org.apache.calcite.sql.fun.SqlCase;
 
 /** Replaces an expression's constants and operators with opaque ones, and refuses unknown ones. */
 final class ExpressionMask {
+  /** This many operands of AND or OR stay nested, since any start of them may be a grouping key. */
+  private static final int NESTED_OPERANDS = 64;
+
   private final UnaryOperator<SqlNode> queries;
   private final AggregateMask aggregates = new AggregateMask(this);
 
@@ -128,7 +131,7 @@ final class ExpressionMask {
       case EXISTS ->
           call.getOperator().createCall(call.getParserPosition(), queries.apply(call.operand(0)));
       case IN, NOT_IN, SOME, ALL -> membership(call);
-      case AND, OR -> apply(lower(call.getKind().name()), call, mask(chained(call)));
+      case AND, OR -> chain(call);
       case CASE -> {
         SqlCase choice = (SqlCase) call;
         List<SqlNode> parts = new ArrayList<>(conditions(choice));
@@ -174,6 +177,20 @@ final class ExpressionMask {
       case SqlCall call -> QueryMask.rebuild(call, part -> part == null ? part : copy(part));
       default -> node;
     };
+  }
+
+  /** The rest of a long chain is one call, or it would overflow the stack. */
+  private SqlNode chain(SqlCall call) {
+    String name = lower(call.getKind().name());
+    List<SqlNode> operands = mask(chained(call));
+    int nested = Math.min(operands.size() - 1, NESTED_OPERANDS);
+    SqlNode start = operands.getFirst();
+    for (SqlNode operand : operands.subList(1, nested)) {
+      start = apply(name, call, List.of(start, operand));
+    }
+    List<SqlNode> rest = new ArrayList<>(operands.subList(nested, operands.size()));
+    rest.addFirst(start);
+    return apply(name, call, rest);
   }
 
   /** The operands of a chain of one operator, which the parser nests as deep as it is long. */

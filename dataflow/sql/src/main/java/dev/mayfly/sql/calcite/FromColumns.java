@@ -231,11 +231,17 @@ final class FromColumns {
         throw Refusals.at(name.getParserPosition(), "USING has the column " + name + " twice");
       }
       merged.add(first.name());
-      equalities.add(both("=", first, second, name.getParserPosition()));
+      equalities.add(
+          ExpressionMask.apply("=", name, both(first, second, name.getParserPosition())));
       shared.add(
           switch (join.getJoinType()) {
             case RIGHT -> second;
-            case FULL -> new Column(first.name(), at -> both("coalesce", first, second, at));
+            case FULL ->
+                new Column(
+                    first.name(),
+                    at ->
+                        new Opaque("coalesce", new Meaning.Merged(), at)
+                            .of(both(first, second, at)));
             default -> first;
           });
     }
@@ -251,9 +257,8 @@ final class FromColumns {
     return shared;
   }
 
-  private static SqlNode both(String function, Column first, Column second, SqlParserPos place) {
-    SqlNode value = first.value().apply(place);
-    return ExpressionMask.apply(function, value, List.of(value, second.value().apply(place)));
+  private static List<SqlNode> both(Column first, Column second, SqlParserPos place) {
+    return List.of(first.value().apply(place), second.value().apply(place));
   }
 
   private List<SqlIdentifier> sharedNames(SqlJoin join, List<Column> left, List<Column> right) {

@@ -221,11 +221,35 @@ final class Expressions {
     };
   }
 
+  private Expr located(String name, RexCall call) {
+    return Refusals.locating(
+        place(call), "In " + name.toUpperCase(Locale.ROOT) + ": ", () -> apply(name, call));
+  }
+
   private Expr apply(String name, RexCall call) {
     List<RexNode> nodes = call.getOperands();
-    boolean chooses = name.equals("case") || (name.equals("if") && nodes.size() == 3);
     return Scalars.apply(
-        name, chooses ? choices(nodes) : nodes.stream().map(this::translate).toList());
+        name,
+        switch (name) {
+          case "case", "if" -> choices(nodes);
+          case "coalesce", "ifnull", "nvl" -> defaults(nodes);
+          default -> nodes.stream().map(this::translate).toList();
+        });
+  }
+
+  /** Translates values of which each is needed only where all before it are null. */
+  private List<Expr> defaults(List<RexNode> nodes) {
+    List<Expr> exprs = new ArrayList<>();
+    for (RexNode node : nodes) {
+      boolean guards = !exprs.isEmpty() && readsSubqueryOutsideWindows(node);
+      exprs.add(
+          guards
+              ? subqueries.onlyWhere(
+                  Exprs.and(exprs.stream().<Expr>map(Expr.IsNull::new).toList()),
+                  () -> translate(node))
+              : translate(node));
+    }
+    return exprs;
   }
 
   /** Translates the conditions of a CASE, their results, and the result if none is true. */
@@ -281,11 +305,8 @@ final class Expressions {
       case Meaning.Parameter(int index) -> arguments.get(index);
       case Meaning.Condition() -> condition(call.getOperands().getFirst(), call);
       case Meaning.Members() -> throw new IllegalStateException("Only a join has members");
-      case Meaning.Call(String name) ->
-          Refusals.locating(
-              operator.place(),
-              "In " + name.toUpperCase(Locale.ROOT) + ": ",
-              () -> apply(name, call));
+      case Meaning.Merged() -> located("coalesce", call);
+      case Meaning.Call(String name) -> located(name, call);
       case Meaning.Window window ->
           Refusals.locating(
               operator.place(),
