@@ -18,13 +18,27 @@ Windows were computed after the subqueries, so a condition with one could not gu
 My first version had two new faults. It put its join below windows and limits, so that such a `WITH` query could pick other rows than in its
 other uses. And it computed the condition for rows that an earlier `EXISTS` had dropped. 
 
-**Still open.** So the input of a window, or of a limit with no order, is computed even if no row reaches the branch, where it reads no outer column.
-`CASE WHEN FALSE THEN (SELECT max(r) FROM (SELECT rank() OVER (ORDER BY 1 / v) AS r FROM sales)) END` can fail the job. It never gives a wrong answer.
-A guard inside the subquery works. `GuardsTest.caseGuardsAWindowsInputInASubquery` shows it, marked as expected to fail.
+**Windows and limits.** A window breaks ties by the columns that any of its uses reads, and the planner knew its uses by their being equal.
+The windows of a `WITH` query now have an origin, so a guard can go below one copy. A join below a limit with no order would lose the table's order.
+So its filters keep the rows on which they fail, and a guarded check applies them again to the rows that the limit reached.
 
-**Test.** `GuardsTest.caseGuardsASubquery` has 18 queries, and two more tests there cover those faults.
+**Many subqueries.** A guard adds about four stages to a subquery's two, so a `CASE` of 50 took 317 and was refused, where 0.3.0 ran it.
 
-**Cost.** A subquery that can fail, inside a branch, reads the outer query up to twice more.
+| Option | Result |
+|---|---|
+| Raise the limit of 256 stages | Not tried. An old log's refused plan would replay as accepted, and the outer rows would still be copied for each subquery |
+| Carry each failure with its row | Adds no stage. But a failed key of a join or a grouping has no row to go with, a batch that fails is computed row by row, and the error names no line |
+| Guard only the first few | Brings the bug back for all the others |
 
-**A cost that is open.** Each guarded subquery takes about six stages. A CASE of 50 takes 317, and is refused at the submit, where 0.3.0 needed no guards.
-`LargePlansTest.aCaseOfFiftyGuardedSubqueriesStaysWithinTheLimitOnStages` is marked as expected to fail. The guards stay, since a division behind a CASE is far more common.
+It uses the last two. The first four subqueries get a guard. After them, `Deferral` rewrites one that only filters, projects and aggregates, so that it yields its
+failure as one more value, which the branch raises. Others get a guard until there are 24.
+
+**Still open.** Past those 24, a subquery that `Deferral` can't take is not guarded, as in 0.3.0. It can fail a sound job, and never gives a wrong answer.
+`GuardsTest.caseGuardsAnyNumberOfSubqueries` shows it, marked as expected to fail. By reading, two more failures are not guarded: the overflow of a `sum`, and that of
+a projection below a limit with no order, if it is too large to move above the limit.
+
+**Test.** `GuardsTest.caseGuardsASubquery` runs each query in both ways, and `aSubqueryStillFailsWhereItsBranchIsPicked` shows that no failure is lost.
+`LargePlansTest.aCaseOfManyGuardedSubqueriesStaysWithinTheLimitOnStages` runs 110 subqueries.
+
+**Cost.** A guarded subquery reads the outer query up to twice more. Guards add up to about 100 stages to a query, and about 16 if its subqueries are simple,
+so one that was that near the limit in 0.3.0 is refused.

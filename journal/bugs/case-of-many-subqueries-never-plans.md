@@ -10,4 +10,4 @@
 **Test.** `LargePlansTest.aCaseWithASubqueryInEachCondition`. It was written after the first of those changes, and was not seen to fail.
 
 **Cost.** Where the aggregate's own argument can fail, as in `max(v - 1)`, each guard still adds stages: 8, 16 and 24 such conditions took 29, 73 and 135.
-So about 40 of them reach the limit of 256 stages.
+So only [a query's first few](case-does-not-guard-a-subquery.md) get one.

@@ -312,19 +312,31 @@ public sealed interface Plan extends Serializable {
    *
    * @param order the order within a partition. Rows that are equal in it are peers.
    * @param ties the order among peers. The other columns break the ties that are left.
+   * @param origin marks the copies of one window, which must break ties alike although their inputs
+   *     may be computed in different ways. With none, equal steps do.
    */
   record Window(
       Plan input,
       List<Integer> keys,
       List<SortKey> order,
       List<SortKey> ties,
-      List<WindowCall> calls)
+      List<WindowCall> calls,
+      @Nullable Origin origin)
       implements Plan {
     public Window {
       keys = List.copyOf(keys);
       order = List.copyOf(order);
       ties = List.copyOf(ties);
       calls = List.copyOf(calls);
+    }
+
+    public Window(
+        Plan input,
+        List<Integer> keys,
+        List<SortKey> order,
+        List<SortKey> ties,
+        List<WindowCall> calls) {
+      this(input, keys, order, ties, calls, null);
     }
 
     @Override

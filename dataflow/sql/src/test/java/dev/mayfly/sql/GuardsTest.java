@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.sql.reference.TestTable;
 import dev.mayfly.testports.KnownBug;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -57,6 +60,18 @@ final class GuardsTest {
     coalesce(NULL, nullif(n, 2), (SELECT sum(v / n) FROM sales), (SELECT sum(v / (n - 5)) FROM sales)) => 17 0 5
     ifnull(n, (SELECT sum(1 / v) FROM sales)) => 2 0 5
     nvl((SELECT max(v) FROM sales WHERE shop = id), (SELECT sum(1 / v) FROM sales)) => 20 0 4
+    if(n > 9, (SELECT max(r) FROM (SELECT rank() OVER (ORDER BY 1 / v) AS r FROM sales)), 0) => 0 0 0
+    if(n > 2, (SELECT max(r) FROM (SELECT rank() OVER (ORDER BY 30 / (v + 1)) AS r FROM sales)), 0) => 0 0 4
+    if(n > 9, (WITH w AS (SELECT sum(1 / v) OVER () AS s FROM sales) SELECT max(a.s) FROM w a, w b), 0) => 0 0 0
+    if(n > 9, (SELECT v FROM sales WHERE 20 / v > 1 LIMIT 1), 0) => 0 0 0
+    if(n > 9, (SELECT v FROM sales WHERE 20 / v > 1 LIMIT 1 OFFSET 2), 0) => 0 0 0
+    if(n > 2, (SELECT v FROM sales WHERE 20 / v < 2 LIMIT 1), 0) => 0 0 20
+    if(n > 2, (SELECT v FROM sales WHERE v * 2 < 30 AND shop > 0 LIMIT 1 OFFSET 2), -1) => -1 -1 4
+    if(n > 9, (SELECT v FROM (SELECT v FROM sales WHERE 20 / v > 0 LIMIT 3) WHERE 10 / v > 0 LIMIT 1), 0) => 0 0 0
+    if(n > 2, (SELECT v FROM (SELECT v FROM sales ORDER BY v * 2 DESC LIMIT 3) WHERE 20 / v > 1 LIMIT 1), 0) => 0 0 10
+    if(n > 2, (SELECT count(*) FROM sales WHERE v > 0 AND 20 / v > 1), 0) => 0 0 2
+    if(n > 2, (SELECT avg(q) FROM (SELECT 20 / v AS q, 1 / (v - 4) AS unread FROM sales WHERE abs(v) > 0) WHERE q > 1), 0) => 0.0 0.0 3.5
+    if(n > 2, (SELECT max(('{"a":' || v || '}')->'a') FROM sales WHERE shop = id) = ' 4', FALSE) => false false true
     CASE WHEN n > 0 THEN (SELECT v + 1 FROM sales LIMIT 1) ELSE 0 END => 11 0 11
     CASE WHEN id < 3 THEN CASE WHEN n <> 0 THEN (SELECT sum(v / n) FROM sales) ELSE -1 END ELSE 0 END => 17 -1 0
     CASE WHEN (SELECT min(v) FROM sales WHERE shop = id) > 0 THEN (SELECT sum(v / n) FROM sales) ELSE -1 END => 17 -1 6
@@ -65,19 +80,41 @@ final class GuardsTest {
         .lines();
   }
 
+  /** A query's first few subqueries are guarded in another way than the rest. */
+  private static Stream<String> starts() {
+    String guarded = "if(n > 9, (SELECT max(v * 2) FROM sales), 0)";
+    return Stream.of(
+        "SELECT id, ", "SELECT id + " + String.join(" + ", Collections.nCopies(4, guarded)) + ", ");
+  }
+
   @ParameterizedTest
   @MethodSource("guardedSubqueries")
   void caseGuardsASubquery(String line) throws Exception {
     String[] parts = line.split(" => ", 2);
-    List<String> rows = engines.lines("SELECT id, " + parts[0] + " FROM shops ORDER BY id");
-    assertThat(rows.stream().map(row -> row.substring(2))).containsExactly(parts[1].split(" ", -1));
+    for (String start : starts().toList()) {
+      List<String> rows = engines.lines(start + parts[0] + " FROM shops ORDER BY id");
+      assertThat(rows.stream().map(row -> row.substring(2)))
+          .containsExactly(parts[1].split(" ", -1));
+    }
   }
 
-  @Test
-  void aSubqueryStillFailsWhereItsBranchIsPicked() {
-    assertThatThrownBy(
-            () -> engines.lines("SELECT if(n > 2, (SELECT sum(1 / v) FROM sales), 0) FROM shops"))
-        .hasMessageContaining("Division by zero");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT sum(1 / v) FROM sales",
+        "SELECT sum(1 / v) FROM sales WHERE shop = id - 1",
+        "SELECT count(*) FROM sales WHERE 1 / v > 5",
+        "SELECT count(*) FROM sales WHERE v / (n - 5) > 1",
+        "SELECT max(r) FROM (SELECT rank() OVER (ORDER BY 1 / v) AS r FROM sales)",
+        "SELECT v FROM sales WHERE 20 / v > 2 LIMIT 1",
+        "SELECT v FROM sales WHERE 20 / v > 0 LIMIT 1 OFFSET 3",
+        "SELECT v FROM (SELECT v FROM sales WHERE 20 / v > 0 LIMIT 3) WHERE v = 4 LIMIT 1"
+      })
+  void aSubqueryStillFailsWhereItsBranchIsPicked(String subquery) {
+    for (String start : starts().toList()) {
+      assertThatThrownBy(() -> engines.lines(start + "if(n > 2, (" + subquery + "), 0) FROM shops"))
+          .hasMessageContaining("Division by zero");
+    }
   }
 
   static Stream<String> filteredAggregates() {
@@ -127,14 +164,30 @@ final class GuardsTest {
         .containsExactly("10", "0", "0");
   }
 
+  /** One use reads the tied rows' first column, and the guarded one does not. */
   @Test
-  void caseGuardsAWindowsInputInASubquery() {
-    String ranks = "(SELECT max(r) FROM (SELECT rank() OVER (ORDER BY 1 / v) AS r FROM sales))";
+  void aGuardedWindowNumbersTiesAsItsOtherUsesDo() throws Exception {
+    assertThat(
+            engines.lines(
+                "WITH w AS (SELECT a, b, row_number() OVER () AS r FROM (SELECT -v AS a, shop * 2"
+                    + " AS b, v * 3 AS c FROM sales)) SELECT a, b, if(r > 0, (SELECT max(b) FROM w"
+                    + " WHERE r = 2), 0), if(r > 0, (SELECT max(b) FROM w WHERE r = 3), 0) FROM w"
+                    + " WHERE r = 3"))
+        .containsExactly("-4,6,2,6");
+  }
+
+  @Test
+  void caseGuardsAnyNumberOfSubqueries() {
+    String nested = " / v) AS m FROM sales GROUP BY shop))";
+    String branches =
+        IntStream.range(0, 25)
+            .mapToObj(at -> "WHEN n > 9 THEN (SELECT max(m) FROM (SELECT max(" + at + nested)
+            .collect(Collectors.joining(" "));
     KnownBug.shows(
         "case-does-not-guard-a-subquery",
         "Division by zero",
         () ->
-            assertThat(engines.lines("SELECT if(n > 9, " + ranks + ", 0) FROM shops"))
+            assertThat(engines.lines("SELECT CASE " + branches + " ELSE 0 END FROM shops"))
                 .containsOnly("0"));
   }
 

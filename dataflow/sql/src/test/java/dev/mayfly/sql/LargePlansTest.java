@@ -12,7 +12,6 @@ import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.sql.reference.TestTable;
 import dev.mayfly.testkit.JobOutput;
-import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -22,6 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Queries that take seconds, but would take hours if a step were planned once for each path to it,
@@ -133,6 +134,19 @@ final class LargePlansTest {
   }
 
   @Test
+  void rowsOfThreeColumnsWithNullsAreNotComparedInPairs() throws Exception {
+    load(
+        "a BIGINT, b BIGINT, c BIGINT",
+        MANY_ROWS,
+        row -> row + "," + (row % 3 == 0 ? "" : row) + "," + (row % 2 == 0 ? "" : row));
+    assertThat(
+            run(
+                "SELECT count(*) FROM t WHERE (a, b, c) NOT IN (SELECT a, b, c FROM t WHERE a >="
+                    + " 10)"))
+        .containsExactly("10");
+  }
+
+  @Test
   void aJoinKeepsItsEqualityUnderAnOverride() throws Exception {
     load("k BIGINT, v BIGINT", MANY_ROWS, row -> row + "," + 2 * row);
     Dataflow left = Dataflow.of(engines.compile("SELECT k FROM t"));
@@ -186,23 +200,22 @@ final class LargePlansTest {
         .containsExactly(repeat(10_000, ",", at -> "" + (1 + 2 * at)));
   }
 
-  @Test
-  void aCaseOfFiftyGuardedSubqueriesStaysWithinTheLimitOnStages() throws Exception {
+  /** Guarded or not, each subquery takes two stages, or three if it groups twice. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "110 | SELECT max(v - %d) FROM t",
+        "110 | SELECT sum(u.v * %d) FROM t u WHERE u.k = t.k AND u.v + 1 > 5",
+        "50 | SELECT max(m) FROM (SELECT max(v - %d) AS m FROM t GROUP BY k)"
+      })
+  void aCaseOfManyGuardedSubqueriesStaysWithinTheLimitOnStages(int count, String subquery)
+      throws Exception {
     loadFew();
-    String bands =
-        repeat(50, " ", at -> "WHEN v > (SELECT max(v - %d) FROM t) THEN 1".formatted(at));
-    Output job =
-        new Output(
-            engines.compile("SELECT CASE " + bands + " END FROM t"),
-            "csv",
-            Map.of(),
-            Tuning.AUTOMATIC);
-    int stages = Planner.plan(job, engines.tester.catalog()).stages().size();
-
-    KnownBug.shows(
-        "case-does-not-guard-a-subquery",
-        "too many stages",
-        () -> assertThat(stages).as("too many stages").isLessThanOrEqualTo(256));
+    String bands = repeat(count, " ", at -> "WHEN v > (" + subquery.formatted(at) + ") THEN " + at);
+    JobOutput output =
+        engines.assertAgree("SELECT v, CASE " + bands + " END FROM t", false, Tuning.AUTOMATIC, 1);
+    assertThat(output.stages()).hasSizeLessThanOrEqualTo(256);
   }
 
   @Test

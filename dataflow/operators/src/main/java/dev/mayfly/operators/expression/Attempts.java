@@ -30,6 +30,9 @@ public final class Attempts {
   /** Takes a value, and gives it, or null where it fails. It can be any part of an expression. */
   public static final String OR_NULL = "value or null";
 
+  /** Takes a value, and gives a note for {@link #unless} where it fails, or else null. Likewise. */
+  public static final String FAILURE = "failure of value";
+
   /** A failure that says where it arose. The row that carried its note would only mislead. */
   static final class NotedFailure extends ArithmeticException {
     private static final long serialVersionUID = 1;
@@ -60,12 +63,25 @@ public final class Attempts {
         RESULT, List.of(attempted, notes, Exprs.literal(number)), attempted.type());
   }
 
-  /** Compiles a call of {@link #OR_NULL}. */
-  static Evaluator orNull(Expr value) {
-    Attempt attempt = new Attempt(List.of(value, Exprs.literal(0)));
+  /** A value that fails where it has a {@link #FAILURE}'s note beside it. */
+  public static Expr unless(Expr failure, Expr value) {
+    return result(value, failure, 0);
+  }
+
+  /** Whether this is a call of {@link #OR_NULL} or {@link #FAILURE}. */
+  public static boolean catches(Expr expr) {
+    return expr instanceof Expr.Call call
+        && (call.name().equals(OR_NULL) || call.name().equals(FAILURE));
+  }
+
+  /** Compiles a call that {@link #catches}. */
+  static Evaluator catching(Expr.Call call) {
+    Attempt attempt = new Attempt(List.of(call.arguments().getFirst(), Exprs.literal(0)));
+    boolean givesValue = call.name().equals(OR_NULL);
+    Vector notes = new Vector(Type.VARCHAR);
     return input -> {
       attempt.run(input);
-      return attempt.values;
+      return givesValue ? attempt.values : writeNotes(List.of(attempt), null, input.size(), notes);
     };
   }
 
@@ -87,7 +103,7 @@ public final class Attempts {
     }
     List<Attempt> noted = ((Expr.Call) expr).arguments().stream().map(this::attemptOf).toList();
     Vector notes = new Vector(Type.VARCHAR);
-    return input -> writeNotes(noted, input.size(), notes);
+    return input -> writeNotes(noted, file.get(), input.size(), notes);
   }
 
   private Attempt attemptOf(Expr call) {
@@ -100,9 +116,10 @@ public final class Attempts {
     }
   }
 
-  private Vector writeNotes(List<Attempt> noted, int rows, Vector notes) {
+  private static Vector writeNotes(
+      List<Attempt> noted, @Nullable String file, int rows, Vector notes) {
     List<Attempt> failed = noted.stream().filter(attempt -> !attempt.problems.isEmpty()).toList();
-    String where = failed.isEmpty() || file.get() == null ? "" : ", in " + file.get();
+    String where = failed.isEmpty() || file == null ? "" : ", in " + file;
     notes.clear();
     for (int row = 0; row < rows; row++) {
       String lines = "";

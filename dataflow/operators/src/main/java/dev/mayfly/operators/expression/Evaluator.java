@@ -76,8 +76,8 @@ public interface Evaluator {
         || call.name().equals(GenericFunctions.NULL_IF)) {
       return new Conditionals.OnValue(call);
     }
-    if (call.name().equals(Attempts.OR_NULL)) {
-      return Attempts.orNull(call.arguments().getFirst());
+    if (Attempts.catches(call)) {
+      return Attempts.catching(call);
     }
     return Application.of(Functions.bind(call), call.arguments(), call.type());
   }

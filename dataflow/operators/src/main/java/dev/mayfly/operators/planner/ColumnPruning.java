@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /** Drops the columns that nothing reads, down to the scans. Users' functions read all of theirs. */
 final class ColumnPruning {
   /** The input's columns that any use needs of a step that is the same in every use. */
-  private final Map<Plan, Set<Integer>> neededByAll = new HashMap<>();
+  private final Map<Object, Set<Integer>> neededByAll = new HashMap<>();
 
   /** What each shared step has become in this pass over the plan. */
   private final Map<Plan, Pruned> shared = new HashMap<>();
@@ -109,7 +109,7 @@ final class ColumnPruning {
   }
 
   private List<Integer> inEveryUse(Plan plan, List<Integer> needed) {
-    Set<Integer> all = neededByAll.computeIfAbsent(plan, _ -> new TreeSet<>(needed));
+    Set<Integer> all = neededByAll.computeIfAbsent(Plans.uses(plan), _ -> new TreeSet<>(needed));
     neededMore |= all.addAll(needed);
     return List.copyOf(all);
   }

@@ -32,7 +32,7 @@ final class EarlyExtraction {
   /**
    * What any use asks of a step whose uses must all be {@linkplain Plans#isSameInEveryUse alike}.
    */
-  private final Map<Plan, Set<Expr>> askedOfAll = new HashMap<>();
+  private final Map<Object, Set<Expr>> askedOfAll = new HashMap<>();
 
   /** By a shared step and what is asked of it, what it has become in this pass over the plan. */
   private final Map<List<?>, Plan> shared = new HashMap<>();
@@ -122,7 +122,8 @@ final class EarlyExtraction {
   }
 
   private Set<Expr> askOfAll(Plan plan, List<Expr> wanted) {
-    Set<Expr> asked = askedOfAll.computeIfAbsent(plan, _ -> new LinkedHashSet<>(wanted));
+    Set<Expr> asked =
+        askedOfAll.computeIfAbsent(Plans.uses(plan), _ -> new LinkedHashSet<>(wanted));
     askedForMore |= asked.addAll(wanted);
     return asked;
   }

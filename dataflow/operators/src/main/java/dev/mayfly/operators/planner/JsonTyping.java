@@ -9,6 +9,7 @@ import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.WindowCall;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.function.GenericFunctions;
 import dev.mayfly.operators.function.JsonFunctions;
 import dev.mayfly.operators.scalar.Scalars;
@@ -189,7 +190,11 @@ public final class JsonTyping {
       case Expr.Call call ->
           switch (call.name()) {
             case JsonFunctions.EXTRACT -> Json.ALL;
-            case "only value", "unpack pair", GenericFunctions.NULL_IF ->
+            case "only value",
+                "unpack pair",
+                GenericFunctions.NULL_IF,
+                Attempts.OR_NULL,
+                Attempts.RESULT ->
                 of(call.arguments().getFirst(), columns);
             case "pack pair" -> of(call.arguments().getLast(), columns);
             case "greatest", "least", GenericFunctions.COALESCE ->

@@ -52,7 +52,8 @@ public final class Plans {
               change.apply(p.input()), p.keys(), p.order(), p.folder(), p.schema(), p.origin());
       case Plan.Unnest p -> new Plan.Unnest(change.apply(p.input()), p.keepsEmpty());
       case Plan.Window p ->
-          new Plan.Window(change.apply(p.input()), p.keys(), p.order(), p.ties(), p.calls());
+          new Plan.Window(
+              change.apply(p.input()), p.keys(), p.order(), p.ties(), p.calls(), p.origin());
     };
   }
 
@@ -109,6 +110,11 @@ public final class Plans {
    */
   static boolean isSameInEveryUse(Plan plan) {
     return plan instanceof Plan.Window || plan instanceof Plan.Shared;
+  }
+
+  /** Equal for all uses of such a step. */
+  static Object uses(Plan plan) {
+    return plan instanceof Plan.Window window && window.origin() != null ? window.origin() : plan;
   }
 
   static <T> List<T> concat(List<T> first, List<T> second) {
@@ -175,7 +181,7 @@ public final class Plans {
    * Whether no row can make an expression fail, so it may be run on rows that it was not meant for.
    */
   public static boolean cannotFail(Expr expr) {
-    if (expr instanceof Expr.Call call && call.name().equals(Attempts.OR_NULL)) {
+    if (Attempts.catches(expr)) {
       return true;
     }
     boolean itself =

@@ -35,7 +35,8 @@ final class WindowColumns {
         window.keys().stream().map(change::applyAsInt).toList(),
         Plans.renumber(window.order(), change),
         Plans.renumber(window.ties(), change),
-        window.calls().stream().map(columns::move).toList());
+        window.calls().stream().map(columns::move).toList(),
+        window.origin());
   }
 
   private WindowCall move(WindowCall call) {

@@ -2,8 +2,11 @@ package dev.mayfly.sql.subquery;
 
 import static dev.mayfly.sql.subquery.Relations.columns;
 import static dev.mayfly.sql.subquery.Relations.concat;
+import static dev.mayfly.sql.subquery.Relations.inline;
 import static dev.mayfly.sql.subquery.Relations.shift;
 
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
@@ -41,6 +44,10 @@ final class Decorrelation {
     }
   }
 
+  /** A projection of this one row may yield its values for the other outer rows as well. */
+  static final Plan ANY_OUTER_ROW =
+      new Plan.Values(Schema.parse("any_outer_row BOOLEAN"), List.of(Row.of(true)));
+
   private final Plan outerPlan;
 
   /** Whether what can fail must see only the rows that some outer row asks for. */
@@ -64,6 +71,8 @@ final class Decorrelation {
     }
     return switch (plan) {
       case Plan.Filter filter -> restrict(rows(filter.input()), filter.condition());
+      case Plan.Project project when ANY_OUTER_ROW.equals(project.input()) ->
+          lift(Relations.project(domain, fromDomain(project.exprs())));
       case Plan.Project project -> {
         Lifted input = readyFor(project.exprs(), lift(project.input()));
         yield new Lifted(
@@ -93,10 +102,6 @@ final class Decorrelation {
   /** Computes the outputs if these expressions would repeat much of them. */
   private Lifted readyFor(List<Expr> readers, Lifted input) {
     return Exprs.inlinesCheaply(readers, input.outputs()) ? input : computed(withDomain(input));
-  }
-
-  private static List<Expr> inline(List<Expr> exprs, List<Expr> definitions) {
-    return exprs.stream().map(each -> Exprs.inline(each, definitions)).toList();
   }
 
   /** Reads the outer columns from the domain, which is at the start of the row. */

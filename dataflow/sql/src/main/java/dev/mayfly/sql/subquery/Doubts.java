@@ -3,25 +3,27 @@ package dev.mayfly.sql.subquery;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.operators.scalar.Coercion;
 import dev.mayfly.operators.scalar.Scalars;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * Finds where {@code (a, b) IN subquery} is null for a row that has no match. That has no equality
- * to join on, so it is divided into cases that have one, or that have only the rows with nulls.
+ * to join on, so it is divided into cases that have one, by which columns are null.
  */
 final class Doubts {
   private Doubts() {}
 
   /** Subqueries of which one has a row exactly if some comparison with the operands is null. */
-  static List<Plan> of(List<Expr> operands, Plan subquery) {
+  static List<Plan> of(List<Expr> operands, Plan subquery, OuterColumns outer) {
     return operands.size() == 2
         ? List.of(
             ignoring(List.of(0), operands, subquery),
             ignoring(List.of(1), operands, subquery),
             ignoring(List.of(0, 1), operands, subquery))
-        : amongNulls(operands, subquery);
+        : List.of(byPatterns(operands, subquery, outer));
   }
 
   /** The rows that have a null on either side at these places, and are equal at the others. */
@@ -46,22 +48,58 @@ final class Doubts {
   }
 
   /**
-   * Such cases double with each column, so with more, each row with a null meets the other side.
+   * Such cases double with each column, so with more, only the patterns of nulls that occur are
+   * tried. Each row is copied for each pattern of the other side, and takes on its nulls. Two rows
+   * are in doubt if copies of them have the same inner pattern, are the same, and have a null.
    */
-  private static List<Plan> amongNulls(List<Expr> operands, Plan subquery) {
-    List<Expr> columns = Relations.columns(subquery);
-    Expr inDoubt = new Expr.IsNull(Subqueries.equal(operands, subquery));
-    Plan withNulls = Relations.distinct(new Plan.Filter(subquery, anyNull(columns)));
-    // As a key, the constant keeps the outer rows without a null from meeting any row.
-    Plan marked =
-        Relations.aggregate(subquery, Relations.concat(columns, List.of(Exprs.TRUE)), List.of());
-    Expr outerHasNull = Scalars.apply("=", anyNull(operands), Relations.columns(marked).getLast());
-    return List.of(
-        new Plan.Filter(withNulls, inDoubt),
-        Relations.filter(marked, List.of(outerHasNull, inDoubt)));
+  private static Plan byPatterns(List<Expr> operands, Plan subquery, OuterColumns outer) {
+    int width = operands.size();
+    List<Expr> outerValues = new ArrayList<>();
+    List<Expr> innerValues = new ArrayList<>();
+    for (Expr column : Relations.columns(subquery)) {
+      List<Expr> sides =
+          Exprs.children(
+              Coercion.compare(Expr.Comparison.EQUAL, operands.get(innerValues.size()), column));
+      // These are also computed for rows that the query drops. The search for a match fails on
+      // others.
+      outerValues.add(new Deferral(outer).orNull(sides.getFirst()));
+      innerValues.add(sides.getLast());
+    }
+    Plan innerPatterns = Relations.aggregate(subquery, pattern(innerValues), List.of());
+    Plan outerPatterns =
+        Relations.distinct(Relations.project(Decorrelation.ANY_OUTER_ROW, pattern(outerValues)));
+    List<Expr> innerCopy =
+        withNulls(innerValues, Relations.shift(Relations.columns(outerPatterns), width));
+    Plan innerCopies =
+        Relations.aggregate(
+            Relations.join(
+                subquery, outerPatterns, Plan.JoinKind.INNER, List.of(anyNull(innerCopy))),
+            Relations.concat(pattern(innerValues), innerCopy),
+            List.of());
+    List<Expr> tried = Relations.columns(innerPatterns);
+    return Relations.join(
+        innerPatterns,
+        innerCopies,
+        Plan.JoinKind.SEMI,
+        Relations.same(
+            Relations.concat(tried, withNulls(outerValues, tried)),
+            Relations.shift(Relations.columns(innerCopies), width)));
+  }
+
+  private static List<Expr> pattern(List<Expr> values) {
+    return values.stream().<Expr>map(Expr.IsNull::new).toList();
+  }
+
+  private static List<Expr> withNulls(List<Expr> values, List<Expr> pattern) {
+    return IntStream.range(0, values.size())
+        .<Expr>mapToObj(
+            at ->
+                new Expr.Case(
+                    pattern.get(at), new Expr.Literal(null, values.get(at).type()), values.get(at)))
+        .toList();
   }
 
   private static Expr anyNull(List<Expr> values) {
-    return new Expr.Logic(Expr.Connective.OR, values.stream().<Expr>map(Expr.IsNull::new).toList());
+    return new Expr.Logic(Expr.Connective.OR, pattern(values));
   }
 }

@@ -4,9 +4,9 @@ import dev.mayfly.api.plan.Aggregation;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.operators.scalar.Scalars;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -26,18 +26,13 @@ record Guard(Expr condition, OuterColumns outer) {
    * The CASE itself fails on those that do.
    */
   Guard {
-    condition =
-        Plans.cannotFail(condition)
-            ? condition
-            : new Expr.Call(Attempts.OR_NULL, List.of(condition), condition.type());
+    condition = new Deferral(outer).orNull(condition);
   }
 
   /** Lifts a subquery for the needed rows of a plan. For any other row, its result is arbitrary. */
   Decorrelation.Lifted lift(Plan outerPlan, Plan subquery) {
     Plan needed = new Plan.Filter(outerPlan, condition);
-    Plan count =
-        Relations.aggregate(
-            needed, List.of(), List.of(Aggregation.of(Aggregation.Function.COUNT, Exprs.TRUE)));
+    Plan count = count(needed);
     Plan any =
         new Plan.Filter(
             count, Scalars.apply(">", Relations.columns(count).getFirst(), Exprs.literal(0L)));
@@ -77,20 +72,59 @@ record Guard(Expr condition, OuterColumns outer) {
 
   private Plan onlyIf(Plan any, Plan plan, boolean feedsFailing, UnaryOperator<Plan> guarded) {
     boolean correlated = !outer.readBy(plan).isEmpty();
-    // Every use of a step that numbers rows, or takes the first, must have the very same input.
-    boolean picksRows =
-        (plan instanceof Plan.Sort sort && sort.keys().isEmpty()) || plan instanceof Plan.Window;
-    if (!outer.mayFail(plan) || picksRows) {
-      return correlated ? plan : Relations.join(plan, any, Plan.JoinKind.SEMI, List.of());
+    if (!outer.mayFail(plan)) {
+      return correlated ? plan : ifAny(plan, any);
+    } else if (takesFirstRows(plan) && !correlated) {
+      List<Plan> checks = new ArrayList<>();
+      Plan first = ifAny(inOrder(plan, any, guarded, checks), any);
+      return checks.stream().reduce(first, Guard::ifAny);
     }
     Plan rebuilt =
         Plans.mapInputs(
             plan, input -> correlated && !outer.mayFail(input) ? input : guarded.apply(input));
     // An aggregate with no keys makes a row out of none, and a step above could fail on its zeros.
     boolean makesARow = plan instanceof Plan.Aggregate aggregate && aggregate.keys().isEmpty();
-    return makesARow && feedsFailing && !correlated
-        ? Relations.join(rebuilt, any, Plan.JoinKind.SEMI, List.of())
-        : rebuilt;
+    return makesARow && feedsFailing && !correlated ? ifAny(rebuilt, any) : rebuilt;
+  }
+
+  /**
+   * A join below a limit with no keys would lose the order that it takes. So its filters keep the
+   * rows on which they fail, and a guarded check then applies them to the rows that it reached.
+   */
+  private Plan inOrder(Plan plan, Plan any, UnaryOperator<Plan> guarded, List<Plan> checks) {
+    if (!outer.mayFail(plan) || plan instanceof Plan.Project) {
+      return plan;
+    }
+    if (!(plan instanceof Plan.Sort limit && takesFirstRows(limit))) {
+      return guarded.apply(plan);
+    }
+    List<Expr> conditions = List.of();
+    Plan rows = limit.input();
+    for (; rows instanceof Plan.Filter filter; rows = filter.input()) {
+      conditions = Relations.concat(Exprs.conjuncts(filter.condition()), conditions);
+    }
+    Plan kept =
+        Relations.filter(
+            inOrder(rows, any, guarded, checks),
+            conditions.stream().map(new Deferral(outer)::orFails).toList());
+    if (conditions.stream().anyMatch(outer::mayFail)) {
+      Plan reached = new Plan.Sort(kept, List.of(), 0, limit.end());
+      checks.add(count(Relations.filter(ifAny(reached, any), conditions)));
+    }
+    return new Plan.Sort(kept, List.of(), limit.offset(), limit.limit());
+  }
+
+  private static boolean takesFirstRows(Plan plan) {
+    return plan instanceof Plan.Sort sort && sort.keys().isEmpty();
+  }
+
+  private static Plan ifAny(Plan plan, Plan any) {
+    return Relations.join(plan, any, Plan.JoinKind.SEMI, List.of());
+  }
+
+  private static Plan count(Plan rows) {
+    return Relations.aggregate(
+        rows, List.of(), List.of(Aggregation.of(Aggregation.Function.COUNT, Exprs.TRUE)));
   }
 
   /** A comparison of an inner value with an outer one stays one, so that it can be a join's key. */

@@ -5,6 +5,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.planner.Plans;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +33,10 @@ public final class Relations {
     return exprs.stream().map(each -> Plans.renumber(each, index -> index + width)).toList();
   }
 
+  static List<Expr> inline(List<Expr> exprs, List<Expr> definitions) {
+    return exprs.stream().map(each -> Exprs.inline(each, definitions)).toList();
+  }
+
   public static <T> List<T> concat(List<? extends T> first, List<? extends T> second) {
     return Stream.<T>concat(first.stream(), second.stream()).toList();
   }
@@ -57,6 +62,29 @@ public final class Relations {
 
   public static Plan distinct(Plan input) {
     return aggregate(input, columns(input), List.of());
+  }
+
+  /**
+   * Gives an origin to the windows of a plan with several uses, of which a guard may change some.
+   */
+  public static Plan withOrigins(Plan plan) {
+    IdentityHashMap<Plan, Plan> changed = new IdentityHashMap<>();
+    for (Plan step : Plans.steps(plan)) {
+      if (step instanceof Plan.Window window && window.origin() == null) {
+        changed.put(
+            step,
+            new Plan.Window(
+                changed.getOrDefault(window.input(), window.input()),
+                window.keys(),
+                window.order(),
+                window.ties(),
+                window.calls(),
+                new Plan.Origin()));
+      } else if (Plans.inputs(step).stream().anyMatch(changed::containsKey)) {
+        changed.put(step, Plans.mapInputs(step, input -> changed.getOrDefault(input, input)));
+      }
+    }
+    return changed.getOrDefault(plan, plan);
   }
 
   /** Conditions that pair the expressions up, with null equal to null. */

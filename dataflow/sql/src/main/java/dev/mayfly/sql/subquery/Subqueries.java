@@ -10,6 +10,7 @@ import dev.mayfly.operators.scalar.Coercion;
 import dev.mayfly.operators.scalar.Scalars;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ public final class Subqueries {
   private static final Expr ZERO = Exprs.literal(0L);
 
   private final OuterColumns outer;
+  private final Allowance allowance;
   private Plan plan;
 
   /** The plan before its first subquery, or null while it has none. */
@@ -34,7 +36,8 @@ public final class Subqueries {
   /** True in the rows that need the subqueries that are being joined. */
   private Expr needed = Exprs.TRUE;
 
-  public Subqueries(Plan plan, OuterColumns outer) {
+  public Subqueries(Plan plan, OuterColumns outer, Allowance allowance) {
+    this.allowance = allowance;
     this.plan = plan;
     this.kept = plan;
     this.outer = outer;
@@ -46,6 +49,11 @@ public final class Subqueries {
 
   public OuterColumns outer() {
     return outer;
+  }
+
+  /** Starts again on a plan that has this one's rows. */
+  public Subqueries over(Plan wider) {
+    return new Subqueries(wider, outer, allowance);
   }
 
   public void keep(Expr condition) {
@@ -80,7 +88,7 @@ public final class Subqueries {
   public void keepIfIn(List<Expr> operands, Plan subquery, boolean wanted) {
     keepIfExists(new Plan.Filter(subquery, equal(operands, subquery)), wanted);
     if (!wanted && operands.size() > 1) {
-      Doubts.of(operands, subquery).forEach(doubt -> keepIfExists(doubt, false));
+      Doubts.of(operands, subquery, outer).forEach(doubt -> keepIfExists(doubt, false));
     } else if (!wanted) {
       keep(new Expr.Not(isInDoubt(operands, subquery)));
     }
@@ -101,9 +109,9 @@ public final class Subqueries {
 
   /** The three-valued {@code operands IN subquery}. */
   public Expr in(List<Expr> operands, Plan subquery) {
+    Plan rows = needed.equals(Exprs.TRUE) ? subquery : Relations.withOrigins(subquery);
     return threeValued(
-        exists(new Plan.Filter(subquery, equal(operands, subquery))),
-        isInDoubt(operands, subquery));
+        exists(new Plan.Filter(rows, equal(operands, rows))), isInDoubt(operands, rows));
   }
 
   /** The three-valued ANY of an inequality, which only the extremes decide. */
@@ -132,7 +140,10 @@ public final class Subqueries {
   /** Whether comparing the operands with some row of the subquery gives null. */
   private Expr isInDoubt(List<Expr> operands, Plan subquery) {
     if (operands.size() > 1) {
-      return Scalars.apply("or", Doubts.of(operands, subquery).stream().map(this::exists).toList());
+      return Doubts.of(operands, subquery, outer).stream()
+          .map(this::exists)
+          .reduce((first, second) -> Scalars.apply("or", first, second))
+          .orElseThrow();
     }
     List<Expr> counts =
         aggregates(subquery, List.of(ROWS, of(Aggregation.Function.COUNT, subquery)));
@@ -150,7 +161,7 @@ public final class Subqueries {
     return Scalars.apply(">", count, ZERO);
   }
 
-  static Expr equal(List<Expr> operands, Plan subquery) {
+  private static Expr equal(List<Expr> operands, Plan subquery) {
     List<Expr> columns = columns(subquery);
     return Exprs.and(
         IntStream.range(0, operands.size())
@@ -177,10 +188,18 @@ public final class Subqueries {
             .toList();
       }
     }
+    boolean exposed = !needed.equals(Exprs.TRUE) && outer.mayFail(subquery);
+    Optional<Plan> deferred =
+        exposed && allowance.isScarce()
+            ? new Deferral(outer).ofAggregate(subquery)
+            : Optional.empty();
+    if (deferred.isPresent()) {
+      return attach(deferred.get());
+    }
     Decorrelation.Lifted lifted =
-        needed.equals(Exprs.TRUE) || !outer.mayFail(subquery)
-            ? decorrelation(subquery).lift(subquery)
-            : new Guard(needed, outer).lift(outerRows(kept, subquery), subquery);
+        exposed && allowance.take()
+            ? new Guard(needed, outer).lift(outerRows(kept, subquery), subquery)
+            : decorrelation(subquery).lift(subquery);
     return join(lifted, Plan.JoinKind.LEFT);
   }
 

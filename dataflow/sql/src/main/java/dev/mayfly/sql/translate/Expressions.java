@@ -51,12 +51,11 @@ final class Expressions {
    * @param arguments the outer values of the query that the expressions are in
    * @param inside gives the translator of a subquery, from its outer values
    */
-  Expressions(
-      Plan input, List<Expr> arguments, int depth, Function<List<Expr>, Translator> inside) {
+  Expressions(Subqueries input, List<Expr> arguments, Function<List<Expr>, Translator> inside) {
     this.inside = inside;
-    this.columns = Relations.columns(input);
+    this.columns = Relations.columns(input.plan());
     this.arguments = arguments;
-    this.subqueries = new Subqueries(input, new OuterColumns(depth));
+    this.subqueries = input;
   }
 
   /** Computes the expressions, and keeps the keys of the input's order after them. */
@@ -97,7 +96,7 @@ final class Expressions {
     List<RexNode> calls = nodes.stream().flatMap(node -> windowsIn(node).stream()).toList();
     List<Expr> results = calls.stream().map(this::translate).toList();
     Plan wide = found.project(subqueries.plan(), Relations.concat(columns, results));
-    Expressions after = new Expressions(wide, arguments, subqueries.outer().depth(), inside);
+    Expressions after = new Expressions(subqueries.over(wide), arguments, inside);
     for (int call = 0; call < calls.size(); call++) {
       after.computed.put(calls.get(call), after.columns.get(columns.size() + call));
     }

@@ -11,7 +11,10 @@ import dev.mayfly.sql.calcite.Meaning;
 import dev.mayfly.sql.calcite.Opaque;
 import dev.mayfly.sql.calcite.Refusals;
 import dev.mayfly.sql.calcite.WithUse;
+import dev.mayfly.sql.subquery.Allowance;
+import dev.mayfly.sql.subquery.OuterColumns;
 import dev.mayfly.sql.subquery.Relations;
+import dev.mayfly.sql.subquery.Subqueries;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -44,7 +47,11 @@ public final class Translator {
   /** The plans of the WITH queries, for the whole statement. */
   private final IdentityHashMap<RelNode, Plan> named;
 
-  private Translator(List<Expr> arguments, int depth, IdentityHashMap<RelNode, Plan> named) {
+  private final Allowance allowance;
+
+  private Translator(
+      List<Expr> arguments, int depth, IdentityHashMap<RelNode, Plan> named, Allowance allowance) {
+    this.allowance = allowance;
     this.named = named;
     this.arguments = arguments;
     this.depth = depth;
@@ -52,7 +59,8 @@ public final class Translator {
 
   /** Translates a whole query. A column without a name is called by its position. */
   public static Plan translate(RelRoot root) {
-    Plan plan = new Translator(List.of(), 0, new IdentityHashMap<>()).translate(root.rel);
+    Plan plan =
+        new Translator(List.of(), 0, new IdentityHashMap<>(), new Allowance()).translate(root.rel);
     List<Expr> columns = Relations.columns(plan);
     List<String> names = new ArrayList<>();
     for (String name : root.validatedRowType.getFieldNames()) {
@@ -64,13 +72,13 @@ public final class Translator {
 
   /** The translator of a subquery that reads these outer values. */
   Translator inside(List<Expr> outerValues) {
-    return new Translator(outerValues, depth + 1, named);
+    return new Translator(outerValues, depth + 1, named, allowance);
   }
 
   private Plan named(RelNode query) {
     Plan plan = named.get(query);
     if (plan == null) {
-      plan = translate(query);
+      plan = Relations.withOrigins(translate(query));
       named.put(query, plan);
     }
     return plan;
@@ -120,7 +128,8 @@ public final class Translator {
   }
 
   private Expressions over(Plan input) {
-    return new Expressions(input, arguments, depth, this::inside);
+    return new Expressions(
+        new Subqueries(input, new OuterColumns(depth), allowance), arguments, this::inside);
   }
 
   /** Yields the left columns, and then each member's key and value. */
