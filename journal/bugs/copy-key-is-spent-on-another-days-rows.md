@@ -16,3 +16,6 @@ then refused.
 **What is open.** That first wrong copy can happen whenever staged rows were replaced before their copy: on an append's first day, or after an `rm` of the
 staging path. Refusing every copy while some staged rows are outstanding would also refuse the next day's sound one. `aCopyFromASharedPathSucceedsOnlyIfItsOwnDayArrives`
 is marked as expected to fail. A staging path for each day has no such gap.
+
+Refusing the copy whenever an earlier version at its staging path went nowhere was weighed again. A daily output that a weekly job folds back into its input has just those
+versions, six days in seven, so that ordinary job would be refused every week.

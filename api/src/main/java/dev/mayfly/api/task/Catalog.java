@@ -3,6 +3,7 @@ package dev.mayfly.api.task;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Storage as a job sees it while it is planned on the client. Thread-safe. */
 public interface Catalog {
@@ -30,6 +31,15 @@ public interface Catalog {
   default List<InputFile> resolve(String location, HiddenFiles hidden) throws IOException {
     return resolve(location);
   }
+
+  /**
+   * Hears of each scan in a finished plan of SQL or a dataflow. A location that is resolved and has
+   * no such scan counts as read whole.
+   *
+   * @param inFolder whether the scan reads the files of a file's folder
+   * @param onlyConsulted whether the plan only tests its other rows against this table
+   */
+  default void willScan(String location, Predicate<InputFile> inFolder, boolean onlyConsulted) {}
 
   /** Streams a range of a pinned file. */
   InputStream read(InputFile file, long offset, long length) throws IOException;

@@ -17,7 +17,6 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.OutputPaths;
-import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
@@ -29,18 +28,16 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a job's inputs in a bucket. A location names one key, a whole folder or a glob, and never
@@ -61,8 +58,7 @@ public final class StoreCatalog implements Catalog {
   /** A hash of the files of each location that planning has read. */
   private final NavigableSet<String> locationsRead;
 
-  /** The manifests of each location that planning has read, newest first. */
-  private final Map<String, List<String>> outputsRead;
+  private final OutputsRead outputsRead;
 
   public StoreCatalog(ObjectStore store, int slots) {
     this(store, slots, _ -> {});
@@ -118,7 +114,7 @@ public final class StoreCatalog implements Catalog {
     this.notices = notices;
     versionsRead = new ConcurrentSkipListSet<>();
     locationsRead = new ConcurrentSkipListSet<>();
-    outputsRead = new ConcurrentSkipListMap<>();
+    outputsRead = new OutputsRead();
   }
 
   /** Reads one state of the bucket, and notes what it reads in another catalog. */
@@ -149,7 +145,8 @@ public final class StoreCatalog implements Catalog {
       return Snapshot.read(
           store,
           snapshot -> {
-            List.of(said, versionsRead, locationsRead, outputsRead.keySet()).forEach(Set::clear);
+            List.of(said, versionsRead, locationsRead).forEach(Set::clear);
+            outputsRead.clear();
             return work.from(new StoreCatalog(this, snapshot, said::add));
           });
     } finally {
@@ -177,24 +174,17 @@ public final class StoreCatalog implements Catalog {
   }
 
   /**
-   * The keys of as many of the manifests that the plan reads as a reservation takes. Each
-   * location's newest come first, since a job's own result can only come back to it in outputs that
-   * are newer than it.
+   * The keys of the manifests that the plan reads, as a reservation names them. Its own output's is
+   * left out if the plan only consults that.
    */
   public List<String> outputsRead() {
-    // JSON may spell a byte as two, and the rest of the request needs room too.
-    AtomicInteger room = new AtomicInteger(ReserveRequest.MOST_BYTES / 2 - (16 << 10));
-    return IntStream.range(0, ReserveRequest.MOST_READS)
-        .boxed()
-        .flatMap(
-            age ->
-                outputsRead.values().stream()
-                    .filter(all -> age < all.size())
-                    .map(all -> all.get(age)))
-        .distinct()
-        .limit(ReserveRequest.MOST_READS)
-        .takeWhile(key -> room.addAndGet(-key.getBytes(UTF_8).length) >= 0)
-        .toList();
+    return outputsRead.keys();
+  }
+
+  @Override
+  public void willScan(String location, Predicate<InputFile> inFolder, boolean onlyConsulted) {
+    outputsRead.scanned(
+        location, inFolder, path -> !onlyConsulted || !output.equals(Optional.of(path)));
   }
 
   /** Equal for two plannings only if they found the same files, unchanged. */
@@ -211,7 +201,16 @@ public final class StoreCatalog implements Catalog {
 
   @Override
   public List<InputFile> resolve(String location, HiddenFiles hidden) throws IOException {
-    return table(location, hidden).files();
+    Table table = table(location, hidden);
+    BucketKey url = urlOf(location);
+    if (url == null || store.bucket(url.bucket()).equals(store)) {
+      outputsRead.found(location, table.versions());
+    }
+    return table.files();
+  }
+
+  private static @Nullable BucketKey urlOf(String location) {
+    return BucketKey.parse(location.replaceFirst("^s3[an]://", "s3://"));
   }
 
   /** A location's files, and the manifests of its outputs, some of which may have no file. */
@@ -232,7 +231,7 @@ public final class StoreCatalog implements Catalog {
   }
 
   private Table find(Snapshot snapshot, String location, HiddenFiles hidden) throws IOException {
-    BucketKey url = BucketKey.parse(location.replaceFirst("^s3[an]://", "s3://"));
+    BucketKey url = urlOf(location);
     if (url != null) {
       return resolveIn(url, hidden);
     }
@@ -253,12 +252,6 @@ public final class StoreCatalog implements Catalog {
     for (Manifest version : members.versions()) {
       pinned.addAll(dataFiles(version));
     }
-    outputsRead.put(
-        name,
-        members.versions().stream()
-            .sorted(Comparator.comparingLong(Manifest::sealedAt).reversed())
-            .map(version -> version.key().toString())
-            .toList());
     return new Table(pinned, members.versions());
   }
 

@@ -30,22 +30,23 @@ public final class Planner {
   /** Plans for workers and a store with other costs. */
   public static TaskGraph plan(Output output, Catalog catalog, Costs costs) throws IOException {
     try (Listings listings = new Listings(catalog)) {
-      return plan(output, listings, catalog.slots(), costs);
+      return plan(output, listings, catalog, costs);
     }
   }
 
-  private static TaskGraph plan(Output output, Listings listings, int slots, Costs costs)
+  private static TaskGraph plan(Output output, Listings listings, Catalog catalog, Costs costs)
       throws IOException {
     Schema schema = output.plan().schema();
     OutputFormat format = OutputFormat.parse(output.format());
     format.check(schema, output.options());
-    Scans scans = new Scans(listings, slots, output.tuning());
+    Scans scans = new Scans(listings, catalog.slots(), output.tuning());
     Sizes sizes = new Sizes(scans, output.tuning());
     Sink.Spec sink = new TableSink.Spec(schema, format, output.options());
     List<TaskGraph.Stage> stages;
     try {
       Plan plan = new Rewrites(sizes, costs, listings).apply(output.plan());
       stages = Round.first(new Round.Job(plan, sink, output.tuning(), costs, scans));
+      TableUses.report(output.plan(), plan, catalog);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }

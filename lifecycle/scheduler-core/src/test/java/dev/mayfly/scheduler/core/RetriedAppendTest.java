@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core;
 import static dev.mayfly.scheduler.core.Workflow.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.LogEntry;
 import dev.mayfly.testports.KnownBug;
 import java.util.HashSet;
 import java.util.Random;
@@ -238,6 +239,94 @@ class RetriedAppendTest {
 
     flow.alsoReads = "lookup";
     assertThat(copy(1)).contains("would lose rows");
+  }
+
+  @Test
+  void aFreshLookupInAMiddleStepDoesNotHideStaleStagedRows() {
+    add(1);
+    append(2);
+    flow.run("lookup/2", "total", "lookup");
+    flow.alsoReads = "lookup";
+    flow.run("clean/1", "staged/1", "clean/1");
+    flow.alsoReads = null;
+    assertThat(flow.run("copy/1", "clean/1", "total")).contains("would lose rows");
+
+    add(1);
+    flow.alsoReads = "lookup";
+    flow.run("clean/1", "staged/1", "clean/1");
+    flow.alsoReads = null;
+    assertThat(flow.run("copy/1", "clean/1", "total")).isEqualTo(DONE);
+    assertThat(flow.days("total")).containsExactly(0, 2, 1);
+  }
+
+  @Test
+  void aFirstStepMayReadTheTotalAndAnOldLookup() {
+    flow.run("lookup/0", "total", "lookup");
+    append(1);
+    flow.alsoReads = "lookup";
+    add(2);
+    flow.alsoReads = null;
+
+    assertThat(copy(2)).isEqualTo(DONE);
+  }
+
+  private void startThroughTheStagingPath() {
+    oneStagingPath = true;
+    flow = new Workflow();
+    flow.run("add/1", null, "staged", 1);
+    copy(1);
+    append(2);
+  }
+
+  @Test
+  void anAppendThatBeganAtItsStagingPathTakesMendedInput() {
+    startThroughTheStagingPath();
+    flow.run("add/3", "total", "staged", -999);
+
+    append(3);
+    assertThat(flow.days("total")).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void anAppendThatBeganAtItsStagingPathDoesNotAnswerForAnotherDaysRows() {
+    startThroughTheStagingPath();
+    add(3);
+    String overwriting = add(4);
+    copy(3);
+
+    assertThat(add(3)).isEqualTo(DONE);
+    assertThat(copy(3)).contains("staged again");
+    KnownBug.shows(
+        "append-that-starts-through-staging-loses-its-guards",
+        "would lose rows",
+        () -> assertThat(overwriting).contains("would lose rows"));
+  }
+
+  @Test
+  void whatAnEarlierVersionStagedFromAForgottenJobIsCopiedOnlyOntoThatVersion() {
+    for (boolean overtaken : new boolean[] {true, false}) {
+      flow = new Workflow();
+      flow.run("start", null, "total", 0);
+      flow.passAWeek();
+      add(1);
+      replayAsAnEarlierVersion();
+      add(2);
+      if (overtaken) {
+        copy(2);
+        assertThat(copy(1)).contains("an earlier version of 'total'", "would lose rows");
+        add(1);
+      }
+      assertThat(copy(1)).isEqualTo(DONE);
+      assertThat(flow.days("total")).endsWith(1).hasSize(overtaken ? 3 : 2);
+    }
+  }
+
+  private void replayAsAnEarlierVersion() {
+    LogEntry.Builder log = LogEntry.newBuilder().setFormatVersion(2);
+    flow.rig.applied.forEach(applied -> log.addRecords(applied.record()));
+    var earlier = new SchedulerCore(flow.rig.settings, "ours", new Random(1), _ -> {});
+    earlier.apply(log.build(), flow.rig.now);
+    flow.rig.restartFrom(earlier.snapshot());
   }
 
   @ParameterizedTest

@@ -15,6 +15,7 @@ import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.HttpProxy;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -140,6 +141,66 @@ class KeyedSubmitTest {
         .filter(line -> line.contains("/manifest-"))
         .findFirst()
         .orElseThrow();
+  }
+
+  @Test
+  void aCopyThatPicksItsDayByAFolderFilterReadsOnlyThatDay() throws Exception {
+    mayfly("sql", "SELECT CAST(0 AS BIGINT) AS n", "--output=picked").assertSucceeded();
+    String staged = "CREATE EXTERNAL TABLE s (n BIGINT, day INT) LOCATION 'by-day'; ";
+    stage("picked", "by-day/day=", 1).assertSucceeded();
+    for (int day : List.of(2, 1)) {
+      stage("picked", "by-day/day=", day).assertSucceeded();
+      task(staged + "SELECT n FROM s WHERE day = " + day, "picked", day).assertSucceeded();
+    }
+
+    assertThat(cluster.lines("picked")).contains("0", "1", "2");
+  }
+
+  @Test
+  void aLateCopyThatOnlyConsultsTheTotalIsRefusedAndAMergeIsNot() throws Exception {
+    mayfly("sql", "SELECT CAST(0 AS BIGINT) AS n", "--output=checked").assertSucceeded();
+    stage("checked", "to-check/", 1).assertSucceeded();
+    stage("checked", "to-check/", 2).assertSucceeded();
+    String tables =
+        "CREATE EXTERNAL TABLE t LOCATION 'checked'; CREATE EXTERNAL TABLE s LOCATION"
+            + " 'to-check/%d'; ";
+    String guarded = "SELECT n FROM s WHERE n >= (SELECT min(n) FROM t)";
+    task(tables.formatted(2) + guarded, "checked", 2).assertSucceeded();
+
+    task(tables.formatted(1) + guarded, "checked", 1).assertFailedWith("would lose rows");
+    task(tables.formatted(1) + "SELECT n FROM s WHERE EXISTS (SELECT 1 FROM t)", "checked", 1)
+        .assertFailedWith("would lose rows");
+    task(tables.formatted(1) + "SELECT n FROM s UNION SELECT n FROM t", "checked", 1)
+        .assertSucceeded();
+    assertThat(cluster.lines("checked")).contains("0", "1", "2");
+  }
+
+  @Test
+  void aLateCopyThatJoinsTheTotalDropsNoDay() throws Exception {
+    mayfly("sql", "SELECT CAST(0 AS BIGINT) AS n", "--output=joined").assertSucceeded();
+    stage("joined", "to-join/", 1).assertSucceeded();
+    stage("joined", "to-join/", 2).assertSucceeded();
+    String copy =
+        "CREATE EXTERNAL TABLE t LOCATION 'joined'; CREATE EXTERNAL TABLE s LOCATION 'to-join/%d';"
+            + " SELECT s.n FROM s LEFT JOIN t ON s.n = t.n";
+    task(copy.formatted(2), "joined", 2).assertSucceeded();
+    var _ = task(copy.formatted(1), "joined", 1);
+    List<String> days = cluster.lines("joined");
+
+    KnownBug.shows(
+        "late-copy-that-checks-the-total-drops-a-day",
+        "day 2",
+        () -> assertThat(days).as("day 2").contains("2"));
+  }
+
+  private static Command stage(String total, String folder, int day) throws Exception {
+    String query = TABLE.formatted(total) + " UNION ALL SELECT CAST(" + day + " AS BIGINT)";
+    return task(query, folder + day, day);
+  }
+
+  private static Command task(String query, String output, int day) throws Exception {
+    return mayfly(
+        "sql", query, "--output=" + output, "--replace", "--key=" + output + "/" + day, "--retry");
   }
 
   private static Command add(int day) throws Exception {

@@ -1,15 +1,18 @@
 package dev.mayfly.scheduler.core.state;
 
 import static dev.mayfly.protocol.OutputSites.readable;
+import static java.util.function.Predicate.not;
 
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.state.Lineage.Result;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps the steps of appends that overtake each other from losing rows. It concerns a retried job
@@ -26,41 +29,71 @@ final class AppendRules {
 
   /** Why a job may not replace the newest version, if its input was made from an older one. */
   Optional<Refusal> problem(ReserveJob job, long[] sources, PublishedVersion seen) {
-    if (!job.getRetry() || job.hasReadVersion() || readable(seen) == 0) {
+    if (!job.getRetry() || keepsItsRows(job) || readable(seen) == 0) {
       return Optional.empty();
     }
     Optional<Result> newest = lineage.at(job.getOutput(), seen.getVersion());
     return lineage
         .base(sources, job.getOutput())
         .filter(base -> base.version < seen.getVersion())
+        // A version of unknown number is the newest until a job that the log knows replaces it.
+        .filter(
+            base -> base.version > 0 || newest.filter(now -> !now.key.key().isEmpty()).isPresent())
         .filter(base -> newest.filter(now -> mayReplace(job, sources, base, now)).isEmpty())
         .or(() -> newest.flatMap(now -> hiddenBase(sources, now)))
         .map(
             base ->
                 new Refusal(
                     Refusal.Reason.OUTDATED,
-                    "the job's input was made from version %s of '%s', which now holds version %s, so replacing it would lose rows; finish the append that published that version, and then run this one again from its first task. If this is no append, run it once without --retry"
-                        .formatted(base.version, job.getOutput(), seen.getVersion())));
+                    "the job's input was made from %s of '%s', which now holds version %s, so replacing it would lose rows; finish the append that published that version, and then run this one again from its first task. If this is no append, run it once without --retry"
+                        .formatted(
+                            base.version > 0 ? "version " + base.version : "an earlier version",
+                            job.getOutput(),
+                            seen.getVersion())));
   }
 
   /**
-   * One input may be made from the newest version, as a lookup is, and hide that another was staged
-   * from an older one. An old input is harmless only if the newest version, or a current input, was
-   * made from it.
+   * Whether the plan takes the rows of the version that it replaces, and does not only consult it.
+   * A reservation that was granted names no reads, and that version has stayed the newest.
+   */
+  private static boolean keepsItsRows(ReserveJob job) {
+    return job.hasReadVersion()
+        && (job.getReadsCount() == 0
+            || job.getReadsList().stream()
+                .map(read -> ManifestKey.parse(read).map(ManifestKey::path).orElse(read))
+                .anyMatch(job.getOutput()::equals));
+  }
+
+  /**
+   * One input of any step may be made from the newest version, as a lookup is, and hide that
+   * another was staged from an older one. A step that reads the newest version itself has its rows.
    */
   private Optional<Result> hiddenBase(long[] sources, Result newest) {
-    Set<Result> current = lineage.offspring(List.of(newest));
-    List<Result> read = lineage.numbered(sources);
-    long[] fresh = read.stream().filter(current::contains).mapToLong(each -> each.number).toArray();
-    if (fresh.length == 0 || lineage.isStaging(newest.path)) {
+    if (lineage.isStaging(newest.path)) {
       return Optional.empty();
     }
-    Set<Result> accountedFor = lineage.ancestry(fresh, 0);
+    Set<Result> current = lineage.offspring(List.of(newest));
     Set<Result> fromThePath = lineage.offspring(lineage.at(newest.path));
-    return read.stream()
-        .filter(source -> fromThePath.contains(source) && !accountedFor.contains(source))
+    Stream<long[]> earlierSteps =
+        lineage.ancestry(sources, newest.number + 1).stream()
+            .filter(step -> !lineage.numbered(step.sources).contains(newest))
+            .map(step -> step.sources);
+    return Stream.concat(Stream.of(sources), earlierSteps)
+        .flatMap(read -> staleAmong(lineage.numbered(read), current, fromThePath).stream())
         .findFirst()
         .flatMap(stale -> lineage.base(new long[] {stale.number}, newest.path));
+  }
+
+  /** An old input is harmless only if the newest version, or a current input, was made from it. */
+  private Optional<Result> staleAmong(
+      List<Result> read, Set<Result> current, Set<Result> fromThePath) {
+    long[] fresh = read.stream().filter(current::contains).mapToLong(each -> each.number).toArray();
+    List<Result> old =
+        read.stream().filter(fromThePath::contains).filter(not(current::contains)).toList();
+    if (fresh.length == 0 || old.isEmpty()) {
+      return Optional.empty();
+    }
+    return old.stream().filter(not(lineage.ancestry(fresh, 0)::contains)).findFirst();
   }
 
   private boolean mayReplace(ReserveJob job, long[] sources, Result base, Result newest) {
@@ -123,7 +156,6 @@ final class AppendRules {
     List<Result> taken = lineage.numbered(own.sources);
     return lineage.numbered(sources).stream()
         .filter(waiting -> waiting.number > own.number && !passedOn.contains(waiting.number))
-        .filter(waiting -> lineage.isStaging(waiting.path))
         .filter(
             waiting ->
                 lineage.of(waiting.key).stream()

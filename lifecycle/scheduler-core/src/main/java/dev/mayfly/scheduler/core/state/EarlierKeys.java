@@ -39,7 +39,10 @@ final class EarlierKeys {
     }
   }
 
-  /** Such a job named only the paths that it read, so it is taken to have read their newest. */
+  /**
+   * Such a job named only the paths that it read, so it is taken to have read their newest. Zero
+   * stands for a version whose job has left the history.
+   */
   static void trace(State state) {
     Map<String, List<Job>> sealedAt = new HashMap<>();
     List<Job> sealed =
@@ -54,7 +57,8 @@ final class EarlierKeys {
         sealedAt.getOrDefault(path, List.of()).reversed().stream()
             .filter(source -> !source.removes() && source.seal.getAtMs() <= job.reservedAtMs)
             .findFirst()
-            .ifPresent(source -> read.add(Version.of(source)));
+            .ifPresentOrElse(
+                source -> read.add(Version.of(source)), () -> read.add(new Version(path, 0, "")));
       }
       job.sources = state.lineage.note(read);
       state.lineage.sealed(job);

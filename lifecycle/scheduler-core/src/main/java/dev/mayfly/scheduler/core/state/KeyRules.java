@@ -93,7 +93,7 @@ final class KeyRules {
   private boolean appendedFromTheSameVersions(Job job, ReserveJob request) {
     return lineage
         .of(job)
-        .filter(result -> result.appends && !isStranded(result, request))
+        .filter(result -> result.appends && !wentNowhere(result, request))
         .filter(result -> Arrays.equals(result.sources, lineage.known(lineage.readBy(request))))
         .isPresent();
   }
@@ -158,10 +158,14 @@ final class KeyRules {
 
   /** Whether a retried step's rows are staged and have gone no further. */
   private boolean isStranded(Result result, ReserveJob request) {
+    return wentNowhere(result, request) && lineage.isStaging(result.path);
+  }
+
+  /** Running such a step again replaces its result, and so applies nothing twice. */
+  private boolean wentNowhere(Result result, ReserveJob request) {
     return request.getRetry()
         && !request.hasReadVersion()
-        && lineage.offspring(List.of(result)).size() == 1
-        && lineage.isStaging(result.path);
+        && lineage.offspring(List.of(result)).size() == 1;
   }
 
   /** A result that the plan does not read back may still have gone into something that stands. */

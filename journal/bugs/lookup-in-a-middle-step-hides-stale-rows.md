@@ -1,0 +1,13 @@
+# A late append of three tasks dropped a later day, if its middle task read a fresh lookup
+
+**Found by** a tester of the clients, a model.
+
+**How it showed.** Day 1 was staged, and day 2 ran whole and refreshed a lookup from the total. Day 1's second task filtered its rows by that lookup, and its copy exited 0 and dropped day 2.
+
+**Cause.** The check for a stale input beside a fresh one looked only at the last job's own sources.
+
+**Fix.** `AppendRules.hiddenBase` checks every step since the newest version. A step that reads that version itself is passed over, since the first step of a sound append may use an old lookup.
+
+**Test.** `RetriedAppendTest.aFreshLookupInAMiddleStepDoesNotHideStaleStagedRows`, with `aFirstStepMayReadTheTotalAndAnOldLookup` for the other side.
+
+**Cost.** A middle step that is the first to use a lookup from an older total is refused, as a last step already was.
