@@ -78,6 +78,23 @@ public record ClusterSpec(
     return options.getOrDefault(role, Map.of());
   }
 
+  /** Whether both start the same processes in one folder, whose ports are fixed. */
+  boolean runsAs(ClusterSpec other) {
+    return other.equals(
+        new ClusterSpec(
+            schedulers,
+            hosts,
+            storageNodes,
+            storageHost,
+            storageFront,
+            externalStore,
+            tls,
+            other.basePort,
+            options,
+            javaOptions,
+            worker));
+  }
+
   /** The part that a folder's data depends on, and so cannot change, as an error says it. */
   String shape() {
     return "--schedulers %d, %s and %s"

@@ -73,7 +73,7 @@ record Launch(Path folder, ClusterSpec spec) {
     }
     boolean running =
         new LocalCluster(folder, earlier).processes().stopped().size() < earlier.nodes().size();
-    if (running && !earlier.spec().equals(spec)) {
+    if (running && !earlier.spec().runsAs(spec)) {
       throw new IOException(
           "the cluster in " + folder + " is running with other options; run 'mayfly down' first");
     }
@@ -147,6 +147,11 @@ record Launch(Path folder, ClusterSpec spec) {
   private LocalCluster start(Topology topology) throws IOException {
     topology.write(folder);
     LocalCluster cluster = new LocalCluster(folder, topology);
+    NodeLocks.holding(folder, topology.nodes(), () -> startStopped(cluster, topology));
+    return cluster;
+  }
+
+  private void startStopped(LocalCluster cluster, Topology topology) throws IOException {
     List<Topology.Node> stopped = cluster.processes().stopped();
     if (stopped.size() == topology.nodes().size()) {
       cluster.stopWithThisJvm();
@@ -168,7 +173,6 @@ record Launch(Path folder, ClusterSpec spec) {
       cluster.detach();
       throw e;
     }
-    return cluster;
   }
 
   private static void ensureBucket(StorageSettings settings, Patience patience) throws IOException {

@@ -33,8 +33,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * The processes of one cluster folder. Thread-safe, as long as no two threads start or stop the
- * same node at once.
+ * The processes of one cluster folder. Thread-safe.
  *
  * <p>A cluster from {@link #up} stops when this JVM exits, unless it is {@link #detach detached}.
  */
@@ -220,15 +219,21 @@ public final class LocalCluster implements AutoCloseable {
 
   /** As {@link #start(String)}, with some of its environment's variables replaced. */
   public void start(String name, Map<String, String> variables) throws IOException {
-    if (process(name).running().isPresent()) {
-      throw new IOException(name + " is already running");
-    }
-    nodes.start(topology.node(name), variables);
+    Node node = topology.node(name);
+    NodeLocks.holding(
+        folder,
+        List.of(node),
+        () -> {
+          if (process(name).running().isPresent()) {
+            throw new IOException(name + " is already running");
+          }
+          nodes.start(node, variables);
+        });
   }
 
   /** Ends a node in an orderly way. */
   public void stop(String name) throws IOException {
-    process(name).stop();
+    NodeLocks.holding(folder, List.of(topology.node(name)), process(name)::stop);
   }
 
   /** Ends a node with SIGKILL, and returns once it is gone. A host's workers are left running. */
@@ -257,7 +262,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Ends every process of the cluster, and no other. Its data stays. */
   public void down() throws IOException {
-    nodes.stop(topology.nodes());
+    NodeLocks.holding(folder, topology.nodes(), () -> nodes.stop(topology.nodes()));
     detach();
     synchronized (this) {
       if (client != null) {

@@ -61,6 +61,14 @@ class FolderTest {
   }
 
   @Test
+  void theFirstPortIsNoOptionThatALaterUpMustRepeat() {
+    ClusterSpec first = ClusterSpec.builder().basePort(10_240).workers(3).build();
+
+    assertThat(first.runsAs(ClusterSpec.builder().workers(3).build())).isTrue();
+    assertThat(first.runsAs(ClusterSpec.builder().workers(4).build())).isFalse();
+  }
+
+  @Test
   void aUserIsAddedBesideACommentInAnotherEncoding() throws IOException {
     Path file = Files.writeString(root.resolve(Users.FILE), "# Zoë left\n", ISO_8859_1);
     Users.add(root, "ana", false);

@@ -7,7 +7,7 @@ public record Member(String name, String host, int port) {
       throw new IllegalArgumentException(
           "a member's name is up to 64 letters, digits, dots, dashes and underscores: " + name);
     }
-    if (host.isBlank() || port < 1 || port > 65_535) {
+    if (!host.matches("\\p{Graph}+") || port < 1 || port > 65_535) {
       throw new IllegalArgumentException(
           "member " + name + " has no valid address: " + host + ":" + port);
     }

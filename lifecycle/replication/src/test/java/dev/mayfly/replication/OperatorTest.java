@@ -37,6 +37,13 @@ class OperatorTest {
   }
 
   @Test
+  void anAddressThatCouldNotBeReadBackIsRefused() {
+    for (String host : List.of(" 127.0.0.1", "a b", "a\n", "a\u2028")) {
+      assertThatThrownBy(() -> new Member("c", host, 1)).hasMessageContaining("no valid address");
+    }
+  }
+
+  @Test
   void aMemberIsReplacedAtANewAddressAndTheOldOneIsKeptOut() throws IOException {
     try (Members members = new Members(root, "a", "b", "c")) {
       members.startAll();

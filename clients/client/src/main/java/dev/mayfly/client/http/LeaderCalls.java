@@ -15,10 +15,12 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
@@ -99,7 +101,7 @@ final class LeaderCalls {
     long start = System.nanoTime();
     long deadline = start + limits.outage().toNanos();
     Map<URI, String> problems = new LinkedHashMap<>();
-    int absent = 0;
+    Set<URI> absent = new HashSet<>();
     boolean announced = false;
     URI target = presumedLeader;
     int turn = -1;
@@ -125,10 +127,12 @@ final class LeaderCalls {
         next = e.successor;
       } catch (IOException e) {
         problems.put(target, e instanceof UnknownHostException ? "unknown host" : e.getMessage());
-        absent += isAbsent(e) ? 1 : 0;
+        if (isAbsent(e)) {
+          absent.add(target);
+        }
       }
       // A cluster that was never there is a mistake to report now, not an outage to wait out.
-      if (!everAnswered && absent >= members.size()) {
+      if (!everAnswered && absent.containsAll(members)) {
         throw new UnavailableException("no scheduler can be reached: " + list(problems));
       }
       if (System.nanoTime() - deadline > 0) {
@@ -226,10 +230,11 @@ final class LeaderCalls {
     return status.leader() && (url == null || !URI.create(url).resolve("/").equals(target));
   }
 
+  /** A handshake that was merely cut off says nothing about the certificate or the protocol. */
   private boolean isAbsent(IOException failure) {
     return (failure instanceof ConnectException && !expectsRestart)
         || failure instanceof UnknownHostException
-        || failure instanceof SSLException;
+        || (failure instanceof SSLException && !(failure.getCause() instanceof IOException));
   }
 
   private static String explain(Reply reply) {

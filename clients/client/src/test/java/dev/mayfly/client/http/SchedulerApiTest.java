@@ -144,6 +144,28 @@ class SchedulerApiTest {
         .hasMessageContainingAll("no scheduler can be reached", closed.getAuthority());
   }
 
+  /** A port forwarder does that while the scheduler behind it restarts. */
+  @Test
+  void waitsForAPortThatClosesDuringTheHandshake() throws IOException {
+    try (ServerSocket forwarder = silentPort()) {
+      Thread.startVirtualThread(
+          new FutureTask<>(
+              () -> {
+                while (true) {
+                  try (var connection = forwarder.accept()) {
+                    connection.shutdownOutput();
+                    var _ = connection.getInputStream().readAllBytes();
+                  }
+                }
+              }));
+      var limits = new WaitLimits(Duration.ofSeconds(3), Duration.ZERO);
+      URI secure = URI.create("https://127.0.0.1:" + forwarder.getLocalPort());
+
+      assertThatThrownBy(FakeMember.api(limits, notices::add, secure)::jobs)
+          .hasMessageContaining("no scheduler led within 3 s");
+    }
+  }
+
   @Test
   void givesUpWithEachMembersReason() throws IOException {
     var limits = new WaitLimits(Duration.ofSeconds(3), Duration.ZERO);

@@ -1,0 +1,46 @@
+package dev.mayfly.system.commands;
+
+import static dev.mayfly.system.fixture.TestCluster.SCHEDULER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.client.Parallel;
+import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A watchdog's {@code up} and an operator's {@code start} may both find a node dead. */
+class RacingStartsTest {
+  private interface Start {
+    void run() throws IOException;
+  }
+
+  @Test
+  void startsOfOneNodeTakeTurns(@TempDir Path parent) throws IOException {
+    try (TestCluster cluster = TestCluster.start(parent)) {
+      LocalCluster nodes = cluster.nodes();
+      Start up = () -> LocalCluster.up(nodes.folder(), nodes.spec());
+      Start start = () -> LocalCluster.open(nodes.folder()).start(SCHEDULER);
+      for (List<Start> both : List.of(List.of(start, start), List.of(up, start))) {
+        nodes.kill(SCHEDULER);
+
+        assertThat(Parallel.map(both, 2, RacingStartsTest::outcome))
+            .contains("started")
+            .isSubsetOf("started", SCHEDULER + " is already running");
+        assertThat(nodes.nodes()).allMatch(node -> node.pid() != null);
+      }
+    }
+  }
+
+  private static String outcome(Start start) {
+    try {
+      start.run();
+      return "started";
+    } catch (IOException e) {
+      return String.valueOf(e.getMessage());
+    }
+  }
+}
