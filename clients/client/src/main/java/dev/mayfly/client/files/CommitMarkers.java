@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,7 +48,9 @@ final class CommitMarkers {
     List<ObjectInfo> beside = List.of();
     // A glob such as t/part-* is listed without the markers beside its files.
     if (!spelled.equals(folder(spelled))
-        && files.stream().anyMatch(file -> file.key().contains("tid-"))) {
+        && files.stream()
+            .map(ObjectInfo::key)
+            .anyMatch(key -> key.contains("tid-") && folder(key).equals(folder(spelled)))) {
       beside = store.list(folder(spelled) + "_");
     }
     List<String> markers =
@@ -74,6 +77,11 @@ final class CommitMarkers {
       known.removed.addAll(commit.removed());
     }
     return files.stream().filter(file -> known.isData(file.key())).toList();
+  }
+
+  /** The folder whose files a key judges, if it is a marker. */
+  static Optional<String> folderJudgedBy(String key) {
+    return MARKER.matcher(key).matches() ? Optional.of(folder(key)) : Optional.empty();
   }
 
   private boolean isData(String key) {

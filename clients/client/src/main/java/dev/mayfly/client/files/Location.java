@@ -29,18 +29,37 @@ record Location(String spelled, Predicate<String> matches, Predicate<String> rea
     return new Location(glob.prefix(), glob::matches, glob::reaches);
   }
 
-  /** The keys that a location, with any braces, matches in either reading. */
+  /**
+   * The keys that decide what a location, with any braces, holds in either reading: those that it
+   * matches, and the markers and logs that say which of those count.
+   */
   static Predicate<String> mayCover(String text) {
     List<Location> readings = new ArrayList<>(List.of(literal(text)));
+    List<Location> globs = new ArrayList<>();
     try {
       for (String name : Glob.alternatives(text)) {
         readings.add(literal(name));
-        readings.add(glob(name));
+        if (Glob.isGlob(name)) {
+          globs.add(glob(name));
+        }
       }
     } catch (BadInputException onlyAName) {
       // It can be read only as it is spelled.
     }
-    return key -> readings.stream().anyMatch(reading -> reading.matches.test(key));
+    readings.addAll(globs);
+    return key ->
+        readings.stream().anyMatch(reading -> reading.matches.test(key))
+            || CommitMarkers.folderJudgedBy(key)
+                .filter(folder -> globs.stream().anyMatch(glob -> glob.mayMatchIn(folder)))
+                .isPresent()
+            || ManagedTables.tableLoggedBy(key)
+                .filter(root -> readings.stream().anyMatch(reading -> reading.reaches.test(root)))
+                .isPresent();
+  }
+
+  /** Whether it could match a file that lies directly in a folder. */
+  private boolean mayMatchIn(String folder) {
+    return reaches.test(folder) && spelled.indexOf('/', folder.length()) < 0;
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -74,6 +75,12 @@ final class ManagedTables {
       }
       checked = root;
     }
+  }
+
+  /** The folder of the table whose log a key is part of. */
+  static Optional<String> tableLoggedBy(String key) {
+    Matcher log = LOG.matcher(key);
+    return log.find() ? Optional.of(key.substring(0, log.start())) : Optional.empty();
   }
 
   private static void refuseByName(String key) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,6 +50,19 @@ class CommitMarkersTest {
             "t/d=1/part-0-tid-1-a.parquet",
             "t/d=1/part-0-tid-4-b.parquet",
             "t/d=1/part-by-hand.parquet");
+  }
+
+  @Test
+  void nothingAboveAFolderIsListedForItsMarkers() throws IOException {
+    ObjectStore limited =
+        new ForwardingStore(store) {
+          @Override
+          public List<ObjectInfo> list(String prefix) throws IOException {
+            assertThat(prefix).isNotEqualTo("t/_");
+            return super.list(prefix);
+          }
+        };
+    assertThat(new StoreCatalog(limited, 1).resolve("t/d=1")).hasSize(3);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.storage.MemoryStore;
@@ -97,6 +98,65 @@ class SnapshotTest {
                   return table;
                 });
     assertThat(found).extracting(InputFile::key).contains("logs/2.csv", "_mayfly/jobs/j2/part");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t/d=1/*.csv", "t/d=1/part-*", "t/*/*.csv", "{t/d=1/*.csv,u/*}"})
+  void aPutsFilesAreJudgedByItsOwnMarkers(String location) throws IOException {
+    put("t/d=1/part-tid-1-a.csv");
+    Path overwrite = folder("part-tid-2-a.csv", "_started_2");
+    Files.writeString(
+        overwrite.resolve("_committed_2"),
+        "{\"added\":[\"part-tid-2-a.csv\"],\"removed\":[\"part-tid-1-a.csv\"]}");
+
+    assertThat(resolveAcross(location, () -> Uploads.put(store, overwrite, "t/d=1")))
+        .extracting(InputFile::key)
+        .containsExactly("t/d=1/part-tid-2-a.csv");
+  }
+
+  @Test
+  void aMarkerThatAnEarlierPutStoredCountsToo() throws IOException {
+    put("t/a.csv");
+    Parallel.Call<?> puts =
+        () -> {
+          put("t/_started_2");
+          return Uploads.put(store, folder("part-tid-2-a.csv"), "t");
+        };
+    assertThat(resolveAcross("t/*.csv", puts))
+        .extracting(InputFile::key)
+        .containsExactly("t/a.csv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t/*/*.parquet", "t/d=1/", "t/d=1", "t/d=1/*.parquet"})
+  void aLogThatComesWithAPutsFilesIsSeen(String location) throws IOException {
+    put("t/d=1/a.parquet");
+    Path delta = folder("d=1/b.parquet", "_delta_log/0.json");
+    assertThatThrownBy(() -> resolveAcross(location, () -> Uploads.put(store, delta, "t")))
+        .hasMessageContaining("Delta Lake");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t/d=1/*.csv", "t/d=1", "t/d=1/a.csv"})
+  void aKilledPutOfAnotherFoldersMarkersRefusesNoQuery(String location) throws IOException {
+    put("t/d=1/a.csv");
+    List<String> others = List.of("t/_started_1", "t/d=2/_started_1", "t/d=2/_delta_log/0.json");
+    new PutJournal(store).begin("killed", List.of(), others);
+    assertThat(new StoreCatalog(store, 1).resolve(location)).hasSize(1);
+  }
+
+  /** Makes a change once the location has been listed, and before the plan is done. */
+  private List<InputFile> resolveAcross(String location, Parallel.Call<?> change)
+      throws IOException {
+    return new StoreCatalog(store, 1)
+        .inOneState(
+            catalog -> {
+              List<InputFile> table = catalog.resolve(location);
+              if (runs.incrementAndGet() == 1) {
+                var _ = change.run();
+              }
+              return table;
+            });
   }
 
   @Test
