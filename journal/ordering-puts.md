@@ -20,7 +20,8 @@ options below were built.
 | A place in the order from the start, and the names only while files appear | Chosen. A put that is sending holds nothing and says nothing. Taking hold ends the overlapping puts that began earlier |
 
 Holding only the prefix would have kept the log small, but then the later of two puts of different files would end the earlier. So the log
-keeps the names, up to about 40,000 for a put, and 16 million characters in all.
+keeps the names, up to about 40,000 for a put, and 16 million characters in all. When that room is short,
+[a put overtakes its earlier tries as it begins](bugs/killed-put-keeps-its-room-and-blocks-its-repeat.md).
 
 A later put waits for a live holder. Overtaking at once would leave half of the earlier put, and a refused table, with no fault at all.
 The holder renews only when it makes progress, and not from a timer, so one whose link to storage is down gives way after 5 s as a dead one does.

@@ -70,6 +70,7 @@ final class PutCommit implements Replacement.Guard {
     }
     record(union(survey.recorded(), change.keys()), change.keys());
     stamp.mark();
+    turn.finish();
     return survey;
   }
 

@@ -20,7 +20,7 @@ import java.util.concurrent.TimeoutException;
 final class Turn {
   private static final Duration RENEW_AFTER = Duration.ofSeconds(1);
 
-  /** The log gives up a silent put by itself, so the end is not worth an outage's wait. */
+  /** A put that has failed is run again, so its end is not worth an outage's wait. */
   private static final Duration END_WAIT = Duration.ofSeconds(5);
 
   private final Referee referee;
@@ -64,12 +64,19 @@ final class Turn {
     }
   }
 
-  /** Lets others go ahead. None of this put's uploads may be able to complete any more. */
-  void end(boolean finished) {
+  /**
+   * Ends a put that has made all its changes. Until the log knows, it keeps jobs from its names.
+   */
+  void finish() throws IOException {
+    referee.endPut(token, true);
+  }
+
+  /** Ends a put that has failed. None of its uploads may be able to complete any more. */
+  void release() {
     FutureTask<Boolean> end =
         new FutureTask<>(
             () -> {
-              referee.endPut(token, finished);
+              referee.endPut(token, false);
               return true;
             });
     Threads.start(end);

@@ -86,7 +86,9 @@ public final class Uploads {
     Closeable end =
         () -> {
           replacement.close();
-          turn.end(finished.get());
+          if (!finished.get()) {
+            turn.release();
+          }
         };
     try (end) {
       // This only spares the user a long upload that would be refused.

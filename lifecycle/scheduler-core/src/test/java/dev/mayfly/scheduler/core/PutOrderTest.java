@@ -9,7 +9,10 @@ import dev.mayfly.proto.PutStep;
 import dev.mayfly.scheduler.api.PutStatus;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,6 +96,58 @@ class PutOrderTest {
     assertThat(refusalOf(step(another)).reason()).isEqualTo(Reason.OVERLOADED);
     rig.now = rig.now.plus(Duration.ofMinutes(36));
     assertThat(step(another)).isInstanceOf(Effect.PutAnswer.class);
+  }
+
+  @Test
+  void putsThatWereKilledWhileSendingLeaveRoomForTheirRepeatAndForOthers() {
+    String live = begin(manyNames("t/live"));
+    String repeat = "";
+    for (int tries = 0; tries < 6; tries++) {
+      repeat = begin(manyNames("t/killed"));
+    }
+    String other = begin(manyNames("t/other"));
+
+    Stream.of(other, repeat, live).forEach(token -> statusOf(hold(token)));
+  }
+
+  @Test
+  void holdersThatWereKilledLeaveRoomForTheirRepeatAndAreStillFenced() {
+    List<String> killed = new ArrayList<>();
+    for (int tries = 0; tries < 6; tries++) {
+      killed.add(begin(manyNames("t/killed")));
+      statusOf(hold(killed.getLast()));
+      rig.passSeconds(6);
+    }
+    String repeat = begin(manyNames("t/killed"));
+    rig.restartFrom(rig.core.snapshot());
+
+    assertThat(statusOf(hold(repeat)).overtook()).isEqualTo(killed);
+    assertThat(rig.reserve(ANA, "t/beside")).isInstanceOf(Effect.Answer.class);
+    end(repeat, true);
+    assertThat(rig.reserve(ANA, "t/killed/summary")).isInstanceOf(Effect.Answer.class);
+  }
+
+  @Test
+  void aHolderGivesUpItsRoomOnlyOnceItIsSilentAndStillKeepsOutputsAway() {
+    Stream.of("a", "b", "c").forEach(folder -> begin(manyNames(folder)));
+    String[] names = manyNames("t");
+    String holder = begin(names);
+    statusOf(hold(holder));
+    PutStep.Builder repeat =
+        PutStep.newBuilder().setBegin(PutScope.newBuilder().addAllNames(List.of(names)));
+    assertThat(refusalOf(step(repeat)).reason()).isEqualTo(Reason.OVERLOADED);
+
+    rig.passSeconds(6);
+    end(statusOf(step(repeat)).token(), false);
+    assertThat(refusalOf(hold(holder)).reason()).isEqualTo(Reason.EXPIRED);
+    assertThat(refusalOf(rig.reserve(ANA, names[7])).message()).contains("has not finished");
+  }
+
+  /** Nearly as many as one put may have. */
+  private static String[] manyNames(String folder) {
+    return IntStream.range(0, 4_000)
+        .mapToObj(n -> folder + "/" + n + "x".repeat(950))
+        .toArray(String[]::new);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.mayfly.system.commands;
 import static dev.mayfly.system.fixture.Exports.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.client.Profile;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Exports;
@@ -10,8 +11,11 @@ import dev.mayfly.system.fixture.HttpProxy;
 import dev.mayfly.system.fixture.SlowLink;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
+import java.net.URI;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -106,6 +110,28 @@ class RacingPutsTest {
     cluster.client().api().reserve(reservation);
     mayfly("put", export("x", "a"), "held/day=1").assertFailedWith("a job is about to publish");
     assertThat(cluster.keys("held/")).isEmpty();
+  }
+
+  @Test
+  void aPutThatHasSucceededKeepsNoJobAwayThoughItsEndWasLost() throws Exception {
+    try (HttpProxy link = new HttpProxy()) {
+      AtomicInteger ends = new AtomicInteger();
+      link.follow(
+          request -> {
+            if (!request.endsWith("/finish") || ends.incrementAndGet() > 1) {
+              return HttpProxy.Fate.PASS;
+            }
+            Thread.sleep(Duration.ofSeconds(7));
+            return HttpProxy.Fate.LOSE_REQUEST;
+          });
+      Profile direct = cluster.nodes().profile();
+      URI scheduler = link.forwardTo(direct.schedulers().getFirst());
+      Path profile = folder.resolve("lossy");
+      new Profile(List.of(scheduler), direct.token(), direct.environment()).export(profile);
+      Command.run(profile, "put", export("x", "a"), "ended", "--replace").assertSucceeded();
+      assertThat(ends).hasPositiveValue();
+    }
+    mayfly("sql", "SELECT 1 AS n", "--output", "ended/summary").assertSucceeded();
   }
 
   @Test

@@ -12,9 +12,9 @@ import java.util.TreeSet;
 final class Put {
   final String token;
   final String analyst;
-  final long weight;
   private final NavigableSet<String> names;
 
+  long weight;
   Phase phase;
   long heardAtMs;
   List<String> overtook;
@@ -38,6 +38,19 @@ final class Put {
         .setHeardAtMs(heardAtMs)
         .addAllOvertook(overtook)
         .build();
+  }
+
+  /** Keeps only the folder that has all its names, which weighs next to nothing. */
+  void widen() {
+    String folder = names.first();
+    for (String name : names) {
+      while (!folder.isEmpty() && !(name + "/").startsWith(folder + "/")) {
+        folder = folder.substring(0, Math.max(0, folder.lastIndexOf('/')));
+      }
+    }
+    names.clear();
+    names.add(folder);
+    weight = PutRequest.weight(names);
   }
 
   boolean overlaps(Put other) {

@@ -70,21 +70,36 @@ public final class Puts {
                 .setScope(step.getBegin())
                 .setHeardAtMs(at)
                 .build());
-    for (Put old : List.copyOf(byToken.values())) {
-      if (old.phase == Phase.SENDING && isSilent(old, IN_DOUBT, at) && !hasRoomFor(put)) {
-        byToken.remove(old.token);
-      }
-    }
-    if (!hasRoomFor(put)) {
+    makeRoomFor(put, at);
+    if (!hasRoomFor(put, MOST_WEIGHT)) {
       return Verdict.refused(new Refusal(Reason.OVERLOADED, "too many puts are under way", 5));
     }
     byToken.put(put.token, put);
     return Verdict.DONE;
   }
 
-  private boolean hasRoomFor(Put put) {
+  /**
+   * A killed put looks like a live one, so its repeat overtakes it early if room is short. One that
+   * is still sending gives way at half the bound, so that repeats leave room for other puts.
+   */
+  private void makeRoomFor(Put put, long at) {
+    for (Put old : List.copyOf(byToken.values())) {
+      if (old.phase == Phase.SENDING) {
+        if ((!hasRoomFor(put, MOST_WEIGHT / 2) && put.overlaps(old))
+            || (!hasRoomFor(put, MOST_WEIGHT) && isSilent(old, IN_DOUBT, at))) {
+          overtake(old);
+        }
+      } else if (!hasRoomFor(put, MOST_WEIGHT) && isSilent(old, SILENCE, at) && put.overlaps(old)) {
+        // Its uploads have yet to be aborted, so it stays in the way of all that it could change.
+        overtake(old);
+        old.widen();
+      }
+    }
+  }
+
+  private boolean hasRoomFor(Put put, long mostWeight) {
     long weight = byToken.values().stream().mapToLong(other -> other.weight).sum();
-    return byToken.size() < MOST_PUTS && weight + put.weight <= MOST_WEIGHT;
+    return byToken.size() < MOST_PUTS && weight + put.weight <= mostWeight;
   }
 
   /** No later put can hold any of its names, since taking them would have ended this one. */
