@@ -82,6 +82,11 @@ public final class OutputSites {
       table.ifPresent(seen::setObstacle);
       if (table.isEmpty()) {
         lookAround(path, analyst, seen);
+        if (path.startsWith(Layout.PRINTED)) {
+          // That folder is nearly always empty, so its name must say whose it is.
+          String top = path.split("/", 2)[0];
+          seen.setFolder(top + "/").setFolderOwner(top.substring(Layout.PRINTED.length()));
+        }
       }
     }
     return seen.build();

@@ -78,6 +78,15 @@ class StoredOutputsTest {
   }
 
   @Test
+  void theFolderOfPrintedResultsBelongsToTheAnalystThatItNames() throws IOException {
+    for (String path : List.of("_printed-ana", "_printed-ana/x", "_printed-ana/x/y")) {
+      assertThat(outputs.look(path, "bo", false).getFolderOwner()).isEqualTo("ana");
+    }
+    publish("_printed-ana/taken", "bo");
+    assertThat(outputs.look("_printed-ana/x", "ana", false).getFolderOwner()).isEqualTo("ana");
+  }
+
+  @Test
   void aNameOfOver255BytesIsRefusedUnlessItIsAlreadyStored() throws IOException {
     String path = "日".repeat(86);
     assertThat(outputs.look(path, "ana", false).getObstacle()).contains("255 bytes");
