@@ -1,13 +1,14 @@
-# After `rm`, the output's path can never hold a file
-
-This is **open**.
+# After `rm`, the output's path could never hold a file
 
 **Found by** a tester of operations and storage, a model.
 
-**How it shows.** Someone publishes at `data/b.csv`, taking `--output` for a file's name, and removes it. A `put` of a file `b.csv` in `data` is then refused for good.
+**How it showed.** Someone published at `data/b.csv`, taking `--output` for a file's name, and removed it. A `put` of a file `b.csv` in `data` was then refused for good.
 
 **Cause.** The tombstone makes `data/b.csv` a folder, and `put` refuses a name that is both.
 
-**Why it is not yet fixed.** Ignoring tombstones there is one line, but on MinIO the file would then hide the tombstone, which keeps versions from repeating. That needs a trial on MinIO, which has not been made.
+**Fix.** Tombstones don't count there. The manifests that an interrupted `rm` has left still do, so that it can be finished.
 
-**Test,** expected to fail: `FileNamesTest.thePathOfARemovedOutputCanHoldAFile`.
+The fear was that on MinIO the file would hide the tombstone, which keeps versions from repeating. But no job can publish at a file's name, and a trial on four
+MinIO nodes showed that the tombstone outlasts the file. After a put, two overwrites and the file's deletion, the next result there was version 3.
+
+**Test.** `FileNamesTest.thePathOfARemovedOutputCanHoldAFile` and `aRemovalMustBeFinishedFirst`.

@@ -184,7 +184,7 @@ public record Manifest(
       JsonNode tree = JSON.readTree(bytes);
       JsonNode format = tree.path("formatVersion");
       if (!format.isInt()) {
-        throw new NotAManifestException(name + " is not a manifest: it has no formatVersion");
+        throw NotAManifestException.damage(name + " is not a manifest: it has no formatVersion");
       }
       if (format.intValue() != FORMAT_VERSION) {
         throw new NotAManifestException(
@@ -193,7 +193,7 @@ public record Manifest(
       }
       return JSON.treeToValue(tree, Manifest.class);
     } catch (JacksonException e) {
-      throw new NotAManifestException(name + " is not a manifest: " + e.getOriginalMessage());
+      throw NotAManifestException.damage(name + " is not a manifest: " + e.getOriginalMessage());
     }
   }
 

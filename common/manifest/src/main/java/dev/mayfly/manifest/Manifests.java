@@ -2,6 +2,7 @@ package dev.mayfly.manifest;
 
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.storage.DamagedObjectException;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
@@ -40,6 +41,19 @@ public final class Manifests {
   /** Reads one version. */
   public Manifest read(ManifestKey key) throws IOException {
     return readUnder("", key);
+  }
+
+  /**
+   * Reads a version that a user has named. An interrupted removal leaves some that it has ended.
+   */
+  public Manifest readUnlessRemoved(ManifestKey key) throws IOException {
+    Manifest manifest = read(key);
+    if (keys(key.path()).stream()
+        .anyMatch(other -> other.isTombstone() && other.version() >= key.version())) {
+      throw new NotAManifestException(
+          "%s is no longer a version, since '%s' was removed".formatted(key, key.path()));
+    }
+    return manifest;
   }
 
   /** Reads the newest version of a path, if it has any. */
@@ -169,6 +183,47 @@ public final class Manifests {
       return Optional.of(readUnder(root, key));
     } catch (NoSuchObjectException e) {
       return Optional.empty();
+    } catch (NotAManifestException e) {
+      if (!e.isDamage()) {
+        throw e;
+      }
+      return Optional.of(standInFor(key));
+    }
+  }
+
+  /**
+   * What to delete with a damaged manifest: the folder of the job that its key names. If another
+   * path has a manifest of that job, this one may have been a copy, so the files stay.
+   */
+  private Manifest standInFor(ManifestKey damaged) throws IOException {
+    boolean isShared =
+        store.list("").stream()
+            .filter(object -> !object.key().startsWith(Layout.ROOT))
+            .flatMap(object -> ManifestKey.parse(object.key()).stream())
+            .anyMatch(other -> other.isBy(damaged.job()) && !other.path().equals(damaged.path()));
+    List<Manifest.DataFile> files =
+        isShared
+            ? List.of()
+            : store.list(Layout.jobFolder(damaged.job())).stream()
+                .map(object -> new Manifest.DataFile(object.key(), object.size(), 0, 0))
+                .toList();
+    return new Manifest(
+        Manifest.FORMAT_VERSION,
+        damaged.path(),
+        damaged.version(),
+        damaged.job(),
+        "",
+        0,
+        "",
+        List.of(),
+        files);
+  }
+
+  private byte[] bytesOf(String key) throws IOException {
+    try {
+      return store.get(key);
+    } catch (DamagedObjectException e) {
+      throw NotAManifestException.damage(String.valueOf(e.getMessage()));
     }
   }
 
@@ -176,7 +231,7 @@ public final class Manifests {
     if (key.isTombstone()) {
       throw new NotAManifestException(key + " only says that '" + key.path() + "' was removed");
     }
-    Manifest manifest = Manifest.parse(root + key, store.get(root + key));
+    Manifest manifest = Manifest.parse(root + key, bytesOf(root + key));
     if (!manifest.key().equals(key)) {
       throw new NotAManifestException(
           root + key + " is a copy of " + manifest.key() + ", not a manifest");

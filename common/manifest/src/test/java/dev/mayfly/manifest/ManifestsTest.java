@@ -254,6 +254,41 @@ class ManifestsTest {
     assertThat(manifests.versions("out")).contains(good.key());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{\"formatVersion\":1,\"path\":\"ou", "{\"formatVersion\":1}"})
+  void aDamagedOldVersionIsPrunedWithItsData(String left) throws IOException {
+    ManifestKey damaged = publish("out", 1).key();
+    store.put(damaged.toString(), left.getBytes(UTF_8));
+    ManifestKey old = publish("out", 2).key();
+    Manifest kept = publish("out", 3);
+
+    assertThat(manifests.prune("out", 1)).extracting(Manifest::key).containsExactly(damaged, old);
+    assertThat(store.list(""))
+        .extracting(ObjectInfo::key)
+        .containsExactly(kept.files().getFirst().key(), kept.key().toString());
+  }
+
+  @Test
+  void aDamagedCopyOfAnotherOutputsManifestTakesNoDataWithIt() throws IOException {
+    Manifest original = publish("original", 1);
+    publish("copy", 2);
+    List<ObjectInfo> before = store.list("");
+    store.put(new ManifestKey("copy", 1, original.job()).toString(), FILE);
+
+    assertThat(manifests.prune("copy", 1)).hasSize(1);
+    assertThat(store.list("")).isEqualTo(before);
+  }
+
+  @Test
+  void aVersionInALaterFormatIsNotTakenForDamage() throws IOException {
+    store.put(publish("out", 1).key().toString(), "{\"formatVersion\":3}".getBytes(UTF_8));
+    publish("out", 2);
+    List<ObjectInfo> before = store.list("");
+
+    assertThatThrownBy(() -> manifests.prune("out", 1)).hasMessageContaining("format 3");
+    assertThat(store.list("")).isEqualTo(before);
+  }
+
   @Test
   void pruningDeletesNothingThatTheOldJobDidNotWrite() throws IOException {
     store.put("logs/input.csv", new byte[4]);

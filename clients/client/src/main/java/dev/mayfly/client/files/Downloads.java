@@ -52,7 +52,7 @@ public final class Downloads {
       return Parallel.map(paths, Parallel.TRANSFERS, path -> newest(store, path));
     }
     try {
-      return List.of(new Manifests(store).read(version.get()));
+      return List.of(new Manifests(store).readUnlessRemoved(version.get()));
     } catch (NoSuchObjectException e) {
       throw new IOException(
           "there is no version " + version.get() + "; it may have been pruned", e);

@@ -1,6 +1,7 @@
 package dev.mayfly.client.files;
 
 import dev.mayfly.client.Parallel;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
@@ -36,6 +37,9 @@ final class NameClashes {
       throws IOException {
     NavigableSet<String> stored = new TreeSet<>();
     around(store, prefix, keys).forEach(object -> stored.add(object.key()));
+    // MinIO shows a tombstone again once the file has gone, and until then no job can publish
+    // there.
+    stored.removeIf(key -> ManifestKey.parse(key).filter(ManifestKey::isTombstone).isPresent());
     Set<String> inTheWay = new TreeSet<>();
     for (String key : keys) {
       // The character after a slash is a zero.

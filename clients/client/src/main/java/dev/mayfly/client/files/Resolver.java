@@ -212,7 +212,7 @@ record Resolver(
         return newest;
       }
     }
-    return new Manifests(store).read(matched);
+    return new Manifests(store).readUnlessRemoved(matched);
   }
 
   private void tellOf(Part part, List<String> passedOver) {

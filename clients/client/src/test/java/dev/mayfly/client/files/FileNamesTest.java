@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.storage.MemoryStore;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -44,9 +43,18 @@ class FileNamesTest {
     MemoryStore store = new MemoryStore();
     store.put(ManifestKey.tombstone("data/b.csv", 2, "job").toString(), new byte[0]);
 
-    KnownBug.shows(
-        "removed-output-blocks-a-file-for-good",
-        "manifest-0000000002-removed",
-        () -> assertThat(Uploads.put(store, file, "data")).hasSize(1));
+    assertThat(Uploads.put(store, file, "data")).hasSize(1);
+    assertThat(new StoreCatalog(store, 1).resolve("data/b.csv")).hasSize(1);
+  }
+
+  /** On MinIO the file would hide what is left, and no rm could delete it. */
+  @Test
+  void aRemovalMustBeFinishedFirst() throws IOException {
+    Path file = Files.writeString(folder.resolve("b.csv"), "n");
+    MemoryStore store = new MemoryStore();
+    store.put(new ManifestKey("data/b.csv", 1, "old").toString(), new byte[0]);
+    store.put(ManifestKey.tombstone("data/b.csv", 2, "job").toString(), new byte[0]);
+
+    assertThatThrownBy(() -> Uploads.put(store, file, "data")).hasMessageContaining("old.json");
   }
 }

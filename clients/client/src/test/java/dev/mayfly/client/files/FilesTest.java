@@ -10,6 +10,7 @@ import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.Speeds;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.storage.MemoryStore;
@@ -282,6 +283,20 @@ class FilesTest {
     assertThat(target.toFile().list()).containsExactlyInAnyOrder("day=1", "day=2");
     assertThatThrownBy(() -> Downloads.download(store, outputs.getFirst(), target))
         .hasMessageContaining("already holds part-*");
+  }
+
+  @Test
+  void aVersionThatAnInterruptedRemovalLeftIsNotRead() throws IOException {
+    Manifest removed = publish(1, "a");
+    String key = removed.key().toString();
+    store.put(ManifestKey.tombstone(removed.path(), 2, "rm").toString(), new byte[0]);
+
+    assertThatThrownBy(() -> Downloads.select(store, key)).hasMessageContaining("was removed");
+    assertThatThrownBy(() -> resolve(key)).hasMessageContaining("was removed");
+    Manifest later = publish(3, "b");
+    assertThatThrownBy(() -> resolve(ManifestKey.prefix(removed.path()) + "0000000001*"))
+        .hasMessageContaining("was removed");
+    assertThat(Downloads.select(store, later.key().toString())).containsExactly(later);
   }
 
   @Test
