@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * other stores too.
  *
  * <p>Version 2 of the call also drops expired objects from a page. Version 1 keeps them, so that is
- * used, and each object that a rule may have expired is then looked up.
+ * used, and each object that a rule may have expired is then looked up. For a key that may not read
+ * the rules, that is each object which version 2 leaves out.
  */
 final class MinioListing {
   private static final String TAG = "[minio_cache:v2,";
@@ -67,6 +68,8 @@ final class MinioListing {
   /** Read with the first object. */
   private @Nullable List<LifecycleRule> rules;
 
+  private boolean rulesAreHidden;
+
   MinioListing(S3Transport transport, String prefix, @Nullable String quorumKey, Finder finder) {
     this.transport = transport;
     this.prefix = prefix;
@@ -90,6 +93,11 @@ final class MinioListing {
     }
     if (!found.isEmpty()) {
       lookBeyond(prefix, found.lastKey());
+    }
+    if (rulesAreHidden) {
+      Set<String> leftOut = new HashSet<>(found.keySet());
+      new Listing(transport, prefix).all().forEach(unexpired -> leftOut.remove(unexpired.key()));
+      doubtful.addAll(leftOut);
     }
     AtOnce.failing(List.copyOf(doubtful), this::lookUp).forEach(found::remove);
     return List.copyOf(found.values());
@@ -265,8 +273,8 @@ final class MinioListing {
       try {
         rules = LifecycleRule.allOf(transport);
       } catch (S3Exception refused) {
-        // An expired object then stays in the listing, and fails whoever reads it.
         rules = List.of();
+        rulesAreHidden = true;
       }
     }
     Instant latest = Instant.now().plus(CLOCK_SKEW);

@@ -1,15 +1,25 @@
 package dev.mayfly.storage.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.SigV4;
+import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.UrlText;
 import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -92,6 +102,40 @@ final class Minio {
             .redirectErrorStream(true)
             .redirectOutput(folder.resolve(node + ".log").toFile())
             .start());
+  }
+
+  /** Temporary keys that are allowed these actions and no others. */
+  Credentials keysThatMayOnly(String... actions) throws IOException, InterruptedException {
+    String policy =
+        """
+        {"Version":"2012-10-17","Statement":[
+        {"Effect":"Allow","Action":["%s"],"Resource":["arn:aws:s3:::*"]}]}\
+        """
+            .formatted(String.join("\",\"", actions));
+    String form = "Action=AssumeRole&Version=2011-06-15&Policy=" + UrlText.encode(policy);
+    URI node = endpoints.getFirst();
+    var headers =
+        Map.of("host", node.getAuthority(), "content-type", "application/x-www-form-urlencoded");
+    var unsigned =
+        new SigV4.Request("POST", "/", "", headers, SigV4.sha256Hex(form.getBytes(UTF_8)));
+    var signed =
+        new SigV4(Fixtures.KEYS, StorageSettings.DEFAULT_REGION, "sts")
+            .sign(unsigned, Instant.now());
+    signed.remove("host");
+    var request = HttpRequest.newBuilder(node.resolve("/")).POST(BodyPublishers.ofString(form));
+    signed.forEach(request::header);
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      String reply = http.send(request.build(), BodyHandlers.ofString()).body();
+      return new Credentials(
+          field(reply, "AccessKeyId"),
+          field(reply, "SecretAccessKey"),
+          field(reply, "SessionToken"));
+    }
+  }
+
+  private static String field(String xml, String name) {
+    assertThat(xml).contains("<" + name + ">");
+    return xml.split("</?" + name + ">", -1)[1];
   }
 
   /** Kills a node, and takes away the disk of the same number. */

@@ -3,9 +3,11 @@ package dev.mayfly.storage.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StorageNodes;
+import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
@@ -60,18 +62,34 @@ class MinioContractTest extends StoreContract {
   void expiredObjectsDoNotEndAListing() throws IOException {
     List<String> live = List.of("logs/day2/a", "logs/day2/b");
     putAll(Stream.concat(numbered("logs/day1/", 1_100), live.stream()).toList());
+    expire("logs/day1/");
+
+    assertThat(Fixtures.keys(store, "logs/")).isEqualTo(live);
+  }
+
+  @Test
+  void aKeyThatMayNotReadTheRulesListsNoExpiredObject() throws Exception {
+    List<String> live = List.of("limited/day0/a", "limited/day2/a");
+    putAll(Stream.concat(numbered("limited/day1/", 1_100), live.stream()).toList());
+    Credentials keys = minio.keysThatMayOnly("s3:ListBucket", "s3:GetObject");
+    expire("limited/day1/");
+
+    try (var limited = new S3Store(new StorageSettings(minio.endpoints, Fixtures.BUCKET, keys))) {
+      assertThat(Fixtures.keys(limited, "limited/")).isEqualTo(live);
+    }
+  }
+
+  private static void expire(String prefix) {
     LifecycleRule due =
         LifecycleRule.builder()
             .status(ExpirationStatus.ENABLED)
-            .filter(filter -> filter.prefix("logs/day1/"))
+            .filter(filter -> filter.prefix(prefix))
             .expiration(expiration -> expiration.date(Instant.parse("2020-01-01T00:00:00Z")))
             .build();
     try (S3Client sdk = AwsClientsTest.sdk(minio.endpoints.getFirst())) {
       sdk.putBucketLifecycleConfiguration(
           request -> request.bucket(Fixtures.BUCKET).lifecycleConfiguration(all -> all.rules(due)));
     }
-
-    assertThat(Fixtures.keys(store, "logs/")).isEqualTo(live);
   }
 
   /** A walk that starts in {@code web/} first counts all of {@code web-eu/} against its limit. */
