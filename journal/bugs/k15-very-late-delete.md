@@ -1,6 +1,6 @@
 # A delete that storage applies over 35 minutes late can remove a later put's file
 
-This is open.
+This is open, except on the bundled store.
 
 **Found by.** Reading the code, when the wait was designed.
 
@@ -11,9 +11,12 @@ If storage then applies the try, the new file is gone.
 signature, which lasts 15 minutes.
 
 **What was fixed.** A put that was paused after it had noted its keys could sign the delete at any later time. Each try now first confirms the put's turn, and is
-refused 5 minutes after the note. A pause in the instant between that check and the signature remains.
+refused 5 minutes after the note. It is signed before that check, so no pause can make it last longer.
 
-**What was considered for the rest.**
+The bundled store checked the signature's age only when a request's head arrived. A batch whose body came after the signature had expired removed a file that was
+stored in between. It now checks again for each key, under the lock that a write of that key takes.
+
+**What was considered for other stores.**
 
 | Option | Why not |
 |---|---|
@@ -22,4 +25,4 @@ refused 5 minutes after the note. A pause in the instant between that check and 
 | Never put such a name again | One lost reply would bar `part-0.csv` for good |
 | Refuse a table that lacks a file which a put stored | Other tools may remove files |
 
-**Test.** `VeryLateDeleteTest`, marked as a known bug.
+**Test.** `LateDeleteTest`. `VeryLateDeleteTest` shows the rest, and is marked as a known bug.

@@ -51,7 +51,12 @@ public final class SigV4Verifier {
   }
 
   /** A good signature, to which the chunks of an {@code aws-chunked} body are chained. */
-  public record Verified(SigV4 signer, String timestamp, String signature) {}
+  public record Verified(SigV4 signer, String timestamp, String signature) {
+    /** From then on, the request would be refused. */
+    public Instant expiry() {
+      return TIMESTAMP.parse(timestamp, Instant::from).plus(MAX_SKEW);
+    }
+  }
 
   /**
    * Makes a verifier.

@@ -312,11 +312,12 @@ final class S3Transport {
       if (endpoints.size() > 1) {
         connection.guardBy(liveness);
       }
+      // Signed first, so that no pause after the gate can make the request last longer.
+      String head = head(endpoint, request);
       pass(request.gate);
       count(request);
       connection.setReadTimeout(
           stallMillis + SlowTransfers.arrivalMillis(request.bodyLength) + request.workMillis);
-      String head = head(endpoint, request);
       long lastMillis;
       try {
         lastMillis =

@@ -7,6 +7,7 @@ import dev.mayfly.storage.SigV4;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -105,13 +106,23 @@ public final class Bucket {
     }
   }
 
-  /** Durably deletes objects, syncing each folder once. */
-  public void delete(List<String> keys) throws IOException {
+  /**
+   * Durably deletes objects, syncing each folder once. Nothing that is stored after the deadline is
+   * deleted, however long this stands still.
+   *
+   * @return false if the deadline spared some
+   */
+  public boolean delete(List<String> keys, Instant deadline) throws IOException {
     stamp.advance();
     Set<Path> changed = new HashSet<>();
+    boolean inTime = true;
     for (String key : keys) {
       String name = fileName(key);
       synchronized (lock(key)) {
+        if (Instant.now().isAfter(deadline)) {
+          inTime = false;
+          break;
+        }
         Files.deleteIfExists(shard(name).resolve(name));
         index.remove(key);
       }
@@ -120,6 +131,7 @@ public final class Bucket {
     for (Path folder : changed) {
       Folders.sync(folder);
     }
+    return inTime;
   }
 
   private Object lock(String key) {

@@ -76,9 +76,17 @@ final class ObjectOperations {
     }
   }
 
-  static Response delete(BucketCall call) throws IOException {
-    call.bucket().delete(List.of(call.key()));
+  static Response delete(BucketCall call, Payload body) throws IOException {
+    deleteInTime(call, body, List.of(call.key()));
     return Response.empty(204);
+  }
+
+  /** Clients store a key again once they know that every try to delete it has expired. */
+  private static void deleteInTime(BucketCall call, Payload body, List<String> keys)
+      throws IOException {
+    if (!call.bucket().delete(keys, body.signature.expiry())) {
+      throw new S3Error(403, "RequestTimeTooSkewed", "The request expired before it was applied.");
+    }
   }
 
   static Response deleteBatch(BucketCall call, Payload body) throws IOException {
@@ -88,7 +96,7 @@ final class ObjectOperations {
       throw S3Error.unsupported("deleting by a version or on a condition");
     }
     List<String> keys = objects.stream().map(object -> object.text("Key")).toList();
-    call.bucket().delete(keys);
+    deleteInTime(call, body, keys);
     XmlReply reply = new XmlReply("DeleteResult");
     if (!request.text("Quiet").equals("true")) {
       keys.forEach(key -> reply.add(new XmlReply("Deleted").add("Key", key)));

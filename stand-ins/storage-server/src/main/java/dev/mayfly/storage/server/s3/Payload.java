@@ -23,6 +23,8 @@ final class Payload {
   private static final List<String> CHECKSUMS =
       List.of("crc32", "crc32c", "crc64nvme", "sha1", "sha256");
 
+  final Verified signature;
+
   private final Exchange exchange;
   private final String payloadHash;
   private final @Nullable StagedFile staged;
@@ -42,6 +44,7 @@ final class Payload {
       throws S3Error {
     this.exchange = exchange;
     this.payloadHash = payloadHash;
+    this.signature = signature;
     this.staged = staged;
     this.chunks =
         payloadHash.startsWith("STREAMING-")

@@ -94,7 +94,7 @@ record Router(DataFolder data) {
               ? new Operation("head", READ, _ -> ObjectOperations.get(call))
               : new Operation("checksum", OTHER, _ -> ObjectOperations.checksum(call));
       case "PUT" -> ObjectOperations.put(call);
-      case "DELETE" -> new Operation("delete", OTHER, _ -> ObjectOperations.delete(call));
+      case "DELETE" -> new Operation("delete", OTHER, body -> ObjectOperations.delete(call, body));
       case "POST uploads" ->
           new Operation("createUpload", OTHER, _ -> MultipartOperations.create(call));
       case "PUT partNumber uploadId" -> MultipartOperations.putPart(call);
