@@ -93,7 +93,11 @@ final class Listing {
 
   static ObjectInfo objectOf(String entry, boolean encoded) throws IOException {
     long size = Reply.number(Xml.required(entry, "Size"), 10);
-    return new ObjectInfo(S3Store.key(entry, "Key", encoded), size, Xml.text(entry, "ETag"));
+    return new ObjectInfo(
+        S3Store.key(entry, "Key", encoded),
+        size,
+        Xml.text(entry, "ETag"),
+        Xml.text(entry, "LastModified"));
   }
 
   private Page fetch(Stretch stretch) throws IOException {

@@ -20,6 +20,12 @@ public interface ObjectStore {
   /** Stores an object durably and atomically, and returns its ETag. */
   String put(String key, byte[] bytes) throws IOException;
 
+  /** As {@link #put}, and returns false if a try failed, and so may yet take effect. */
+  default boolean putCleanly(String key, byte[] bytes) throws IOException {
+    put(key, bytes);
+    return true;
+  }
+
   /** Starts an object of any size, which is sent in parts with bounded memory. */
   Upload upload(String key) throws IOException;
 

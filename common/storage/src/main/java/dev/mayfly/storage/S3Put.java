@@ -27,6 +27,13 @@ final class S3Put {
   /** Returns the ETag. */
   static String send(S3Transport transport, String key, byte[] bytes, int length)
       throws IOException {
+    return send(transport, new S3Request("PUT", key), bytes, length);
+  }
+
+  /** For a caller that counts the tries of a bare request. */
+  static String send(S3Transport transport, S3Request create, byte[] bytes, int length)
+      throws IOException {
+    String key = create.key;
     String mark = newMark();
     // MinIO ignores the condition while the object lacks a read quorum. A listing still shows it,
     // or waits, and a read of what is listed waits for that quorum.
@@ -39,8 +46,7 @@ final class S3Put {
         return stored.get();
       }
     }
-    S3Request create = new S3Request("PUT", key).data(bytes, length);
-    create.header(S3Request.IF_ABSENT, "*").header(MARK_HEADER, mark);
+    create.data(bytes, length).header(S3Request.IF_ABSENT, "*").header(MARK_HEADER, mark);
     create.inquiry =
         new LateWrite.Inquiry(
             new S3Request("HEAD", key), found -> found.reply().header(MARK_HEADER).equals(mark));

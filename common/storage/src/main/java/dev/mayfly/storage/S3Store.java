@@ -121,6 +121,13 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public boolean putCleanly(String key, byte[] bytes) throws IOException {
+    S3Request create = new S3Request("PUT", Keys.check(key));
+    var _ = S3Put.send(transport, create, bytes, bytes.length);
+    return create.sends.get() <= 1;
+  }
+
+  @Override
   public Upload upload(String key) throws IOException {
     return new S3Upload(transport, Keys.check(key));
   }

@@ -135,6 +135,15 @@ class MisbehavingServerTest {
   }
 
   @Test
+  void aPutIsCleanOnlyIfItsFirstTrySucceeds() throws IOException {
+    script.add(new Scripted(500, ""));
+    ok("", "");
+
+    assertThat(store.putCleanly("k", new byte[0])).isFalse();
+    assertThat(store.putCleanly("l", new byte[0])).isTrue();
+  }
+
+  @Test
   void aDeleteCountsOnlyIfMinioHadAQuorumBeforeAndAfterIt() throws IOException {
     beCareful();
     Scripted tooFewDisks = new Scripted(503, "");

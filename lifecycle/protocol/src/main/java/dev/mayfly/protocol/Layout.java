@@ -13,6 +13,8 @@ import java.util.OptionalLong;
  * _mayfly/logs/JOB/attempts.json.gz       an ended job's timeline, written by the leader
  * _mayfly/markers/SEQUENCE-CLUSTER-NONCE  how far the log had got: see {@link MarkerKey}
  * _mayfly/receipts/MARKER-JOB             a result's key and sources: see {@link ReceiptKey}
+ * _mayfly/given-up/NUMBER-NONCE           the jobs whose results this disk has lost
+ * _mayfly/witnesses/NONCE                 tells the disk on which a loss is being accepted
  * </pre>
  */
 public final class Layout {
@@ -24,7 +26,15 @@ public final class Layout {
    */
   public static final String PRINTED = "_printed-";
 
+  /** The last object in here lists the jobs that accepted losses have given up on this disk. */
+  public static final String GIVEN_UP = ROOT + "given-up/";
+
   private Layout() {}
+
+  /** The key of the empty object by which one acceptance of a loss knows its disk. */
+  public static String witnessKey(long nonce) {
+    return ROOT + "witnesses/" + Long.toHexString(nonce);
+  }
 
   /** The folder of a job, ending in a slash. A {@code Slice}'s name is relative to it. */
   public static String jobFolder(String job) {

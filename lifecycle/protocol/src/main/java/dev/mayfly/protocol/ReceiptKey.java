@@ -11,7 +11,6 @@ import java.util.regex.Pattern;
  */
 public record ReceiptKey(long marker, String job) {
   public static final String PREFIX = Layout.ROOT + "receipts/";
-  private static final String VOID = "-void";
   private static final Pattern FORM = Pattern.compile(Pattern.quote(PREFIX) + "(\\d{12})-(\\w+)");
 
   /** Reads a key, if it names a receipt. */
@@ -20,18 +19,6 @@ public record ReceiptKey(long marker, String job) {
     return parts.matches()
         ? Optional.of(new ReceiptKey(Long.parseLong(parts.group(1)), parts.group(2)))
         : Optional.empty();
-  }
-
-  /** The job that a key voids, if it does. */
-  public static Optional<String> jobVoidedBy(String key) {
-    return key.endsWith(VOID)
-        ? parse(key.substring(0, key.length() - VOID.length())).map(ReceiptKey::job)
-        : Optional.empty();
-  }
-
-  /** An empty object there says that the job has no result, even if its receipt arrives late. */
-  public String voided() {
-    return this + VOID;
   }
 
   @Override

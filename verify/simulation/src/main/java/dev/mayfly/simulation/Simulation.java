@@ -7,6 +7,7 @@ import dev.mayfly.simulation.client.Reader;
 import dev.mayfly.simulation.client.Submission;
 import dev.mayfly.simulation.job.Plan;
 import dev.mayfly.simulation.scheduler.Cluster;
+import dev.mayfly.simulation.scheduler.ManyDisks;
 import dev.mayfly.simulation.scheduler.Rewind;
 import dev.mayfly.simulation.scheduler.Surroundings;
 import dev.mayfly.simulation.scheduler.WrongDisk;
@@ -108,8 +109,9 @@ public final class Simulation {
     // The last sweep waits for two lifetimes by some member's clock, which may be ahead.
     long lifetimeMs = conditions.settings().workerLifetime().toMillis();
     oracle.output().requireOnlyOutput(2 * lifetimeMs - conditions.skewMs());
-    Rewind.run(around, old, backUp());
+    Rewind.run(around, new Rewind.Backup(old.state(), old.bucket().copy()), backUp());
     WrongDisk.run(around, backUp());
+    ManyDisks.run(around, old, backUp());
   }
 
   private Rewind.Backup backUp() {

@@ -24,6 +24,11 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public boolean putCleanly(String key, byte[] bytes) throws IOException {
+    return behind.putCleanly(key, bytes);
+  }
+
+  @Override
   public Upload upload(String key) throws IOException {
     return behind.upload(key);
   }

@@ -92,7 +92,13 @@ public sealed interface Effect {
   /** Writes a manifest again as a higher version, with the same job and files. */
   record Reissue(ManifestKey manifest, long version) implements StorageWork {}
 
-  /** Lists the markers, and makes sure before it leaves out the one that is expected. */
+  /**
+   * Does a read, a {@link Put}, a {@link Reissue} or a {@link Delete} only on a disk that holds the
+   * witness, however long it is tried. On another disk it ends with {@link Event.OtherDisk}.
+   */
+  record BesideWitness(String witness, StorageWork work) implements StorageWork {}
+
+  /** Lists the markers with their times, and makes sure before it leaves out the expected one. */
   record ListMarkers(@Nullable MarkerKey expected) implements StorageWork {}
 
   /** Asks for one object by name. The answer lists its key if it is there. */

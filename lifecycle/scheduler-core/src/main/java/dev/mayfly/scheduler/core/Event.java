@@ -9,6 +9,7 @@ import dev.mayfly.proto.PutStep;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -118,6 +119,15 @@ public sealed interface Event {
 
   /** A put, a manifest or a delete is done. */
   record Done() implements ChoreResult {}
+
+  /** As {@link Done}, but an earlier try may yet take effect too. */
+  record DoneOnRetry() implements ChoreResult {}
+
+  /** Storage lacks the witness that some work was to be done beside. */
+  record OtherDisk() implements ChoreResult {}
+
+  /** Keys, each with the time at which the store says that it took it, or zero. */
+  record Dated(Map<String, Long> storedAtMs) implements ChoreResult {}
 
   /** The bytes of an object. */
   record Got(ByteString bytes) implements ChoreResult {}

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -50,6 +51,7 @@ final class Rig {
   final List<Effect.Applied> applied = new ArrayList<>();
   final List<ScriptedWorker> workers = new ArrayList<>();
   PublishedVersion published = PublishedVersion.getDefaultInstance();
+  final List<String> storedAgain = new ArrayList<>();
   boolean storageIsSilent;
   private final List<Effect.Chore> unanswered = new ArrayList<>();
   Predicate<Effect.StorageWork> storageFails = _ -> false;
@@ -330,7 +332,12 @@ final class Rig {
         return new Event.Got(written.getOrDefault(get.key(), ByteString.EMPTY));
       }
       case Effect.ListMarkers _ -> {
-        return new Event.Listed(List.copyOf(markers));
+        return new Event.Dated(
+            markers.stream()
+                .collect(toMap(key -> key, key -> storedAgain.contains(key) ? 9000L : 1000L)));
+      }
+      case Effect.BesideWitness(String witness, Effect.StorageWork change) -> {
+        return objects.contains(witness) ? work(change) : new Event.OtherDisk();
       }
       case Effect.FindManifest find -> {
         return manifests.stream()

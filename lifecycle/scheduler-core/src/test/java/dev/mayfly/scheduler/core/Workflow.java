@@ -94,6 +94,28 @@ final class Workflow {
   /** Puts an older log back, and accepts the loss, which may publish a version again. */
   void restoreLog(byte[] backup) {
     rig.restartFrom(backup);
+    acceptLoss();
+  }
+
+  /** Copies storage's disk. Running the result starts storage on that copy. */
+  Runnable copyDisk() {
+    List<String> objects = List.copyOf(rig.objects);
+    List<String> markers = List.copyOf(rig.markers);
+    List<Effect.WriteManifest> manifests = List.copyOf(rig.manifests);
+    Map<String, Output> held = Map.copyOf(outputs);
+    return () -> {
+      rig.objects.clear();
+      rig.objects.addAll(objects);
+      rig.markers.clear();
+      rig.markers.addAll(markers);
+      rig.manifests.clear();
+      rig.manifests.addAll(manifests);
+      outputs.clear();
+      outputs.putAll(held);
+    };
+  }
+
+  void acceptLoss() {
     assertThat(rig.request(number -> new Event.Vouch(number, Event.Vouch.Kind.ACCEPT_LOSS)))
         .isInstanceOf(Effect.Vouched.class);
     rig.objects.stream()

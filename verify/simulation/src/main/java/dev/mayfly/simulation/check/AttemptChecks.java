@@ -260,7 +260,6 @@ public final class AttemptChecks {
           () -> "a zombie had job " + job.id + " rolled back");
     }
     world.reach(job.isFinished() ? Branch.ROLLED_BACK_BEFORE_SEAL : Branch.ROLLED_BACK);
-    job.rollBacks++;
     job.tasks().forEach(task -> task.backup = 0);
     Set<Integer> reopened = new HashSet<>();
     for (int stage = 0; stage < job.stages.size(); stage++) {

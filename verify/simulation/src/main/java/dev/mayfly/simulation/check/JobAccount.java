@@ -26,7 +26,6 @@ final class JobAccount {
   JobState state = JobState.RESERVED;
   boolean swept;
   boolean forgotten;
-  int rollBacks;
 
   /** By the clock of the leader that proposed its end, counted from the start of the run. */
   long endedAtMs;

@@ -24,8 +24,6 @@ public final class Oracle {
   /** No failure but bad input ends a job in fewer tries. */
   private static final int FEWEST_TRIES = 3;
 
-  private static final int FEWEST_ROLL_BACKS = 5;
-
   private final World world;
   private final Accounts accounts = new Accounts();
   private final Agreement agreement = new Agreement();
@@ -227,7 +225,6 @@ public final class Oracle {
                 ? job.plan.hasBadInput()
                 : !byStorage && task.fruitlessGrants >= FEWEST_TRIES && task.fruitlessInStorm;
           }
-          case ROLL_BACK -> job.rollBacks >= FEWEST_ROLL_BACKS;
           case SEAL -> output.isBarred(job);
           case FAIL -> failure.getMessage().contains("wait to plan more") && competesToPlan(job);
           default -> false;

@@ -17,7 +17,9 @@ import dev.mayfly.simulation.world.Node;
 import dev.mayfly.simulation.world.World;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -39,41 +41,55 @@ final class Chores {
   }
 
   void start(Effect.StorageWork work, Consumer<Event.ChoreResult> ended) {
-    Runnable done = () -> ended.accept(new Event.Done());
     Runnable failed = () -> ended.accept(new Event.Failed("storage failed"));
-    switch (work) {
-      case Effect.CheckOutput check -> storage.read(() -> check(check), ended, failed);
-      case Effect.FindManifest(String path, String job) ->
-          storage.read(() -> Listing.publishedBy(bucket, path, job), ended, failed);
-      case Effect.SurveyOutput(String path, _) -> storage.read(() -> survey(path), ended, failed);
-      case Effect.Reissue(ManifestKey key, long version) ->
-          storage.write(
-              () ->
-                  put(
-                      new ManifestKey(key.path(), version, key.job()).toString(),
-                      Listing.read(bucket, key).encode()),
-              done,
-              failed);
-      case Effect.FindKey(String key) ->
-          storage.read(
-              () -> new Event.Listed(bucket.get(key).map(_ -> key).stream().toList()),
-              ended,
-              failed);
-      case Effect.Get(String key, _) ->
-          storage.read(
-              () -> new Event.Got(bucket.get(key).orElse(ByteString.EMPTY)), ended, failed);
-      case Effect.ListMarkers _ ->
-          storage.read(() -> new Event.Listed(bucket.list(MarkerKey.PREFIX)), ended, failed);
-      case Effect.ListKeys(String prefix) ->
-          storage.read(() -> new Event.Listed(bucket.list(prefix)), ended, failed);
-      case Effect.Put(String key, ByteString bytes) -> {
-        world.reachIf(key.contains("/lists/"), Branch.SEGMENT_LIST_STORED);
-        storage.write(() -> put(key, bytes), done, failed);
-      }
-      case Effect.WriteManifest sealed -> storage.write(() -> publish(sealed), done, failed);
-      case Effect.Delete(List<String> keys) -> storage.write(() -> delete(keys), done, failed);
-      case Effect.AbortUploads _ -> storage.write(() -> {}, done, failed);
+    if (writes(work)) {
+      AtomicReference<Event.ChoreResult> result = new AtomicReference<>();
+      storage.write(
+          () -> result.set(run(work)),
+          () -> ended.accept(Objects.requireNonNull(result.get())),
+          failed);
+    } else {
+      storage.read(() -> run(work), ended, failed);
     }
+  }
+
+  private static boolean writes(Effect.StorageWork work) {
+    return switch (work) {
+      case Effect.BesideWitness witnessed -> writes(witnessed.work());
+      case Effect.Put _,
+          Effect.Reissue _,
+          Effect.Delete _,
+          Effect.WriteManifest _,
+          Effect.AbortUploads _ ->
+          true;
+      default -> false;
+    };
+  }
+
+  private Event.ChoreResult run(Effect.StorageWork work) {
+    return switch (work) {
+      case Effect.CheckOutput check -> check(check);
+      case Effect.FindManifest(String path, String job) -> Listing.publishedBy(bucket, path, job);
+      case Effect.SurveyOutput(String path, _) -> survey(path);
+      case Effect.FindKey(String key) ->
+          new Event.Listed(bucket.get(key).map(_ -> key).stream().toList());
+      case Effect.Get(String key, _) -> new Event.Got(bucket.get(key).orElse(ByteString.EMPTY));
+      case Effect.ListKeys(String prefix) -> new Event.Listed(bucket.list(prefix));
+      case Effect.ListMarkers _ ->
+          new Event.Dated(
+              bucket.list(MarkerKey.PREFIX).stream()
+                  .collect(Collectors.toMap(key -> key, bucket::storedAtMs)));
+      case Effect.BesideWitness(String witness, Effect.StorageWork witnessed) ->
+          bucket.get(witness).isPresent() ? run(witnessed) : new Event.OtherDisk();
+      case Effect.Put(String key, ByteString bytes) -> put(key, bytes);
+      case Effect.Reissue(ManifestKey key, long version) ->
+          put(
+              new ManifestKey(key.path(), version, key.job()).toString(),
+              Listing.read(bucket, key).encode());
+      case Effect.WriteManifest sealed -> publish(sealed);
+      case Effect.Delete(List<String> keys) -> delete(keys);
+      case Effect.AbortUploads _ -> new Event.Done();
+    };
   }
 
   private Event.ChoreResult check(Effect.CheckOutput check) {
@@ -104,20 +120,26 @@ final class Chores {
     return bytes.isEmpty() || damaged;
   }
 
-  private void publish(Effect.WriteManifest sealed) {
+  private Event.ChoreResult publish(Effect.WriteManifest sealed) {
     List<String> files = sealed.files().stream().map(ObjectRef::getKey).toList();
-    put(
+    return put(
         new ManifestKey(sealed.path(), sealed.version(), sealed.job()).toString(),
         new Listing(sealed.owner(), sealed.sealedAtMs(), files).encode());
   }
 
-  private void put(String key, ByteString bytes) {
+  private Event.ChoreResult put(String key, ByteString bytes) {
     world.reachIf(deposed.getAsBoolean(), Branch.DEPOSED_LEADER_PUT);
+    world.reachIf(key.contains("/lists/"), Branch.SEGMENT_LIST_STORED);
+    world.reachIf(
+        key.startsWith(MarkerKey.PREFIX) && bucket.get(key).isPresent(),
+        Branch.MARKER_WRITTEN_AGAIN);
     bucket.put(key, bytes);
+    return new Event.Done();
   }
 
-  private void delete(List<String> keys) {
+  private Event.ChoreResult delete(List<String> keys) {
     world.reachIf(deposed.getAsBoolean(), Branch.DEPOSED_LEADER_DELETED);
     keys.forEach(bucket::delete);
+    return new Event.Done();
   }
 }

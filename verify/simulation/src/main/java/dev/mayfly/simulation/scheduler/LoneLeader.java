@@ -23,6 +23,7 @@ final class LoneLeader {
   private final Node node;
   private final Chores chores;
   private Duration skipped = Duration.ZERO;
+  private long request;
   private @Nullable Effect answer;
 
   LoneLeader(Surroundings around, String cluster, Bucket bucket) {
@@ -40,9 +41,14 @@ final class LoneLeader {
     node.kill();
   }
 
-  boolean isVouchedFor(Event.Vouch.Kind kind) {
+  /** Sends a request, and waits for no answer. */
+  void ask(Event.Vouch.Kind kind) {
     answer = null;
-    core.handle(new Event.Vouch(1, kind), now());
+    core.handle(new Event.Vouch(++request, kind), now());
+  }
+
+  boolean isVouchedFor(Event.Vouch.Kind kind) {
+    ask(kind);
     for (int ticks = 0; answer == null; ticks++) {
       Invariant.JOBS_FINISH.require(ticks < 100, () -> kind + " is never answered");
       tick();
@@ -75,7 +81,8 @@ final class LoneLeader {
           chores.start(work, result -> core.handle(new Event.ChoreEnded(chore, result), now()));
       case Effect.Applied applied ->
           world.reachIf(applied.record().hasAdopt(), Branch.MANIFEST_ADOPTED);
-      case Effect.Vouched _, Effect.Refuse _ -> answer = effect;
+      case Effect.Vouched(long number) when number == request -> answer = effect;
+      case Effect.Refuse(long number, _) when number == request -> answer = effect;
       default -> {}
     }
   }

@@ -21,8 +21,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The end of a run: every member's log, or the bucket, goes back to a backup or is emptied. The
- * oracle knows only one history, so a lone leader takes over, on a copy of the bucket.
+ * The end of a run: every member's log, or the bucket, goes back to a backup or is emptied, or the
+ * bucket is copied. The oracle knows only one history, so a lone leader takes over, on a copy of
+ * the bucket.
  */
 public final class Rewind implements Bucket.Watcher {
   /** A member's state and the bucket, at one moment. */
@@ -57,17 +58,21 @@ public final class Rewind implements Bucket.Watcher {
                 Branch.EMPTY_LOG_NOTICED,
                 Branch.OLD_BUCKET_NOTICED,
                 Branch.EMPTY_BUCKET_NOTICED,
+                Branch.COPIED_BUCKET_NOTICED,
                 Branch.FOREIGN_BUCKET_NOTICED));
     Rewind rewind =
         switch (loss) {
           case OLD_BUCKET_NOTICED -> new Rewind(around, Cluster.ID, old.bucket());
           case EMPTY_BUCKET_NOTICED -> new Rewind(around, Cluster.ID, new Bucket(world));
+          case COPIED_BUCKET_NOTICED ->
+              new Rewind(around, Cluster.ID, copyInPart(world, now.bucket()));
           case FOREIGN_BUCKET_NOTICED -> new Rewind(around, "other", now.bucket());
           default -> new Rewind(around, Cluster.ID, now.bucket());
         };
     switch (loss) {
       case OLD_LOG_NOTICED -> rewind.core.restore(old.state());
-      case OLD_BUCKET_NOTICED, EMPTY_BUCKET_NOTICED -> rewind.core.restore(now.state());
+      case OLD_BUCKET_NOTICED, EMPTY_BUCKET_NOTICED, COPIED_BUCKET_NOTICED ->
+          rewind.core.restore(now.state());
       default -> {}
     }
     boolean matters =
@@ -79,7 +84,18 @@ public final class Rewind implements Bucket.Watcher {
     rewind.play(loss, matters);
   }
 
-  private static List<ManifestKey> manifests(Bucket bucket) {
+  /** What a tool that copies objects has stored so far. The markers are among it. */
+  private static Bucket copyInPart(World world, Bucket bucket) {
+    Bucket copy = new Bucket(world);
+    for (String key : bucket.list("")) {
+      if (key.startsWith(MarkerKey.PREFIX) || world.chance(0.8)) {
+        copy.put(key, bucket.get(key).orElseThrow());
+      }
+    }
+    return copy;
+  }
+
+  static List<ManifestKey> manifests(Bucket bucket) {
     return bucket.list("").stream()
         .filter(key -> !key.startsWith(Layout.ROOT))
         .flatMap(key -> ManifestKey.parse(key.substring(0, key.lastIndexOf('/')), key).stream())

@@ -23,8 +23,10 @@ public final class Bucket {
     void deleting(String key);
   }
 
+  private record Stored(ByteString bytes, long atMs) {}
+
   private final World world;
-  private final NavigableMap<String, ByteString> objects = new TreeMap<>();
+  private final NavigableMap<String, Stored> objects = new TreeMap<>();
   private final Map<String, ByteString> written = new HashMap<>();
   private final Map<String, Long> writtenAtMs = new HashMap<>();
   private final Set<String> deleted = new HashSet<>();
@@ -44,7 +46,7 @@ public final class Bucket {
 
   /** Exchanges disks with another bucket, as an operator might while storage is stopped. */
   public void swapDisks(Bucket other) {
-    Map<String, ByteString> mine = new TreeMap<>(objects);
+    Map<String, Stored> mine = new TreeMap<>(objects);
     objects.clear();
     objects.putAll(other.objects);
     other.objects.clear();
@@ -60,7 +62,7 @@ public final class Bucket {
     Invariant.KEYS_ARE_WRITTEN_ONCE.require(
         earlier == null || earlier.equals(bytes), () -> key + " was written with other bytes");
     watchers.forEach(watcher -> watcher.putting(key, bytes));
-    objects.put(key, bytes);
+    objects.put(key, new Stored(bytes, World.EPOCH_MS + world.nowMs()));
     writtenAtMs.put(key, world.nowMs());
   }
 
@@ -71,7 +73,12 @@ public final class Bucket {
   }
 
   public Optional<ByteString> get(String key) {
-    return Optional.ofNullable(objects.get(key));
+    return Optional.ofNullable(objects.get(key)).map(Stored::bytes);
+  }
+
+  /** The time that a listing gives an object. Every write of it sets that anew. */
+  public long storedAtMs(String key) {
+    return Objects.requireNonNull(objects.get(key)).atMs();
   }
 
   public List<String> list(String prefix) {
@@ -90,7 +97,7 @@ public final class Bucket {
     byte[] bytes = get(key).orElseThrow().toByteArray();
     bytes[0]++;
     damaged.add(key);
-    objects.put(key, ByteString.copyFrom(bytes));
+    objects.put(key, new Stored(ByteString.copyFrom(bytes), storedAtMs(key)));
   }
 
   public boolean wasDamaged(String key) {

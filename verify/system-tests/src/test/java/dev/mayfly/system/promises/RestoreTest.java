@@ -1,10 +1,14 @@
 package dev.mayfly.system.promises;
 
 import static dev.mayfly.system.fixture.TestCluster.SCHEDULER;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.storage.DamagedObjectException;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.Folders;
@@ -12,10 +16,16 @@ import dev.mayfly.system.fixture.HttpProxy;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -125,6 +135,91 @@ class RestoreTest {
 
       storage.follow(_ -> HttpProxy.Fate.PASS);
       Eventually.until("the loss is found", () -> get("/v1/jobs/" + job) == 409);
+    }
+  }
+
+  @Test
+  void aWriteOfAFailedAcceptanceNeverReachesTheRightDisk() throws Exception {
+    try (TestCluster started = TestCluster.start(folder);
+        HttpProxy storage = new HttpProxy()) {
+      cluster = started;
+      storage.interceptStorage(cluster);
+      latest(1).assertSucceeded();
+      backUp(STORAGE);
+      latest(2).assertSucceeded();
+      Path right = folder.resolve("right");
+      copyWhileStopped(STORAGE, cluster.nodes().folder(STORAGE), right);
+      restore(STORAGE);
+
+      var sent = new CountDownLatch(1);
+      var swapped = new CountDownLatch(1);
+      storage.follow(
+          request -> {
+            if (!request.matches("(PUT \\S*manifest-[^?]*|POST \\S*manifest-\\S*uploadId.*)")) {
+              return HttpProxy.Fate.PASS;
+            }
+            sent.countDown();
+            return HttpProxy.holdUntil(swapped).decide(request);
+          });
+      Future<Command> first = ForkJoinPool.commonPool().submit(() -> mayfly("accept-loss"));
+      Eventually.until("the old version is on its way", () -> sent.getCount() == 0);
+      copyWhileStopped(STORAGE, right, cluster.nodes().folder(STORAGE));
+      swapped.countDown();
+
+      first.get().assertFailedWith("has not finished");
+      assertThat(cluster.keys("latest/")).hasSize(2);
+      mayfly("accept-loss").assertSucceeded();
+      latest(1).assertSucceeded();
+      assertThat(cluster.lines("latest")).containsExactly("n", "2");
+    }
+  }
+
+  @Test
+  void aBucketThatIsBeingCopiedBackIsRefusedUntilTheLossIsAccepted() throws Exception {
+    try (TestCluster started = TestCluster.start(folder)) {
+      cluster = started;
+      latest(1).assertSucceeded();
+      cluster.client().api().markBucket();
+      List<String> markers = cluster.keys(MarkerKey.PREFIX);
+      cluster.nodes().kill(SCHEDULER);
+      cluster.store().delete(markers);
+      // A store's times count to the second.
+      Thread.sleep(Duration.ofSeconds(1));
+      for (String marker : markers) {
+        cluster.store().put(marker, new byte[0]);
+      }
+      cluster.nodes().start(SCHEDULER);
+
+      latest(2).assertFailedWith("bucket is a copy", "accept-loss");
+      mayfly("accept-loss").assertSucceeded();
+      latest(2).assertSucceeded();
+    }
+  }
+
+  @Test
+  void aManifestThatStorageCannotReadCountsAsLost() throws Exception {
+    try (TestCluster started = TestCluster.start(folder)) {
+      cluster = started;
+      latest(1).assertSucceeded();
+      latest(2).assertSucceeded();
+      String newest = cluster.keys("latest/").getLast();
+      backUp(STORAGE);
+      mayfly("sql", "SELECT 7 AS n", "--output=bill").assertSucceeded();
+      restore(STORAGE);
+      try (Stream<Path> files = Files.walk(cluster.nodes().folder(STORAGE))) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          if (Files.readString(file, ISO_8859_1).contains(newest)) {
+            Files.writeString(file, "what is left of an object");
+          }
+        }
+      }
+      assertThatThrownBy(() -> cluster.store().get(newest))
+          .isInstanceOf(DamagedObjectException.class);
+
+      mayfly("accept-loss").assertSucceeded();
+      assertThat(cluster.lines("latest")).containsExactly("n", "1");
+      latest(2).assertSucceeded();
+      assertThat(cluster.lines("latest")).containsExactly("n", "2");
     }
   }
 

@@ -4,21 +4,31 @@ import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Answers those who ask whether the cluster is current, and the operator who accepts a loss. */
 final class Inquiries {
   /** Clients repeat their requests for as long as storage is away. */
   private static final int MOST_WAITING = 10_000;
 
+  /** A client that still waits has repeated its request by then. */
+  private static final long AWAITED_MS = 25_000;
+
   private final LeaderContext context;
   private final Vouching vouching;
-  private final Restoration restoration;
+  private final Adoption adoption;
+
+  /** Repeats of a request to accept a loss share one run. */
+  private final List<Runnable> awaitingAcceptance = new ArrayList<>();
+
+  private long acceptanceAskedAtMs;
   private int waiting;
 
   Inquiries(LeaderContext context, Vouching vouching, Adoption adoption) {
     this.context = context;
     this.vouching = vouching;
-    restoration = new Restoration(context, vouching, adoption);
+    this.adoption = adoption;
   }
 
   void received(Event.Vouch request) {
@@ -30,18 +40,54 @@ final class Inquiries {
       return;
     }
     waiting++;
+    if (request.kind() == Event.Vouch.Kind.ACCEPT_LOSS) {
+      acceptanceAskedAtMs = context.nowMs();
+    }
     vouching.look(() -> looked(request.kind(), () -> answer(number)));
   }
 
   private void looked(Event.Vouch.Kind kind, Runnable answer) {
     boolean lost = vouching.loss() != null;
     if (kind == Event.Vouch.Kind.ACCEPT_LOSS && lost) {
-      restoration.accept(answer);
+      accept(answer);
     } else if (kind == Event.Vouch.Kind.MARK && !lost) {
       vouching.mark(answer);
     } else {
       answer.run();
     }
+  }
+
+  private void accept(Runnable answer) {
+    awaitingAcceptance.add(answer);
+    if (awaitingAcceptance.size() == 1) {
+      beginAcceptance();
+    }
+  }
+
+  /** A disk that storage first shows when nobody is waiting is not the one that was meant. */
+  private void beginAcceptance() {
+    Runnable ended = () -> vouching.look(this::acceptanceEnded);
+    Witness witness = new Witness(adoption.chores(), context.uniqueNumber(), ended);
+    witness.place(
+        onOneDisk -> {
+          boolean awaited = context.since(acceptanceAskedAtMs) < AWAITED_MS;
+          if (awaited && onOneDisk) {
+            new Restoration(context, vouching, adoption, witness, ended).start();
+          } else {
+            witness.dismiss();
+            if (awaited) {
+              beginAcceptance();
+            } else {
+              ended.run();
+            }
+          }
+        });
+  }
+
+  private void acceptanceEnded() {
+    List<Runnable> answers = List.copyOf(awaitingAcceptance);
+    awaitingAcceptance.clear();
+    answers.forEach(Runnable::run);
   }
 
   private void answer(long request) {

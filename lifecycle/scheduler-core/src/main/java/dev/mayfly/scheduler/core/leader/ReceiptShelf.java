@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
 /** Writes jobs' receipts, keeps the newest, and reads back those that the log has lost. */
@@ -28,15 +27,10 @@ record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
   private static final int LONGEST_BYTES = 8 << 20;
   private static final long MOST_BYTES_READ = 64L << 20;
   private static final int READ_AT_ONCE = 16;
+  private static final Effect.ListKeys LIST = new Effect.ListKeys(ReceiptKey.PREFIX);
 
   /** Job ids are random, so one job in 256 clears out the old receipts. */
   private static final String CLEARS_OUT = "00";
-
-  /**
-   * @param lost oldest first
-   * @param voided the jobs that an accepted loss has found to have no result
-   */
-  record Contents(List<Lost> lost, Set<String> voided) {}
 
   /** A receipt that the log lacks. */
   record Lost(ReceiptKey key, Receipt receipt) {
@@ -63,19 +57,12 @@ record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
                     _ -> {
                       then.run();
                       if (job.id().endsWith(CLEARS_OUT)) {
-                        list(this::clearOut);
+                        chores.runForAll(LIST, listed -> clearOut(((Event.Listed) listed).keys()));
                       }
                     }),
             then);
   }
 
-  private void list(Consumer<List<String>> then) {
-    chores.runForAll(
-        new Effect.ListKeys(ReceiptKey.PREFIX),
-        listed -> then.accept(((Event.Listed) listed).keys()));
-  }
-
-  /** A receipt sorts before the object that voids it, so it never outlasts that. */
   private void clearOut(List<String> keys) {
     if (keys.size() > Receipts.MOST) {
       List<String> old = List.copyOf(keys.subList(0, keys.size() - Receipts.MOST));
@@ -83,14 +70,12 @@ record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
     }
   }
 
-  void makeVoid(ReceiptKey key, Runnable then) {
-    chores.runForAll(new Effect.Put(key.voided(), ByteString.EMPTY), _ -> then.run());
-  }
-
-  /** Calls back with the newest receipts of jobs that the log does not know to have published. */
-  void findLost(Consumer<Contents> then) {
-    list(
-        keys -> {
+  /** Finds the newest receipts of jobs that the log does not know to have published, in order. */
+  void findLost(Witness witness, Consumer<List<Lost>> then) {
+    witness.run(
+        LIST,
+        listed -> {
+          List<String> keys = ((Event.Listed) listed).keys();
           Set<String> settled = Receipts.settled(context.state);
           List<ReceiptKey> all =
               keys.stream().flatMap(key -> ReceiptKey.parse(key).stream()).toList();
@@ -108,21 +93,19 @@ record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
                   .limit(Receipts.MOST)
                   .gather(Gatherers.windowFixed(READ_AT_ONCE))
                   .toList();
-          Set<String> voided =
-              keys.stream()
-                  .flatMap(key -> ReceiptKey.jobVoidedBy(key).stream())
-                  .collect(Collectors.toSet());
-          new Reading(lost -> then.accept(new Contents(lost, voided))).read(batches);
+          new Reading(witness, then).read(batches);
         });
   }
 
   /** One pass over receipts, newest first, until they have no more room. */
-  private final class Reading {
+  private static final class Reading {
+    private final Witness witness;
     private final Consumer<List<Lost>> then;
     private final List<Lost> found = new ArrayList<>();
     private long bytes;
 
-    Reading(Consumer<List<Lost>> then) {
+    Reading(Witness witness, Consumer<List<Lost>> then) {
+      this.witness = witness;
       this.then = then;
     }
 
@@ -137,7 +120,7 @@ record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
     }
 
     private void read(ReceiptKey key, Runnable done) {
-      chores.runForAll(
+      witness.run(
           new Effect.Get(key.toString(), LONGEST_BYTES),
           result -> {
             ByteString stored = ((Event.Got) result).bytes();

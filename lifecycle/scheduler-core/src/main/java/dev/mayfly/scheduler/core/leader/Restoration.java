@@ -1,237 +1,194 @@
 package dev.mayfly.scheduler.core.leader;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-import static java.util.stream.Collectors.toMap;
 
+import com.google.protobuf.ByteString;
 import dev.mayfly.proto.KeepOutput;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.RecallJob;
 import dev.mayfly.proto.Vouch;
 import dev.mayfly.protocol.ManifestKey;
-import dev.mayfly.protocol.ReceiptKey;
+import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.leader.ReceiptShelf.Lost;
-import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Receipts;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
- * Accepts a loss into a state that is true. It surveys each output path that the history or a lost
+ * Accepts a loss into a state that is true. It surveys each output path that the log or a lost
  * receipt names, and tells the log what is there. Where a version was lost, it publishes the newest
  * whole one again above it, or a tombstone, so that a late copy of the lost manifest hides nothing.
  * Every step can be repeated.
+ *
+ * <p>What the survey finds is true of one disk only. So all work in storage is done beside a
+ * witness, and no bucket is trusted from the first change to the log until the last to storage.
  */
 final class Restoration {
   /** In a tombstone's key, where the id of the job that removed the output would be. */
   private static final String NO_JOB = "loss";
 
-  private static final int RECALLED_AT_ONCE = 256;
-
-  /** What storage holds at a path, and the jobs that may have published there. */
-  private record Site(String path, List<Job> jobs, List<Lost> receipts, Event.Surveyed found) {
-    Optional<ManifestKey> wholeOf(String job) {
-      return found.whole().stream().filter(key -> key.isBy(job)).findFirst();
-    }
-
-    Optional<ManifestKey> newestWhole() {
-      return found.whole().stream().findFirst();
-    }
-
-    long kept() {
-      return newestWhole().map(ManifestKey::version).orElse(0L);
-    }
-
-    /** The highest version that storage holds, or may yet be sent. */
-    long highest() {
-      return Stream.of(
-              jobs.stream().mapToLong(job -> job.seal().getVersion()),
-              receipts.stream().mapToLong(Lost::version),
-              found.broken().stream().mapToLong(ManifestKey::version))
-          .flatMapToLong(versions -> versions)
-          .reduce(kept(), Math::max);
-    }
-
-    List<ReceiptKey> withoutResult() {
-      return Stream.concat(
-              jobs.stream()
-                  .filter(job -> job.seal().getVersion() > kept())
-                  .flatMap(job -> Receipts.keyOf(job).stream()),
-              receipts.stream().filter(lost -> lost.version() > kept()).map(Lost::key))
-          .distinct()
-          .toList();
-    }
-
-    long newest() {
-      return highest() > kept() ? Math.min(highest() + 1, ManifestKey.MAX_VERSION) : kept();
-    }
-  }
+  private static final int AT_ONCE = 256;
 
   private final LeaderContext context;
-  private final Chores chores;
   private final Vouching vouching;
   private final Adoption adoption;
-  private final ReceiptShelf shelf;
-  private final List<Runnable> waiting = new ArrayList<>();
+  private final Witness witness;
+  private final Runnable ended;
+  private final Map<String, Site> sites = new LinkedHashMap<>();
 
-  /** A manifest of one of these jobs came late, and lies below the version that counts. */
-  private Set<String> voided = Set.of();
-
-  Restoration(LeaderContext context, Vouching vouching, Adoption adoption) {
+  /** {@code ended} runs once the log and the bucket agree again, unless the disk has changed. */
+  Restoration(
+      LeaderContext context,
+      Vouching vouching,
+      Adoption adoption,
+      Witness witness,
+      Runnable ended) {
     this.context = context;
     this.vouching = vouching;
     this.adoption = adoption;
-    chores = adoption.chores();
-    shelf = new ReceiptShelf(context, chores, vouching);
+    this.witness = witness;
+    this.ended = ended;
   }
 
-  /** Calls back once the log and the bucket agree again. Repeats share one run. */
-  void accept(Runnable answer) {
-    waiting.add(answer);
-    if (waiting.size() == 1) {
-      shelf.findLost(this::survey);
-    }
+  void start() {
+    new ReceiptShelf(context, adoption.chores(), vouching).findLost(witness, this::survey);
   }
 
-  private void survey(ReceiptShelf.Contents shelved) {
-    List<Lost> lost = shelved.lost();
-    voided = shelved.voided();
+  private Site at(String path) {
+    return sites.computeIfAbsent(path, Site::new);
+  }
+
+  private List<Site> allSites() {
+    return List.copyOf(sites.values());
+  }
+
+  private void survey(List<Lost> lost) {
     // A job that this log has not seen to its last sweep may have published in the lost history.
-    Map<String, List<Job>> jobs =
-        context.state.jobs().stream()
-            .filter(job -> !job.swept() || job.seal().getVersion() > 0)
-            .collect(groupingBy(Job::output, LinkedHashMap::new, toList()));
-    Map<String, List<Lost>> receipts = lost.stream().collect(groupingBy(Lost::path));
-    lost.forEach(each -> jobs.putIfAbsent(each.path(), List.of()));
-    List<Site> sites = new ArrayList<>();
-    Steps.forAll(
-        List.copyOf(jobs.entrySet()),
-        (atPath, done) ->
-            survey(
-                atPath.getKey(),
-                atPath.getValue(),
-                receipts.getOrDefault(atPath.getKey(), List.of()),
-                site -> {
-                  sites.add(site);
+    context.state.jobs().stream()
+        .filter(job -> !job.swept() || job.seal().getVersion() > 0)
+        .forEach(job -> at(job.output()).jobs.add(job));
+    lost.forEach(each -> at(each.path()).receipts.add(each));
+    Receipts.remembered(context.state).forEach(result -> at(result.path()).results.add(result));
+    forEach(
+        allSites(),
+        (site, done) ->
+            witness.run(
+                new Effect.SurveyOutput(site.path, site.jobIds()),
+                found -> {
+                  site.found = (Event.Surveyed) found;
                   done.run();
                 }),
-        () -> vouching.look(() -> surveyed(sites, lost)));
+        () -> GivenUp.read(witness, givenUp -> vouching.look(() -> begin(lost, givenUp))));
   }
 
-  private void survey(String path, List<Job> jobs, List<Lost> receipts, Consumer<Site> then) {
-    List<String> ids =
-        Stream.concat(jobs.stream().map(Job::id), receipts.stream().map(lost -> lost.key().job()))
-            .toList();
-    chores.runForAll(
-        new Effect.SurveyOutput(path, ids),
-        found -> then.accept(new Site(path, jobs, receipts, (Event.Surveyed) found)));
+  private void begin(List<Lost> lost, GivenUp givenUp) {
+    witness.run(
+        new Effect.ListMarkers(null),
+        listing -> {
+          long marker =
+              Evidence.markersIn(listing).keySet().stream()
+                  .mapToLong(MarkerKey::sequence)
+                  .max()
+                  .orElse(0);
+          // The witness is on the right disk if that came back in time.
+          if (vouching.loss() == null) {
+            end();
+          } else {
+            vouching.log(
+                Vouch.newBuilder().setAccepting(true), () -> settle(lost, givenUp, marker));
+          }
+        });
   }
 
-  private void surveyed(List<Site> sites, List<Lost> lost) {
-    if (vouching.loss() == null) {
-      // The right disk is back, and the survey may be of the wrong one.
-      answer();
-      return;
-    }
+  /** The log must have its records before a newer version hides why they were made. */
+  private void settle(List<Lost> lost, GivenUp givenUp, long marker) {
     context.count(Metric.LOSSES, "accepted");
-    Map<String, Site> byPath = sites.stream().collect(toMap(Site::path, site -> site));
+    for (Site site : sites.values()) {
+      givenUp.add(site.sealed(true));
+      // An acceptance that was cut short may have left a late manifest as the newest.
+      site.newestWhole().ifPresent(key -> givenUp.remove(key.job()));
+    }
     List<RecallJob.Builder> recalls =
         lost.stream()
-            .flatMap(
-                each -> recallOf(each, Objects.requireNonNull(byPath.get(each.path()))).stream())
+            .filter(each -> !givenUp.has(each.key().job()))
+            .map(each -> recallOf(each, at(each.path())))
             .toList();
     recalls.reversed().stream()
         .skip(context.settings.maxHistory())
         .forEach(recall -> recall.setForgotten(true));
-    recall(recalls, () -> settle(sites));
+    Runnable accept = () -> vouching.acceptLoss(marker, () -> mend(givenUp));
+    logEach(recalls, this::recall, () -> logEach(allSites(), site -> keep(site, givenUp), accept));
   }
 
   /** A job holds its path until it has published, so one below a whole version has done so. */
-  private Optional<RecallJob.Builder> recallOf(Lost lost, Site site) {
-    if (lost.version() > site.kept() || voided.contains(lost.key().job())) {
-      return Optional.empty();
-    }
+  private static RecallJob.Builder recallOf(Lost lost, Site site) {
     RecallJob.Builder recall = RecallJob.newBuilder();
     Optional<ManifestKey> whole = site.wholeOf(lost.key().job());
     long version = whole.map(ManifestKey::version).orElse(lost.version());
     recall.setReceipt(
         lost.receipt().toBuilder()
             .setSeal(lost.receipt().getSeal().toBuilder().setVersion(version)));
-    site.found().whole().reversed().stream()
+    site.found.whole().reversed().stream()
         .filter(key -> key.isTombstone() && key.version() > version)
         .findFirst()
         .ifPresent(tombstone -> recall.setRemovedBy(tombstone.version()));
-    return Optional.of(recall.setPruned(whole.isEmpty() || recall.getRemovedBy() > 0));
+    return recall.setPruned(whole.isEmpty() || recall.getRemovedBy() > 0);
   }
 
   /** A look between two batches lets the log take one before it is given the next. */
-  private void recall(List<RecallJob.Builder> recalls, Runnable then) {
-    if (recalls.isEmpty()) {
-      then.run();
-      return;
-    }
-    int now = Math.min(recalls.size(), RECALLED_AT_ONCE);
-    for (RecallJob.Builder recall : recalls.subList(0, now)) {
-      context.propose(LogRecord.newBuilder().setVouch(Vouch.newBuilder().setRecall(recall)));
-    }
-    vouching.look(() -> recall(recalls.subList(now, recalls.size()), then));
+  private <T> void logEach(List<T> subjects, Consumer<T> propose, Runnable then) {
+    Steps.inBatches(
+        subjects,
+        AT_ONCE,
+        (batch, done) -> {
+          batch.forEach(propose);
+          vouching.look(done);
+        },
+        then);
   }
 
-  private void settle(List<Site> sites) {
-    sites.forEach(this::tellTheLog);
-    // The log must have those records before a newer version hides why they were made.
-    vouching.look(() -> Steps.forAll(sites, this::mend, () -> vouching.acceptLoss(this::answer)));
+  private static <T> void forEach(List<T> subjects, BiConsumer<T, Runnable> step, Runnable then) {
+    Steps.inBatches(subjects, AT_ONCE, (batch, done) -> Steps.forAll(batch, step, done), then);
   }
 
-  private void tellTheLog(Site site) {
+  private void recall(RecallJob.Builder recall) {
+    context.propose(LogRecord.newBuilder().setVouch(Vouch.newBuilder().setRecall(recall)));
+  }
+
+  private void keep(Site site, GivenUp givenUp) {
     KeepOutput.Builder keep =
-        KeepOutput.newBuilder().setPath(site.path()).setKept(site.kept()).setNewest(site.newest());
+        KeepOutput.newBuilder().setPath(site.path).setKept(site.kept()).setNewest(site.newest());
     site.newestWhole().ifPresent(key -> keep.setKeptJob(key.job()));
-    boolean differs = site.newest() != site.kept();
-    for (Job job : site.jobs()) {
-      Optional<ManifestKey> whole = site.wholeOf(job.id());
-      if (job.state() != JobState.SUCCEEDED) {
-        whole
-            .filter(_ -> !voided.contains(job.id()))
-            .ifPresent(key -> adoption.adopt(job, key.version()));
-      } else if (whole.isEmpty() && !job.removes()) {
-        keep.addUnreadable(job.id());
-        differs |= !job.pruned();
+    site.jobIds().stream().filter(job -> site.wholeOf(job).isEmpty()).forEach(keep::addUnreadable);
+    site.sealed(false).stream().filter(givenUp::has).forEach(keep::addGivenUp);
+    for (Job job : site.jobs) {
+      // The manifest of a job that was given up came late, and lies below the version that counts.
+      if (job.state() != JobState.SUCCEEDED && !givenUp.has(job.id())) {
+        site.wholeOf(job.id()).ifPresent(key -> adoption.adopt(job, key.version()));
       }
     }
-    site.receipts().stream()
-        .map(lost -> lost.key().job())
-        .filter(job -> site.wholeOf(job).isEmpty())
-        .forEach(keep::addUnreadable);
-    if (differs) {
-      context.propose(LogRecord.newBuilder().setVouch(Vouch.newBuilder().setKeep(keep)));
-    }
+    context.propose(LogRecord.newBuilder().setVouch(Vouch.newBuilder().setKeep(keep)));
   }
 
-  /** Under a newer version, a job that has no result would look like one that was pruned. */
-  private void mend(Site site, Runnable done) {
-    Steps.forAll(site.withoutResult(), shelf::makeVoid, () -> reissue(site, done));
+  private void mend(GivenUp givenUp) {
+    givenUp.write(
+        context.state.markers().floor(),
+        context.uniqueNumber(),
+        () -> forEach(allSites(), this::reissue, () -> vouching.intend(this::finish)));
   }
 
   private void reissue(Site site, Runnable done) {
-    List<String> broken = site.found().broken().stream().map(ManifestKey::toString).toList();
-    Runnable tidy =
-        broken.isEmpty()
-            ? done
-            : () -> chores.runForAll(new Effect.Delete(broken), _ -> done.run());
+    List<String> broken = site.found.broken().stream().map(ManifestKey::toString).toList();
+    Runnable tidy = broken.isEmpty() ? done : () -> change(new Effect.Delete(broken), done);
     if (site.newest() <= site.highest()) {
       tidy.run();
       return;
@@ -243,14 +200,29 @@ final class Restoration {
             .orElseGet(
                 () ->
                     new Effect.Put(
-                        ManifestKey.tombstone(site.path(), site.newest(), NO_JOB).toString(),
+                        ManifestKey.tombstone(site.path, site.newest(), NO_JOB).toString(),
                         Publisher.TOMBSTONE));
-    chores.runForAll(above, _ -> tidy.run());
+    change(above, tidy);
   }
 
-  private void answer() {
-    List<Runnable> answers = List.copyOf(waiting);
-    waiting.clear();
-    answers.forEach(Runnable::run);
+  private void change(Effect.StorageWork work, Runnable then) {
+    witness.run(work, _ -> then.run());
+  }
+
+  /** A copy of the disk that has the new marker has all the changes too. */
+  private void finish(MarkerKey marker) {
+    Runnable trust = () -> vouching.log(Vouch.newBuilder().setAccepting(false), this::end);
+    witness.run(
+        new Effect.Put(marker.toString(), ByteString.EMPTY),
+        written ->
+            witness.run(
+                new Effect.ListMarkers(marker),
+                listing ->
+                    vouching.logConfirmation(marker, written, Evidence.markersIn(listing), trust)));
+  }
+
+  private void end() {
+    witness.dismiss();
+    ended.run();
   }
 }

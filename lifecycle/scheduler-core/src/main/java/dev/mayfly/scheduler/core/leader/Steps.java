@@ -19,4 +19,17 @@ final class Steps {
     subjects.forEach(subject -> step.accept(subject, done));
     done.run();
   }
+
+  /** Gives a step some subjects at a time, and goes on when it has called back for the last. */
+  static <T> void inBatches(
+      List<T> subjects, int size, BiConsumer<List<T>, Runnable> step, Runnable then) {
+    if (subjects.isEmpty()) {
+      then.run();
+      return;
+    }
+    int now = Math.min(subjects.size(), size);
+    step.accept(
+        subjects.subList(0, now),
+        () -> inBatches(subjects.subList(now, subjects.size()), size, step, then));
+  }
 }

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +39,9 @@ final class Vouching {
 
   /** Steps of a lost history may still be on their way, and must land below the new floor. */
   private static final long GAP_AFTER_LOSS = 1000;
+
+  /** A store that takes no write at the first try is not sent markers for ever. */
+  private static final int MOST_UNDATED = 8;
 
   /** Who waits for a marker: to be called once its confirmation is proposed, or is applied. */
   private record Waiter(Runnable proposed, Runnable applied) {}
@@ -66,6 +68,7 @@ final class Vouching {
   private long listings;
   private long listedAtMs;
   private long doubts;
+  private long undatedInARow;
 
   /** The newest listing that has been judged. */
   private @Nullable Evidence judged;
@@ -79,22 +82,22 @@ final class Vouching {
     markers = context.state.markers();
   }
 
-  /** Takes this leadership's first look, and claims a bucket that has no marker of this log's. */
+  /** Takes this leadership's first look, and sees to it that the log has a marker with a time. */
   void start() {
     look(() -> {});
-    if (markers.confirmed() == null) {
+    if (markers.confirmed() == null || markers.storedAtMs() == 0) {
       mark(() -> {});
     }
   }
 
   /** What the last look found to be lost, in words for an operator. */
   @Nullable String loss() {
-    return loss;
+    return markers.accepting() ? Evidence.UNFINISHED : loss;
   }
 
   /** Whether this leader has looked, and found that the log and the bucket agree. */
   boolean trusted() {
-    return judged != null && loss == null;
+    return judged != null && loss() == null;
   }
 
   /** Runs a step now, or as soon as the log and the bucket are known to agree. */
@@ -138,11 +141,9 @@ final class Vouching {
     return () -> doubts == before;
   }
 
-  /** Logs that what is lost stays lost, and ties the log to the bucket anew. */
-  void acceptLoss(Runnable then) {
-    List<MarkerKey> listed = Objects.requireNonNull(judged).listed();
-    long highest = listed.isEmpty() ? 0 : listed.getLast().sequence();
-    log(Vouch.newBuilder().setAcceptLoss(highest + GAP_AFTER_LOSS), () -> look(() -> mark(then)));
+  /** Logs that what is lost stays lost, given the number of the bucket's highest marker. */
+  void acceptLoss(long highest, Runnable then) {
+    log(Vouch.newBuilder().setAcceptLoss(highest + GAP_AFTER_LOSS), then);
   }
 
   void tick() {
@@ -199,20 +200,25 @@ final class Vouching {
     return taken;
   }
 
-  private void writeMarker(List<Waiter> served) {
+  /** Calls back with a new marker, which may now be written. */
+  void intend(Consumer<MarkerKey> then) {
     log(
         Vouch.newBuilder()
             .setIntend(Marker.newBuilder().setCluster(cluster).setNonce(context.uniqueNumber())),
-        () -> {
-          MarkerKey marker = markers.newest();
+        () -> then.accept(markers.newest()));
+  }
+
+  private void writeMarker(List<Waiter> served) {
+    intend(
+        marker -> {
           writing = new Write(marker, served, context.nowMs());
           chores.runForAll(
               new Effect.Put(marker.toString(), ByteString.EMPTY),
-              _ -> {
+              written -> {
                 if (writing != null && writing.marker().equals(marker)) {
                   writing = null;
                   mayPassOver = true;
-                  examine(evidence -> confirm(marker, evidence, served));
+                  examine(evidence -> confirm(marker, written, evidence, served));
                 }
               });
         });
@@ -222,19 +228,37 @@ final class Vouching {
    * The listing must show the new marker beside the last one. Otherwise the bucket may have gone
    * back just before the write, and confirming would hide that.
    */
-  private void confirm(MarkerKey marker, Evidence evidence, List<Waiter> served) {
+  private void confirm(
+      MarkerKey marker, Event.ChoreResult written, Evidence evidence, List<Waiter> served) {
     if (evidence.loss(markers, cluster).isPresent() || !evidence.listed().contains(marker)) {
       doubts++;
       endMarking(false, served);
       return;
     }
-    log(
-        Vouch.newBuilder().setConfirm(marker.sequence()),
+    logConfirmation(
+        marker,
+        written,
+        evidence.storedAtMs(),
         () -> {
           tidy(evidence);
           endMarking(marker.equals(markers.confirmed()), served);
         });
     served.forEach(waiter -> waiter.proposed().run());
+  }
+
+  /**
+   * A late try can give a marker a new time on a store that ignores conditions. So the time of one
+   * that took several tries is not logged, and another marker follows.
+   */
+  void logConfirmation(
+      MarkerKey marker, Event.ChoreResult written, Map<MarkerKey, Long> listed, Runnable applied) {
+    boolean once = written instanceof Event.Done;
+    long storedAtMs = once ? listed.getOrDefault(marker, 0L) : 0;
+    log(Vouch.newBuilder().setConfirm(marker.sequence()).setStoredAtMs(storedAtMs), applied);
+    undatedInARow = once ? 0 : undatedInARow + 1;
+    if (!once && undatedInARow < MOST_UNDATED) {
+      mark(() -> {});
+    }
   }
 
   private void endMarking(boolean confirmed, List<Waiter> served) {
@@ -261,14 +285,14 @@ final class Vouching {
   private void examine(Consumer<Evidence> then) {
     long number = ++listings;
     listedAtMs = context.nowMs();
+    long era = markers.era();
     MarkerKey expected = markers.confirmed();
+    long expectedAtMs = markers.storedAtMs();
     chores.runForAll(
         new Effect.ListMarkers(expected),
         result -> {
-          List<MarkerKey> listed =
-              ((Event.Listed) result)
-                  .keys().stream().flatMap(key -> MarkerKey.parse(key).stream()).toList();
-          Evidence evidence = new Evidence(number, expected, listed);
+          Evidence evidence =
+              new Evidence(number, era, expected, expectedAtMs, Evidence.markersIn(result));
           if (evidence.loss(markers, cluster).isEmpty()) {
             judge(evidence, then);
           } else {
@@ -297,7 +321,8 @@ final class Vouching {
     then.accept(evidence);
   }
 
-  private void log(Vouch.Builder step, Runnable applied) {
+  /** Calls back once the log has applied the step. */
+  void log(Vouch.Builder step, Runnable applied) {
     long number = context.uniqueNumber();
     proposed.put(number, applied);
     context.propose(LogRecord.newBuilder().setRequest(number).setVouch(step));

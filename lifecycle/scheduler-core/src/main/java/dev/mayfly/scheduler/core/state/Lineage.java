@@ -43,6 +43,8 @@ final class Lineage {
     /** It rises if the result is published again after a loss. */
     long version;
 
+    long firstVersion;
+
     /** Empty for a result that is known only from a job that read it. */
     final SubmitKey key;
 
@@ -57,22 +59,33 @@ final class Lineage {
     /** The version of the tombstone that removed it, or zero. */
     long removedBy;
 
+    /** An accepted loss gave it up. Another disk may still hold it. */
+    boolean lost;
+
     private Result(
         long number, String job, String path, long version, SubmitKey key, long[] sources) {
       this.number = number;
       this.job = job;
       this.path = path;
       this.version = version;
+      firstVersion = version;
       this.key = key;
       this.sources = sources;
     }
 
     /** Notes the version of a tombstone above it. Zero stands for none. */
     void remove(long tombstone) {
-      if (!gone && tombstone > 0) {
+      if (!gone && tombstone > firstVersion) {
         gone = true;
         removedBy = tombstone;
       }
+    }
+
+    /** Notes that storage holds it after all. */
+    void stand() {
+      lost = false;
+      gone = false;
+      removedBy = 0;
     }
 
     private long bytes() {
@@ -266,18 +279,40 @@ final class Lineage {
     at(path).forEach(result -> result.gone |= result.version > version);
   }
 
-  /** Notes what a loss has left at a path. It may have undone a removal. */
+  /** The results that jobs are known to have sealed. */
+  Stream<Result> ofKnownJobs() {
+    return results.values().stream().filter(result -> !result.job.isEmpty());
+  }
+
+  /**
+   * Notes what a loss has left at a path. It may have undone a removal, or an earlier loss: a disk
+   * on which a result was never given up has a higher version only if that result came before it.
+   */
   void keep(KeepOutput output) {
     boolean removed = new ManifestKey(output.getPath(), 1, output.getKeptJob()).isTombstone();
+    Set<String> givenUp = Set.copyOf(output.getGivenUpList());
     for (Result result : at(output.getPath())) {
-      if (result.job.equals(output.getKeptJob())) {
-        result.gone = false;
+      if (output.getKept() > 0 && result.job.equals(output.getKeptJob())) {
+        result.stand();
         result.version = output.getNewest();
-      } else if (removed || result.version > output.getKept()) {
+      } else if (result.firstVersion > output.getKept() || givenUp.contains(result.job)) {
+        // One that never reached any disk is gone for good.
+        result.lost |= !result.gone || result.removedBy > 0;
         result.gone = true;
-      } else if (result.removedBy > output.getKept()) {
-        result.gone = false;
-        result.removedBy = 0;
+      } else {
+        if (result.lost) {
+          result.lost = false;
+          result.gone = result.removedBy > 0;
+        }
+        if (result.version >= output.getKept()) {
+          result.version = result.firstVersion;
+        }
+        if (removed) {
+          result.gone = true;
+        } else if (result.removedBy > output.getKept()) {
+          result.gone = false;
+          result.removedBy = 0;
+        }
       }
     }
   }
@@ -326,6 +361,9 @@ final class Lineage {
                     .setAppends(result.appends)
                     .setGone(result.gone)
                     .setRemovedBy(result.removedBy)
+                    .setFirstVersion(
+                        result.firstVersion == result.version ? 0 : result.firstVersion)
+                    .setLost(result.lost)
                     .build())
         .toList();
   }
@@ -345,6 +383,8 @@ final class Lineage {
       result.appends = saved.getAppends();
       result.gone = saved.getGone();
       result.removedBy = saved.getRemovedBy();
+      result.firstVersion = saved.getFirstVersion() > 0 ? saved.getFirstVersion() : result.version;
+      result.lost = saved.getLost();
     }
   }
 }

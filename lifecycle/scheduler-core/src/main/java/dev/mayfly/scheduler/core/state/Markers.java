@@ -22,6 +22,32 @@ public final class Markers {
   /** Whether the marker at the floor was confirmed. Not so in a new log, or just after a loss. */
   private boolean floorConfirmed;
 
+  /** When the store took the confirmed marker, by its own clock. Zero if that is not known. */
+  private long storedAtMs;
+
+  private boolean accepting;
+  private long era;
+
+  public long storedAtMs() {
+    return storedAtMs;
+  }
+
+  /** Whether the acceptance of a loss has begun to change the log, and has not finished. */
+  public boolean accepting() {
+    return accepting;
+  }
+
+  /** Changes when an acceptance begins, and again when it has finished. */
+  public long era() {
+    return era;
+  }
+
+  Verdict setAccepting(boolean now) {
+    accepting = now;
+    era++;
+    return Verdict.DONE;
+  }
+
   public long floor() {
     return floor;
   }
@@ -50,12 +76,13 @@ public final class Markers {
     return intended.isEmpty() ? floor : newest().sequence() + 1;
   }
 
-  Verdict confirm(long sequence) {
+  Verdict confirm(long sequence, long atMs) {
     if (sequence < floor || sequence >= next()) {
       return Verdict.REFUSED;
     }
     floor = sequence;
     floorConfirmed = true;
+    storedAtMs = atMs;
     intended.removeIf(marker -> marker.sequence() < sequence);
     return Verdict.DONE;
   }
@@ -69,7 +96,12 @@ public final class Markers {
 
   SavedMarkers save() {
     SavedMarkers.Builder saved =
-        SavedMarkers.newBuilder().setFloor(floor).setFloorConfirmed(floorConfirmed);
+        SavedMarkers.newBuilder()
+            .setFloor(floor)
+            .setFloorConfirmed(floorConfirmed)
+            .setStoredAtMs(storedAtMs)
+            .setAccepting(accepting)
+            .setEra(era);
     for (MarkerKey marker : intended) {
       saved.addIntended(Marker.newBuilder().setCluster(marker.cluster()).setNonce(marker.nonce()));
     }
@@ -79,6 +111,9 @@ public final class Markers {
   void load(SavedMarkers saved) {
     floor = saved.getFloor();
     floorConfirmed = saved.getFloorConfirmed();
+    storedAtMs = saved.getStoredAtMs();
+    accepting = saved.getAccepting();
+    era = saved.getEra();
     saved.getIntendedList().forEach(this::intend);
   }
 }

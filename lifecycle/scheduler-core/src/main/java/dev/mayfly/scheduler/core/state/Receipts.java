@@ -6,6 +6,7 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobState;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -46,6 +47,29 @@ public final class Receipts {
         .setSeal(job.seal)
         .setName(job.spec.getName())
         .build();
+  }
+
+  /**
+   * A result that the log remembers, which it does for longer than the job.
+   *
+   * @param highest the highest version under which some disk may hold it, or zero
+   */
+  public record Remembered(String path, String job, long firstVersion, long highest) {}
+
+  /** Oldest first. */
+  public static List<Remembered> remembered(State state) {
+    return state
+        .lineage
+        .ofKnownJobs()
+        .filter(result -> !result.path.startsWith(Layout.PRINTED))
+        .map(
+            result ->
+                new Remembered(
+                    result.path,
+                    result.job,
+                    result.firstVersion,
+                    result.gone && !result.lost ? 0 : result.version))
+        .toList();
   }
 
   /** Whether the log has dropped results for lack of room. */

@@ -14,6 +14,11 @@ import java.util.Set;
 
 /** The records about markers, and those that bring the log back into line with the bucket. */
 final class VouchingRules {
+  private static final JobFailure LOST =
+      JobFailure.newBuilder()
+          .setMessage("storage lost what this job had published; submit it again")
+          .build();
+
   private final State state;
   private final Endings endings;
 
@@ -25,7 +30,8 @@ final class VouchingRules {
   Verdict vouch(Vouch vouch, long at) {
     return switch (vouch.getStepCase()) {
       case INTEND -> state.markers().intend(vouch.getIntend());
-      case CONFIRM -> state.markers().confirm(vouch.getConfirm());
+      case CONFIRM -> state.markers().confirm(vouch.getConfirm(), vouch.getStoredAtMs());
+      case ACCEPTING -> state.markers().setAccepting(vouch.getAccepting());
       case SUSPECT -> Verdict.DONE;
       case ACCEPT_LOSS -> acceptLoss(vouch.getAcceptLoss(), at);
       case KEEP -> keep(vouch.getKeep());
@@ -48,16 +54,17 @@ final class VouchingRules {
   private Verdict keep(KeepOutput output) {
     state.lineage.keep(output);
     Set<String> unreadable = Set.copyOf(output.getUnreadableList());
+    Set<String> givenUp = Set.copyOf(output.getGivenUpList());
     for (Job job : state.jobs()) {
-      if (job.state != JobState.SUCCEEDED || !job.output().equals(output.getPath())) {
+      if (!job.output().equals(output.getPath())) {
         continue;
       }
-      if (job.seal.getVersion() > output.getKept()) {
-        job.state = JobState.FAILED;
-        job.failure =
-            JobFailure.newBuilder()
-                .setMessage("storage lost what this job had published; submit it again")
-                .build();
+      if (job.state == JobState.SUCCEEDED || LOST.equals(job.failure)) {
+        long version =
+            state.lineage.of(job).map(result -> result.firstVersion).orElse(job.seal.getVersion());
+        boolean lost = version > output.getKept() || givenUp.contains(job.id());
+        job.state = lost ? JobState.FAILED : JobState.SUCCEEDED;
+        job.failure = lost ? LOST : null;
       }
       job.pruned = job.state == JobState.SUCCEEDED && unreadable.contains(job.id());
     }
@@ -117,10 +124,7 @@ final class VouchingRules {
   }
 
   private void noteResult(Job job) {
-    state
-        .lineage
-        .of(job)
-        .ifPresentOrElse(known -> known.gone = false, () -> state.lineage.sealed(job));
+    state.lineage.of(job).ifPresentOrElse(Lineage.Result::stand, () -> state.lineage.sealed(job));
   }
 
   private void succeed(Job job, Seal seal, long at) {

@@ -2,7 +2,6 @@ package dev.mayfly.scheduler.server.chores;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.manifest.Manifest;
-import dev.mayfly.manifest.Manifests;
 import dev.mayfly.proto.BadFile;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.PublishedVersion;
@@ -15,10 +14,9 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.S3Store;
 import java.io.IOException;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -73,6 +71,7 @@ public final class ChoreRunner implements AutoCloseable {
               Effect.Get _,
               Effect.SurveyOutput _,
               Effect.Reissue _,
+              Effect.BesideWitness _,
               Effect.ListMarkers _ ->
               awaited;
           case Effect.ListKeys _, Effect.Delete _, Effect.AbortUploads _ -> cleanUp;
@@ -106,10 +105,10 @@ public final class ChoreRunner implements AutoCloseable {
       case Effect.SurveyOutput(var path, var jobs) -> {
         return new OutputSurvey(store).survey(path, jobs);
       }
-      case Effect.Reissue(var key, var version) -> {
-        Manifests manifests = new Manifests(store);
-        manifests.write(manifests.read(key).asVersion(version));
+      case Effect.BesideWitness(var witness, var witnessed) -> {
+        return new WitnessedWork(store, witness, this::run).run(witnessed);
       }
+      case Effect.Reissue _ -> throw new IllegalArgumentException("a reissue needs a witness");
       case Effect.FindKey(var key) -> {
         return new Event.Listed(store.head(key).map(ObjectInfo::key).stream().toList());
       }
@@ -117,12 +116,16 @@ public final class ChoreRunner implements AutoCloseable {
         return new Event.Got(small(key, mostBytes));
       }
       case Effect.ListMarkers(var expected) -> {
-        return new Event.Listed(markers(expected));
+        return new Event.Dated(markers(expected));
       }
       case Effect.ListKeys(var prefix) -> {
         return new Event.Listed(store.list(prefix).stream().map(ObjectInfo::key).toList());
       }
-      case Effect.Put(var key, var bytes) -> store.put(key, bytes.toByteArray());
+      case Effect.Put(var key, var bytes) -> {
+        return store.putCleanly(key, bytes.toByteArray())
+            ? new Event.Done()
+            : new Event.DoneOnRetry();
+      }
       case Effect.WriteManifest sealed -> {
         return outputs.write(manifestOf(sealed));
       }
@@ -154,21 +157,26 @@ public final class ChoreRunner implements AutoCloseable {
   }
 
   /** A store that is healing can leave an object out of a listing, so a miss is asked by name. */
-  private List<String> markers(@Nullable MarkerKey expected) throws IOException {
-    SortedSet<String> keys = new TreeSet<>();
+  private Map<String, Long> markers(@Nullable MarkerKey expected) throws IOException {
+    Map<String, Long> times = new HashMap<>();
+    Consumer<ObjectInfo> note = marker -> times.put(marker.key(), marker.storedAtMs());
     try {
-      store.list(MarkerKey.PREFIX).forEach(marker -> keys.add(marker.key()));
+      store.list(MarkerKey.PREFIX).forEach(note);
     } catch (IOException e) {
       // A store that comes back with an empty disk has no bucket at all.
       if (expected != null && S3Store.lacksBucket(e)) {
-        return List.of();
+        return Map.of();
       }
       throw e;
     }
-    if (expected != null && !keys.contains(expected.toString())) {
-      store.head(expected.toString()).ifPresent(marker -> keys.add(marker.key()));
+    if (expected != null && !times.containsKey(expected.toString())) {
+      store.head(expected.toString()).ifPresent(note);
+      if (times.containsKey(expected.toString())) {
+        // Or a copy of it has just arrived, which only a listing's time would show.
+        store.list(MarkerKey.PREFIX).forEach(note);
+      }
     }
-    return List.copyOf(keys);
+    return times;
   }
 
   private static Manifest manifestOf(Effect.WriteManifest sealed) {

@@ -8,6 +8,7 @@ import dev.mayfly.manifest.NotAManifestException;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.storage.DamagedObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
@@ -27,7 +28,7 @@ record OutputSurvey(ObjectStore store) {
       if (whole.isEmpty() || key.isTombstone() || jobs.stream().anyMatch(key::isBy)) {
         try {
           (key.isTombstone() || hasItsFiles(key) ? whole : broken).add(key);
-        } catch (NotAManifestException mayYetBeRepaired) {
+        } catch (NotAManifestException | DamagedObjectException mayYetBeRepaired) {
           // It is neither deleted nor published again.
         }
       }

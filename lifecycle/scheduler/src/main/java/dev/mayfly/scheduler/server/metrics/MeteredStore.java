@@ -34,6 +34,11 @@ public final class MeteredStore implements ObjectStore {
   }
 
   @Override
+  public boolean putCleanly(String key, byte[] bytes) throws IOException {
+    return call("put", () -> store.putCleanly(key, bytes));
+  }
+
+  @Override
   public Upload upload(String key) throws IOException {
     return call("upload", () -> store.upload(key));
   }
@@ -87,6 +92,11 @@ public final class MeteredStore implements ObjectStore {
   @Override
   public boolean deleteCleanly(List<String> keys) throws IOException {
     return call("delete", () -> store.deleteCleanly(keys));
+  }
+
+  @Override
+  public boolean deleteCleanly(List<String> keys, Gate gate) throws IOException {
+    return call("delete", () -> store.deleteCleanly(keys, gate));
   }
 
   @Override

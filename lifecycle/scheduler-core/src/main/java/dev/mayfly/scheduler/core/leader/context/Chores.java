@@ -71,7 +71,12 @@ public final class Chores {
 
   /** As {@link #run}, for work that is always wanted, and that any job may be waiting for. */
   public void runForAll(StorageWork work, Consumer<ChoreResult> then) {
-    start(new Chore(null, work, () -> true, then));
+    runForAll(work, () -> true, then);
+  }
+
+  /** As {@link #run}, for work that any job may be waiting for. */
+  public void runForAll(StorageWork work, BooleanSupplier wanted, Consumer<ChoreResult> then) {
+    start(new Chore(null, work, wanted, then));
   }
 
   private void start(Chore chore) {
@@ -97,7 +102,8 @@ public final class Chores {
       if (chore.work instanceof Effect.ListMarkers && chore.problem == null) {
         listedIn(context.since(chore.askedAtMs));
       }
-      chore.then.accept(result);
+      boolean repeated = chore.problem != null && result instanceof Event.Done;
+      chore.then.accept(repeated ? new Event.DoneOnRetry() : result);
     }
   }
 

@@ -1,0 +1,71 @@
+package dev.mayfly.scheduler.core.leader;
+
+import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.leader.ReceiptShelf.Lost;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.Receipts.Remembered;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** An output path at a loss: the jobs that may have published there, and what storage holds. */
+final class Site {
+  final String path;
+  final List<Job> jobs = new ArrayList<>();
+  final List<Lost> receipts = new ArrayList<>();
+  final List<Remembered> results = new ArrayList<>();
+  Event.Surveyed found = new Event.Surveyed(List.of(), List.of());
+
+  Site(String path) {
+    this.path = path;
+  }
+
+  /** The jobs of which the log is to say whether they can be read. */
+  List<String> jobIds() {
+    return Stream.concat(
+            jobs.stream().map(Job::id), receipts.stream().map(lost -> lost.key().job()))
+        .toList();
+  }
+
+  Optional<ManifestKey> wholeOf(String job) {
+    return found.whole().stream().filter(key -> key.isBy(job)).findFirst();
+  }
+
+  Optional<ManifestKey> newestWhole() {
+    return found.whole().stream().findFirst();
+  }
+
+  long kept() {
+    return newestWhole().map(ManifestKey::version).orElse(0L);
+  }
+
+  /** The highest version that storage holds, or may yet be sent. */
+  long highest() {
+    return Stream.of(
+            jobs.stream().mapToLong(job -> job.seal().getVersion()),
+            receipts.stream().mapToLong(Lost::version),
+            results.stream().mapToLong(Remembered::highest),
+            found.broken().stream().mapToLong(ManifestKey::version))
+        .flatMapToLong(versions -> versions)
+        .reduce(kept(), Math::max);
+  }
+
+  long newest() {
+    return highest() > kept() ? Math.min(highest() + 1, ManifestKey.MAX_VERSION) : kept();
+  }
+
+  /** The jobs that were first sealed above the kept version, or those that were not. */
+  List<String> sealed(boolean aboveKept) {
+    Map<String, Long> versions = new LinkedHashMap<>();
+    results.forEach(result -> versions.put(result.job(), result.firstVersion()));
+    receipts.forEach(lost -> versions.putIfAbsent(lost.key().job(), lost.version()));
+    jobs.forEach(job -> versions.putIfAbsent(job.id(), job.seal().getVersion()));
+    long kept = kept();
+    versions.values().removeIf(version -> version > kept != aboveKept);
+    return List.copyOf(versions.keySet());
+  }
+}

@@ -1,0 +1,200 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.scheduler.core.Rig.refusalOf;
+import static dev.mayfly.scheduler.core.Workflow.DONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.core.Event.Vouch.Kind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Storage comes back on another disk before, during or after the acceptance of a loss. */
+class ChangedDiskTest {
+  private final Workflow flow = new Workflow();
+  private final Rig rig = flow.rig;
+  private final Runnable emptyDisk = flow.copyDisk();
+
+  private Effect ask(Kind kind) {
+    return rig.request(number -> new Event.Vouch(number, kind));
+  }
+
+  private String append(int day) {
+    return flow.run("day/" + day, "total", "total", day);
+  }
+
+  /** The changes are the witness, the list of lost jobs, a reissue, a tombstone and a marker. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void anAcceptanceThatIsCutShortChangesNothingOnTheRightDisk(int changesMade) {
+    flow.run("start", null, "total", 0);
+    Runnable oldDisk = flow.copyDisk();
+    append(1);
+    flow.run("fresh", null, "fresh", 7);
+    Runnable rightDisk = flow.copyDisk();
+    oldDisk.run();
+    int[] left = {changesMade};
+    rig.storageFails =
+        work -> (work instanceof Effect.Put || work instanceof Effect.Reissue) && left[0]-- <= 0;
+    assertThat(ask(Kind.ACCEPT_LOSS)).isNull();
+
+    rightDisk.run();
+    rig.storageFails = _ -> false;
+    rig.passSeconds(10);
+    assertThat(rig.objects)
+        .noneMatch(key -> key.contains("manifest-") || key.startsWith(Layout.GIVEN_UP));
+    if (changesMade > 0) {
+      rig.restartFrom(rig.core.snapshot());
+      assertThat(refusalOf(ask(Kind.LOOK)).message()).contains("has not finished");
+      flow.acceptLoss();
+    }
+
+    assertThat(rig.core.jobs()).extracting(JobStatus::state).containsOnly(JobState.SUCCEEDED);
+    assertThat(append(1)).isEqualTo(DONE);
+    assertThat(append(2)).isEqualTo(DONE);
+    assertThat(flow.days("total")).containsExactly(0, 1, 2);
+    assertThat(flow.days("fresh")).containsExactly(7);
+  }
+
+  @Test
+  void aCopyOfTheBucketIsRefusedUntilTheOperatorSaysThatItIsComplete() {
+    flow.run("start", null, "total", 0);
+    rig.storedAgain.addAll(rig.markers);
+    rig.restartFrom(rig.core.snapshot());
+    assertThat(append(1)).contains("bucket is a copy");
+
+    flow.acceptLoss();
+    assertThat(append(1)).isEqualTo(DONE);
+    assertThat(rig.core.jobs()).extracting(JobStatus::state).containsOnly(JobState.SUCCEEDED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void prunedJobsHaveSucceededAgainOnceTheRightDiskIsAccepted(boolean retry) {
+    flow.retry = retry;
+    flow.run("latest/1", null, "latest", 1);
+    flow.run("latest/2", null, "latest", 2);
+    flow.prune("latest");
+    Runnable rightDisk = flow.copyDisk();
+    emptyDisk.run();
+    flow.acceptLoss();
+    assertThat(rig.core.jobs()).extracting(JobStatus::state).containsOnly(JobState.FAILED);
+
+    rightDisk.run();
+    rig.restartFrom(rig.core.snapshot());
+    flow.acceptLoss();
+
+    assertThat(rig.core.jobs()).extracting(JobStatus::state).containsOnly(JobState.SUCCEEDED);
+    assertThat(flow.run("latest/1", null, "latest", 1)).isEqualTo(DONE);
+    assertThat(flow.days("latest")).containsExactly(2);
+  }
+
+  @Test
+  void aLostJobStaysLostUnderTheVersionThatWasPublishedAgain() {
+    flow.retry = false;
+    flow.run("latest/1", null, "latest", 1);
+    Runnable oldDisk = flow.copyDisk();
+    flow.run("latest/2", null, "latest", 2);
+    oldDisk.run();
+    flow.acceptLoss();
+    Runnable mendedDisk = flow.copyDisk();
+
+    emptyDisk.run();
+    flow.acceptLoss();
+    mendedDisk.run();
+    flow.acceptLoss();
+
+    assertThat(rig.core.jobs())
+        .extracting(JobStatus::state)
+        .containsExactlyInAnyOrder(JobState.SUCCEEDED, JobState.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLostJobStaysLostWhenTheLogGoesBackToBeforeTheAcceptance(boolean retry) {
+    flow.retry = retry;
+    flow.run("latest/1", null, "latest", 1);
+    Runnable oldDisk = flow.copyDisk();
+    flow.run("latest/2", null, "latest", 2);
+    byte[] backup = rig.core.snapshot();
+    oldDisk.run();
+    flow.acceptLoss();
+
+    flow.restoreLog(backup);
+
+    assertThat(rig.core.jobs())
+        .extracting(JobStatus::state)
+        .containsExactlyInAnyOrder(JobState.SUCCEEDED, JobState.FAILED);
+  }
+
+  @Test
+  void anAcceptanceThatNobodyAwaitsChoosesNoDisk() {
+    flow.run("start", null, "total", 0);
+    emptyDisk.run();
+    rig.storageFails = _ -> true;
+    assertThat(ask(Kind.ACCEPT_LOSS)).isNull();
+    rig.passSeconds(30);
+
+    rig.storageFails = _ -> false;
+    rig.passSeconds(10);
+    assertThat(refusalOf(ask(Kind.LOOK)).message()).contains("bucket is older");
+    assertThat(rig.objects).isEmpty();
+  }
+
+  @Test
+  void aLateTryOfAMarkerDoesNotMakeTheBucketACopy() {
+    int[] failures = {1};
+    rig.storageFails = work -> work instanceof Effect.Put && failures[0]-- > 0;
+    List<String> before = List.copyOf(rig.markers);
+    assertThat(ask(Kind.MARK)).isNull();
+    rig.passSeconds(1);
+
+    rig.markers.stream()
+        .filter(key -> !before.contains(key))
+        .sorted()
+        .findFirst()
+        .ifPresent(rig.storedAgain::add);
+    assertThat(rig.storedAgain).hasSize(1);
+    assertThat(ask(Kind.LOOK)).isInstanceOf(Effect.Vouched.class);
+    rig.storedAgain.addAll(rig.markers);
+    assertThat(refusalOf(ask(Kind.LOOK)).message()).contains("bucket is a copy");
+  }
+
+  private void runStagedAppend() {
+    assertThat(flow.run("seed", null, "total", 0)).isEqualTo(DONE);
+    assertThat(flow.run("stage/1", "total", "staged/1", 1)).isEqualTo(DONE);
+    assertThat(flow.run("copy/1", "staged/1", "total")).isEqualTo(DONE);
+  }
+
+  @Test
+  void lostAppendsThatHaveLeftTheHistoryRunAgain() {
+    runStagedAppend();
+    flow.passAWeek();
+    emptyDisk.run();
+    flow.acceptLoss();
+
+    runStagedAppend();
+    assertThat(flow.days("total")).containsExactly(0, 1);
+  }
+
+  @Test
+  void appendsThatHaveLeftTheHistoryCountAgainOnTheRightDisk() {
+    runStagedAppend();
+    append(2);
+    flow.prune("total");
+    flow.passAWeek();
+    Runnable rightDisk = flow.copyDisk();
+    emptyDisk.run();
+    flow.acceptLoss();
+    rightDisk.run();
+    flow.acceptLoss();
+
+    assertThat(flow.run("seed", null, "total", 0)).contains("would drop their rows");
+    assertThat(flow.run("copy/1", "staged/1", "total")).contains("already appended");
+    assertThat(flow.days("total")).containsExactly(0, 1, 2);
+  }
+}

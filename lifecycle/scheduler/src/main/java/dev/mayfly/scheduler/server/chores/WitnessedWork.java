@@ -1,0 +1,56 @@
+package dev.mayfly.scheduler.server.chores;
+
+import dev.mayfly.manifest.Manifest;
+import dev.mayfly.manifest.Manifests;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.storage.ObjectStore;
+import java.io.IOException;
+
+/** Works only on the disk that holds a witness, though requests outlast restarts. */
+record WitnessedWork(ObjectStore store, String witness, Reader reader) {
+  /** Does work that changes nothing. */
+  interface Reader {
+    Event.ChoreResult read(Effect.StorageWork work) throws IOException;
+  }
+
+  Event.ChoreResult run(Effect.StorageWork work) throws IOException {
+    if (!store.has(witness)) {
+      return new Event.OtherDisk();
+    }
+    Event.ChoreResult result = new Event.Done();
+    switch (work) {
+      case Effect.Put(var key, var bytes) -> put(key, bytes.toByteArray());
+      case Effect.Reissue(var key, var version) -> {
+        Manifest again = new Manifests(store).read(key).asVersion(version);
+        put(again.key().toString(), again.toBytes());
+      }
+      case Effect.Delete(var keys) -> {
+        var _ = store.deleteCleanly(keys, this::requireWitness);
+      }
+      default -> result = reader.read(work);
+    }
+    // Another disk may have answered a read, or have had the object already.
+    requireWitness();
+    return result;
+  }
+
+  /** Only the disk that began an upload can complete it. */
+  private void put(String key, byte[] bytes) throws IOException {
+    if (store.has(key)) {
+      return;
+    }
+    try (ObjectStore.Upload upload = store.upload(key)) {
+      upload.write(bytes);
+      upload.stage();
+      requireWitness();
+      var _ = upload.commit();
+    }
+  }
+
+  private void requireWitness() throws IOException {
+    if (!store.has(witness)) {
+      throw new IOException("storage has changed its disk");
+    }
+  }
+}
