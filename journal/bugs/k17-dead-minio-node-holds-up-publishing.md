@@ -11,6 +11,11 @@ check and manifest waits for the marker.
 after a failover, so it does no harm when it lands. The next one is awaited for good. Without that limit, a store whose
 every write takes 11 s would never have one confirmed.
 
-**Test.** `VouchingTest.aMarkerWhoseKeyIsLockedIsPassedOverAndDoesNoHarmWhenItLands`.
+That left waits of 46 to 54 s at a third kill, in three runs of four. The stuck write goes on, and stalls at one healthy node after
+another. The client avoids a node for 30 s after a stall, but for at most 4 s after a refusal, and took the one that would be free first. So
+once the three healthy nodes had stalled, every request went to the dead one. A node that answered probes during its stall now comes before one that is down.
+Avoiding such a node only briefly was the other option, but one with a hung disk answers probes too.
+
+**Test.** `VouchingTest.aMarkerWhoseKeyIsLockedIsPassedOverAndDoesNoHarmWhenItLands`, and `EndpointTest`.
 
 **Cost.** Publishing still waits 10 s. On a store that takes over 10 s for every write, each marker takes 10 s more.

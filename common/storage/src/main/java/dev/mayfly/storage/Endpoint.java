@@ -22,6 +22,9 @@ final class Endpoint {
 
   private static final int MAX_DOUBLINGS = 3;
 
+  /** A server that answers {@link Liveness} is heard from more often than this. */
+  private static final long ALIVE_NANOS = 2_000_000_000L;
+
   final URI uri;
 
   /** Picks among the name's addresses. It starts anywhere, so that workers spread over them. */
@@ -33,6 +36,10 @@ final class Endpoint {
   private volatile long heardAtNanos = System.nanoTime() - Liveness.SUSPECT_NANOS;
   private final Deque<HttpConnection> idle = new ArrayDeque<>();
   private long avoidUntilNanos = System.nanoTime();
+
+  /** The same, without stalls during which it answered. Those may be a locked key's fault. */
+  private long downUntilNanos = System.nanoTime();
+
   private int failures;
   private boolean closed;
 
@@ -76,6 +83,18 @@ final class Endpoint {
     return Math.max(0, avoidUntilNanos - System.nanoTime());
   }
 
+  /**
+   * Zero if it is in good standing, and otherwise lower for a better choice. One that answers comes
+   * before one that is down, though that is to be tried again sooner.
+   */
+  synchronized long rank() {
+    return avoidForNanos() == 0 ? 0 : 2 + downForNanos();
+  }
+
+  private long downForNanos() {
+    return Math.max(0, downUntilNanos - System.nanoTime());
+  }
+
   void heard() {
     heardAtNanos = System.nanoTime();
   }
@@ -93,11 +112,15 @@ final class Endpoint {
   synchronized void succeeded() {
     failures = 0;
     avoidUntilNanos = System.nanoTime();
+    downUntilNanos = avoidUntilNanos;
   }
 
   synchronized void failed(boolean stalled) {
     long base = stalled ? AVOID_AFTER_STALL_NANOS : AVOID_AFTER_ERROR_NANOS;
     avoidUntilNanos = System.nanoTime() + Math.max(avoidForNanos(), base << failures);
+    if (!stalled || silentForNanos() >= ALIVE_NANOS) {
+      downUntilNanos = System.nanoTime() + Math.max(downForNanos(), base << failures);
+    }
     failures = Math.min(failures + 1, MAX_DOUBLINGS);
     if (stalled) {
       // Connections go silent together, as in a frozen sandbox, and each would cost a longer stall.

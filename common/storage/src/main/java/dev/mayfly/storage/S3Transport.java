@@ -238,14 +238,14 @@ final class S3Transport {
     return nextInTurn(first, unwanted);
   }
 
-  /** The next endpoint that is in good standing, or else the one that will be first. */
+  /** The next endpoint that is in good standing, or else the likeliest to answer. */
   private Endpoint nextInTurn(int first, @Nullable Endpoint unwanted) {
     Endpoint best = endpoints.getFirst();
     long bestWait = Long.MAX_VALUE;
     for (int i = 0; i < endpoints.size() && bestWait > 0; i++) {
       Endpoint candidate = endpoints.get((first + i) % endpoints.size());
       // Asking the same node twice is better than waiting for one that is down.
-      long wait = candidate.avoidForNanos() + (candidate.equals(unwanted) ? 1 : 0);
+      long wait = candidate.rank() + (candidate.equals(unwanted) ? 1 : 0);
       if (wait < bestWait) {
         best = candidate;
         bestWait = wait;
