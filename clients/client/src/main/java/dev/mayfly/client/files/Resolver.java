@@ -12,7 +12,6 @@ import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +29,7 @@ import java.util.stream.Collectors;
  *
  * <p>One name is a table of files or a table of outputs, never both, and an output never includes
  * those inside it. So a result that is published among someone's files, or under someone's output,
- * does not become part of their table.
+ * does not become part of their table. Nor does it through a wildcard that matched nothing before.
  *
  * @param output the path at which the job will publish
  * @param onMissingOutput is told that the location names that path, which has no version yet
@@ -52,6 +51,23 @@ record Resolver(
 
     boolean hasFiles() {
       return found.stream().anyMatch(object -> !isManifest(object));
+    }
+
+    /** Whether a wildcard, and not the user, chose the outputs that it takes. */
+    boolean guessesOutputs() {
+      return !place.spelled().equals(name)
+          && !name.startsWith("manifest", name.lastIndexOf('/') + 1);
+    }
+
+    /** Whether it takes a manifest only for a JSON file, as {@code *.json} does. */
+    boolean takesForJson(ManifestKey manifest) {
+      return guessesOutputs()
+          && !place.matches().test(manifest.toString().replaceFirst("\\.json$", ""));
+    }
+
+    /** The folder in which its first wildcard chooses. */
+    String folder() {
+      return place.spelled().substring(0, place.spelled().lastIndexOf('/') + 1);
     }
   }
 
@@ -85,7 +101,8 @@ record Resolver(
     parts.forEach(this::requireNoDoubt);
     requireMembers(location, name, parts);
     output.ifPresent(path -> parts.forEach(part -> requireOutside(path, part)));
-    return members(parts, new HashSet<>(CommitMarkers.committed(store, spelled, nearby, gathered)));
+    return members(
+        name, parts, new HashSet<>(CommitMarkers.committed(store, spelled, nearby, gathered)));
   }
 
   private Part part(String name, NavigableMap<String, ObjectInfo> nearby) {
@@ -163,11 +180,19 @@ record Resolver(
     }
   }
 
-  private TableMembers members(List<Part> parts, Set<ObjectInfo> committed) throws IOException {
+  private TableMembers members(String name, List<Part> parts, Set<ObjectInfo> committed)
+      throws IOException {
     Map<String, ObjectInfo> files = new TreeMap<>(Keys::compare);
     Set<Manifest> versions =
         new TreeSet<>(Comparator.comparing(Manifest::path).thenComparingLong(Manifest::version));
-    Map<String, List<ManifestKey>> passedOver = new HashMap<>();
+    boolean hasFiles = parts.stream().anyMatch(Part::hasFiles);
+    Set<String> foldersOfFiles =
+        parts.stream()
+            .filter(part -> part.hasFiles() && part.guessesOutputs())
+            .map(Part::folder)
+            .collect(Collectors.toSet());
+    Set<String> passedOver = new TreeSet<>();
+    Set<String> doubtful = new TreeSet<>();
     for (Part part : parts) {
       List<ObjectInfo> data =
           part.isOneFile()
@@ -175,23 +200,22 @@ record Resolver(
               : part.found().stream().filter(committed::contains).toList();
       List<ObjectInfo> plain = data.stream().filter(object -> !isManifest(object)).toList();
       plain.forEach(file -> files.put(file.key(), file));
-      if (plain.isEmpty()) {
-        for (ManifestKey matched : outputsAmong(data)) {
+      for (ManifestKey matched : outputsAmong(data)) {
+        if (!plain.isEmpty() || (hasFiles && part.takesForJson(matched))) {
+          passedOver.add(matched.path());
+        } else if (part.guessesOutputs() && foldersOfFiles.contains(part.folder())) {
+          doubtful.add(matched.path());
+        } else {
           versions.add(read(part, matched));
         }
-      } else {
-        passedOver.put(part.name(), outputsAmong(data));
       }
     }
-    Set<String> read = versions.stream().map(Manifest::path).collect(Collectors.toSet());
-    for (Part part : parts) {
-      tellOf(
-          part,
-          passedOver.getOrDefault(part.name(), List.of()).stream()
-              .map(ManifestKey::path)
-              .filter(path -> !read.contains(path))
-              .toList());
+    for (Manifest version : versions) {
+      passedOver.remove(version.path());
+      doubtful.remove(version.path());
     }
+    parts.forEach(part -> requireOneKind(part, passedOver));
+    tellOf(name, passedOver, doubtful);
     return new TableMembers(List.copyOf(files.values()), List.copyOf(versions));
   }
 
@@ -215,19 +239,32 @@ record Resolver(
     return new Manifests(store).readUnlessRemoved(matched);
   }
 
-  private void tellOf(Part part, List<String> passedOver) {
+  private static void requireOneKind(Part part, Set<String> passedOver) {
     String folder = part.name().replaceFirst("/+$", "");
-    if (passedOver.contains(folder)) {
-      String file =
-          part.found().stream().filter(each -> !isManifest(each)).findFirst().orElseThrow().key();
+    Optional<ObjectInfo> file = part.found().stream().filter(each -> !isManifest(each)).findFirst();
+    if (passedOver.contains(folder) && file.isPresent()) {
       throw new BadInputException(
           "'%s' holds both a published output and other files, such as %s; write '%1$s/manifest-*' for the output, or a glob such as '%1$s/*.csv' for the files"
-              .formatted(folder, file));
+              .formatted(folder, file.get().key()));
+    }
+  }
+
+  /**
+   * Says which outputs a location does not read.
+   *
+   * @param doubtful those that a wildcard found beside the files of another, as in <code>
+   *     logs/{d,s}*</code>. They may be meant, or anyone may have published them there.
+   */
+  private void tellOf(String name, Set<String> passedOver, Set<String> doubtful) {
+    if (!doubtful.isEmpty()) {
+      throw new BadInputException(
+          "'%s' matches both files and published outputs beside them, such as '%s'; to read such outputs, name them without a wildcard or end their glob with /manifest-*, and otherwise end the files' glob with their extension, as in /*.csv"
+              .formatted(name, doubtful.iterator().next()));
     }
     if (!passedOver.isEmpty()) {
       notices.accept(
           "'%s' is a table of files, so it leaves out the published outputs in it (%d, such as '%s'); to read one too, write '{%1$s,%3$s}'"
-              .formatted(part.name(), passedOver.size(), passedOver.getFirst()));
+              .formatted(name, passedOver.size(), passedOver.iterator().next()));
     }
   }
 

@@ -12,6 +12,7 @@ import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +80,55 @@ class LocationsTest {
     assertThatThrownBy(
             () -> new StoreCatalog(store, 1).publishingAt("by_shop/_total").resolve("by_shop"))
         .hasMessageContaining("inside the input");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "logs/*/*.{csv,json}",
+        "logs/**/*.{csv,json*}",
+        "{logs/d1,logs/*/*.json}",
+        "logs/{d1,summary}/*.{csv,json}"
+      })
+  void aManifestIsNotTakenForOneOfATablesJsonFiles(String location) throws IOException {
+    put("logs/d1/a.csv");
+    String published = dataOf(publish("logs/summary", 1));
+    List<String> notices = new ArrayList<>();
+
+    assertThat(new StoreCatalog(store, 1, notices::add).resolve(location))
+        .map(InputFile::key)
+        .containsExactly("logs/d1/a.csv");
+    String both = "{" + location + ",logs/summary}";
+    assertThat(notices).singleElement().asString().contains(both);
+    assertThat(resolve(both)).containsExactly("logs/d1/a.csv", published);
+  }
+
+  @Test
+  void anOutputThatOnlyAWildcardFindsBesideATablesFilesIsRefused() throws IOException {
+    put("logs/d1/a.csv");
+    publish("logs/summary", 1);
+
+    assertThatThrownBy(() -> resolve("logs/{d,s}*"))
+        .hasMessageContainingAll("'logs/summary'", "/manifest-*");
+    assertThat(resolve("logs/{d,s}*/*.csv")).containsExactly("logs/d1/a.csv");
+    assertThat(resolve("logs/{d*,s*/manifest-*}")).hasSize(2);
+    assertThat(resolve("logs/{d*,s*,summary}")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{logs,daily}/2027-*",
+        "{logs/*/*.csv,dai*}",
+        "{logs,daily/*/*}",
+        "{logs,daily/*/manifest-*.json}"
+      })
+  void outputsElsewhereAreReadWithFiles(String location) throws IOException {
+    put("logs/2027-01/a.csv");
+    String published = dataOf(publish("daily/2027-02", 1));
+
+    assertThat(resolve(location)).containsExactly("logs/2027-01/a.csv", published);
+    assertThat(resolve("daily/*/*.json")).containsExactly(published);
   }
 
   @Test
