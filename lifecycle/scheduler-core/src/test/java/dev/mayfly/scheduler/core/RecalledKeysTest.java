@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.Receipt;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.core.state.Receipts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,6 +141,30 @@ class RecalledKeysTest {
     flow.restoreLog(backup);
     assertThat(rig.core.jobs()).hasSize(3);
     assertThat(rig.objects).noneMatch(key -> key.contains("manifest-"));
+  }
+
+  @Test
+  void wideReceiptsCrowdOutNoAppend() throws Exception {
+    byte[] backup = startAndBackUp();
+    append(2);
+    Receipt sound = Receipt.parseFrom(rig.written.get(receipts().getLast()));
+    List<String> reads =
+        IntStream.range(0, ReserveRequest.MOST_READS)
+            .mapToObj(day -> new ManifestKey("x".repeat(800) + day, 1, "a").toString())
+            .toList();
+    for (int job = 0; job < 40; job++) {
+      Receipt.Builder wide = sound.toBuilder();
+      wide.setReservation(
+          sound.getReservation().toBuilder()
+              .setJob("z" + job)
+              .setOutput("report" + job)
+              .addAllReads(reads));
+      store(sound, "z" + job, wide.build().toByteString());
+    }
+
+    flow.restoreLog(backup);
+    assertThat(append(2)).isEqualTo(DONE);
+    assertThat(flow.days("total")).containsExactly(0, 1, 2);
   }
 
   private void store(Receipt beside, String job, ByteString bytes) {

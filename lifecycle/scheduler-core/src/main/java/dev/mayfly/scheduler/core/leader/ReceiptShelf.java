@@ -15,33 +15,25 @@ import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Receipts;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 
 /** Writes jobs' receipts, keeps the newest, and reads back those that the log has lost. */
 record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
   private static final int LONGEST_BYTES = 8 << 20;
-  private static final long MOST_BYTES_READ = 64L << 20;
   private static final int READ_AT_ONCE = 16;
   private static final Effect.ListKeys LIST = new Effect.ListKeys(ReceiptKey.PREFIX);
 
   /** Job ids are random, so one job in 256 clears out the old receipts. */
   private static final String CLEARS_OUT = "00";
 
-  /** A receipt that the log lacks. */
-  record Lost(ReceiptKey key, Receipt receipt) {
-    String path() {
-      return receipt.getReservation().getOutput();
-    }
-
-    long version() {
-      return receipt.getSeal().getVersion();
-    }
-  }
+  /** A receipt that the log lacks. Its sources are not held, since each can have thousands. */
+  record Lost(ReceiptKey key, String path, long version) {}
 
   /**
    * Calls back once the job's receipt is stored, if it has one. Its manifest must wait for that.
@@ -87,48 +79,54 @@ record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
                   .mapToLong(ReceiptKey::marker)
                   .min()
                   .orElse(0);
-          List<List<ReceiptKey>> batches =
+          List<ReceiptKey> unknown =
               all.reversed().stream()
                   .filter(key -> key.marker() >= oldest && !settled.contains(key.job()))
                   .limit(Receipts.MOST)
-                  .gather(Gatherers.windowFixed(READ_AT_ONCE))
                   .toList();
-          new Reading(witness, then).read(batches);
+          List<Lost> lost = new ArrayList<>();
+          read(
+              witness,
+              unknown.reversed(),
+              (key, receipt, done) -> {
+                lost.add(
+                    new Lost(
+                        key, receipt.getReservation().getOutput(), receipt.getSeal().getVersion()));
+                done.run();
+              },
+              () -> then.accept(lost));
         });
   }
 
-  /** One pass over receipts, newest first, until they have no more room. */
-  private static final class Reading {
-    private final Witness witness;
-    private final Consumer<List<Lost>> then;
-    private final List<Lost> found = new ArrayList<>();
-    private long bytes;
+  /** Is given a receipt, and calls back when it has no more need of it. */
+  interface Reader {
+    void take(ReceiptKey key, Receipt receipt, Runnable done);
+  }
 
-    Reading(Witness witness, Consumer<List<Lost>> then) {
-      this.witness = witness;
-      this.then = then;
-    }
-
-    void read(List<List<ReceiptKey>> batches) {
-      if (batches.isEmpty() || bytes > MOST_BYTES_READ) {
-        found.sort(Comparator.comparing(lost -> lost.key().toString()));
-        then.accept(found);
-      } else {
-        Steps.forAll(
-            batches.getFirst(), this::read, () -> read(batches.subList(1, batches.size())));
-      }
-    }
-
-    private void read(ReceiptKey key, Runnable done) {
-      witness.run(
-          new Effect.Get(key.toString(), LONGEST_BYTES),
-          result -> {
-            ByteString stored = ((Event.Got) result).bytes();
-            bytes += stored.size();
-            parse(key, stored).ifPresent(receipt -> found.add(new Lost(key, receipt)));
-            done.run();
-          });
-    }
+  /** Passes on the sound ones of these receipts in order, and holds only a few at a time. */
+  static void read(Witness witness, List<ReceiptKey> keys, Reader reader, Runnable then) {
+    Steps.inBatches(
+        keys,
+        READ_AT_ONCE,
+        (batch, next) -> {
+          Map<ReceiptKey, Receipt> sound = new HashMap<>();
+          Steps.forAll(
+              batch,
+              (key, done) ->
+                  witness.run(
+                      new Effect.Get(key.toString(), LONGEST_BYTES),
+                      got -> {
+                        parse(key, ((Event.Got) got).bytes())
+                            .ifPresent(receipt -> sound.put(key, receipt));
+                        done.run();
+                      }),
+              () ->
+                  Steps.forAll(
+                      batch.stream().filter(sound::containsKey).toList(),
+                      (key, done) -> reader.take(key, Objects.requireNonNull(sound.get(key)), done),
+                      next));
+        },
+        then);
   }
 
   /** Anyone with the bucket's key can store anything there, and it is about to be logged. */

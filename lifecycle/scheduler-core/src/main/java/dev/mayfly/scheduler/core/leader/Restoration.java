@@ -1,13 +1,15 @@
 package dev.mayfly.scheduler.core.leader;
 
+import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.KeepOutput;
-import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.RecallJob;
+import dev.mayfly.proto.Receipt;
 import dev.mayfly.proto.Vouch;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
@@ -20,8 +22,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /**
  * Accepts a loss into a state that is true. It surveys each output path that the log or a lost
@@ -117,26 +119,34 @@ final class Restoration {
       // An acceptance that was cut short may have left a late manifest as the newest.
       site.newestWhole().ifPresent(key -> givenUp.remove(key.job()));
     }
-    List<RecallJob.Builder> recalls =
-        lost.stream()
-            .filter(each -> !givenUp.has(each.key().job()))
-            .map(each -> recallOf(each, at(each.path())))
-            .toList();
-    recalls.reversed().stream()
-        .skip(context.settings.maxHistory())
-        .forEach(recall -> recall.setForgotten(true));
     Runnable accept = () -> vouching.acceptLoss(marker, () -> mend(givenUp));
-    logEach(recalls, this::recall, () -> logEach(allSites(), site -> keep(site, givenUp), accept));
+    recall(
+        lost.stream().map(Lost::key).filter(key -> !givenUp.has(key.job())).toList(),
+        () -> forEach(allSites(), (site, done) -> keep(site, givenUp, done), accept));
+  }
+
+  /** The newest of these become jobs of the history. */
+  private void recall(List<ReceiptKey> keys, Runnable then) {
+    Set<ReceiptKey> newest =
+        keys.reversed().stream().limit(context.settings.maxHistory()).collect(toSet());
+    ReceiptShelf.read(
+        witness,
+        keys,
+        (key, receipt, done) ->
+            vouching.log(
+                Vouch.newBuilder().setRecall(recallOf(receipt).setForgotten(!newest.contains(key))),
+                done),
+        then);
   }
 
   /** A job holds its path until it has published, so one below a whole version has done so. */
-  private static RecallJob.Builder recallOf(Lost lost, Site site) {
+  private RecallJob.Builder recallOf(Receipt receipt) {
+    Site site = at(receipt.getReservation().getOutput());
     RecallJob.Builder recall = RecallJob.newBuilder();
-    Optional<ManifestKey> whole = site.wholeOf(lost.key().job());
-    long version = whole.map(ManifestKey::version).orElse(lost.version());
+    Optional<ManifestKey> whole = site.wholeOf(receipt.getReservation().getJob());
+    long version = whole.map(ManifestKey::version).orElse(receipt.getSeal().getVersion());
     recall.setReceipt(
-        lost.receipt().toBuilder()
-            .setSeal(lost.receipt().getSeal().toBuilder().setVersion(version)));
+        receipt.toBuilder().setSeal(receipt.getSeal().toBuilder().setVersion(version)));
     site.found.whole().reversed().stream()
         .filter(key -> key.isTombstone() && key.version() > version)
         .findFirst()
@@ -144,27 +154,11 @@ final class Restoration {
     return recall.setPruned(whole.isEmpty() || recall.getRemovedBy() > 0);
   }
 
-  /** A look between two batches lets the log take one before it is given the next. */
-  private <T> void logEach(List<T> subjects, Consumer<T> propose, Runnable then) {
-    Steps.inBatches(
-        subjects,
-        AT_ONCE,
-        (batch, done) -> {
-          batch.forEach(propose);
-          vouching.look(done);
-        },
-        then);
-  }
-
   private static <T> void forEach(List<T> subjects, BiConsumer<T, Runnable> step, Runnable then) {
     Steps.inBatches(subjects, AT_ONCE, (batch, done) -> Steps.forAll(batch, step, done), then);
   }
 
-  private void recall(RecallJob.Builder recall) {
-    context.propose(LogRecord.newBuilder().setVouch(Vouch.newBuilder().setRecall(recall)));
-  }
-
-  private void keep(Site site, GivenUp givenUp) {
+  private void keep(Site site, GivenUp givenUp, Runnable done) {
     KeepOutput.Builder keep =
         KeepOutput.newBuilder().setPath(site.path).setKept(site.kept()).setNewest(site.newest());
     site.newestWhole().ifPresent(key -> keep.setKeptJob(key.job()));
@@ -176,7 +170,7 @@ final class Restoration {
         site.wholeOf(job.id()).ifPresent(key -> adoption.adopt(job, key.version()));
       }
     }
-    context.propose(LogRecord.newBuilder().setVouch(Vouch.newBuilder().setKeep(keep)));
+    vouching.log(Vouch.newBuilder().setKeep(keep), done);
   }
 
   private void mend(GivenUp givenUp) {
