@@ -24,8 +24,8 @@ A receipt without a manifest belongs to a job that was pruned, or to one that ne
 published, so it has published if any whole version at the path is as high as its own. Otherwise `accept-loss` publishes the newest whole version
 again above it, since its manifest may still be on its way (`NO_REISSUE`).
 
-That new version would make the job look pruned at the next loss, so its receipt is first made void (`NO_VOID`). Deleting the receipt was
-the first plan, but a late write could put it back. An object beside it can't be undone in that way.
+That new version would make the job look pruned at the next loss, so it is first [listed as given up](accepting-a-loss.md#several-disks) (`NO_VOID`). Deleting the receipt was
+the first plan, but a late write could put it back. A list beside it can't be undone in that way.
 
 Receipts are logged in the order of the last marker before their seal. The seal's time was the first plan, but two leaders' clocks may
 disagree, and markers rise across histories too. The newest become jobs of the history, so that a repeat returns its job. The rest leave only their keys, and are refused as any forgotten append is.
@@ -33,7 +33,7 @@ disagree, and markers rise across histories too. The newest become jobs of the h
 ## Wrong guesses
 
 - **A whole manifest always shows that its job succeeded.** One that lands after an accepted loss lies under the version that was published
-  again. A second `accept-loss` adopted it, and its key then reported rows that the total lacked. A void job is no longer adopted.
+  again. A second `accept-loss` adopted it, and its key then reported rows that the total lacked. A job that was given up is no longer adopted.
 - **A job that the log shows as ended needs no receipt.** A reservation of the old log expires before anyone accepts the loss, though its job
   published long ago. The simulator showed that at seed 304.
 - **A job that is taken in can be swept like any other.** Nothing shows which of its objects are dead, so it counts as swept, and forgetting it deletes only its logs.
@@ -41,5 +41,5 @@ disagree, and markers rise across histories too. The newest become jobs of the h
 ## Limits
 
 - Jobs of 0.3.0 left no receipts.
-- A receipt that is itself still on its way during `accept-loss` is not made void. At a second loss its job can be taken for a pruned one.
+- A receipt that is itself still on its way during `accept-loss` is not listed. At a second loss its job can be taken for a pruned one.
 - A receipt that storage has damaged is passed over, and the scheduler's log says so only if storage does.
