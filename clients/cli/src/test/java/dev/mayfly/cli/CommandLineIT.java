@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -98,6 +100,28 @@ class CommandLineIT {
       assertThat(mayfly.run("doctor").out()).contains("no answer from " + cluster.url("storage-1"));
     } finally {
       cluster.resume("storage-1");
+    }
+  }
+
+  @Test
+  @Timeout(300)
+  void aSchedulerThatReachesNoOtherIsNotSaidToFollow() throws Exception {
+    List<String> others = List.of("scheduler-2", "scheduler-3");
+    URI alone = cluster.url("scheduler-1");
+    for (String other : others) {
+      cluster.pause(other);
+    }
+    try {
+      while (cluster.client().api().member(alone).leaderUrl() != null) {
+        Thread.sleep(100);
+      }
+      assertThat(mayfly.run("doctor").out())
+          .containsPattern("FAIL +api " + alone.getAuthority() + " .* knows of no leader");
+    } finally {
+      for (String other : others) {
+        cluster.resume(other);
+      }
+      cluster.leader();
     }
   }
 

@@ -4,6 +4,7 @@ import dev.mayfly.cli.ReportingCommand;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.Errors;
 import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.http.WaitLimits;
 import dev.mayfly.cluster.LocalCluster;
@@ -33,6 +34,9 @@ import picocli.CommandLine.Option;
 @Command(
     description = "Check every part of the cluster, run a probe job, and explain what is wrong.")
 public final class DoctorCommand extends ReportingCommand {
+  private static final Duration ELECTION = Duration.ofSeconds(5);
+  private static final Duration POLL = Duration.ofMillis(100);
+
   @Option(
       names = "--timeout",
       paramLabel = "TIME",
@@ -61,7 +65,7 @@ public final class DoctorCommand extends ReportingCommand {
     }
     try (MayflyClient client = MayflyClient.connect(profile, WaitLimits.BRIEF, _ -> {})) {
       for (URI url : profile.schedulers()) {
-        check("api " + url.getAuthority(), () -> member(client.api().member(url)));
+        check("api " + url.getAuthority(), () -> member(settled(client, url)));
       }
       StorageSettings bucket = StorageSettings.fromEnvironment(profile.environment());
       boolean storage = check("storage", () -> storage(client, bucket));
@@ -108,9 +112,32 @@ public final class DoctorCommand extends ReportingCommand {
     return "running as pid " + node.pid();
   }
 
+  /** What a member says once it knows a leader, or has had the time of an election to. */
+  private static MemberStatus settled(MayflyClient client, URI url) throws IOException {
+    long deadline = System.nanoTime() + ELECTION.toNanos();
+    MemberStatus member = client.api().member(url);
+    while (member.waitingFor() == null
+        && member.leaderUrl() == null
+        && System.nanoTime() - deadline < 0) {
+      try {
+        Thread.sleep(POLL);
+      } catch (InterruptedException e) {
+        throw Parallel.interrupted();
+      }
+      member = client.api().member(url);
+    }
+    return member;
+  }
+
   private static String member(MemberStatus member) throws IOException {
     if (member.waitingFor() != null) {
       throw new IOException(member.name() + " takes no part yet: " + member.waitingFor());
+    }
+    if (member.leaderUrl() == null) {
+      throw new IOException(
+          member.name()
+              + " knows of no leader; check that the others run, and that it reaches their Raft"
+              + " ports");
     }
     return Amounts.format(
         "%s %s in term %d, at entry %d",
