@@ -12,4 +12,4 @@ saw a column.
 **Test.** `NamesAndLabelsTest` has `labels` and `aLabelIsNotTheDigitsOfARounding`. The second first compared with DuckDB, which
 turned out to refuse those queries for the same reason.
 
-**Cost.** None known.
+**Cost.** It also changed [subtotals of a constant](rollup-of-a-constant-is-not-null-in-totals.md), which needed a fix of their own.

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.sql.reference.RandomTables;
+import dev.mayfly.sql.reference.TestTable;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,6 +37,38 @@ final class NamesAndLabelsTest {
         .lines();
   }
 
+  /** Each has a real column with the name that Mayfly would first think of for another. */
+  static Stream<String> madeUpNames() {
+    String twoIds = "SELECT * FROM (SELECT 5 AS id) a, (SELECT 6 AS ID) b";
+    return """
+    SELECT (SELECT id0 FROM (TWO_IDS)) FROM (SELECT 900 AS id0)
+    WITH w AS (TWO_IDS), real (id0) AS (SELECT 900) SELECT (SELECT id0 FROM w) FROM real
+    SELECT id0 FROM (TWO_IDS), (VALUES (900)) z (id0)
+    SELECT id0 FROM (SELECT * FROM (TWO_IDS), (SELECT 900 AS id0))
+    SELECT count(*) FROM (TWO_IDS) NATURAL JOIN (SELECT 5 AS id, 900 AS id0)
+    SELECT id0, id0_ FROM (TWO_IDS), (SELECT 900 AS id0, 901 AS id0_)
+    SELECT id FROM (SELECT * FROM (SELECT * FROM (TWO_IDS), (SELECT 7 AS id)), (SELECT 8 AS id, 900 AS id0))
+    SELECT (SELECT "EXPR$0" FROM (SELECT 1 + 1)) FROM (SELECT 900 AS "EXPR$0")
+    SELECT (SELECT "EXPR$0" FROM (VALUES (2))) FROM (SELECT 900 AS "EXPR$0")
+    SELECT * FROM (SELECT 2, * FROM (SELECT 900 AS "EXPR$0"))
+    SELECT * FROM (SELECT 2, * FROM (SELECT 3))
+    SELECT * FROM (SELECT k, count(*) FROM t GROUP BY k) NATURAL JOIN (SELECT k, max(n) FROM u GROUP BY k)
+    SELECT (SELECT count(*) FROM json_each('[1, 2]') WHERE unread = 900) FROM (SELECT 900 AS unread)
+    """
+        .replace("TWO_IDS", twoIds)
+        .lines();
+  }
+
+  /** Both sides of the join have k, but the subquery's k is its own. */
+  static Stream<String> aliasesInASemiJoin() {
+    return """
+    SELECT t.k FROM t LEFT SEMI JOIN u ON t.k = u.k AND t.k IN (SELECT x AS k FROM (VALUES (1), (2)) w (x))
+    SELECT t.k FROM t LEFT ANTI JOIN u ON t.k = u.k AND t.k IN (SELECT x + 1 AS k FROM (VALUES (1), (2)) w (x) GROUP BY k HAVING k > 2)
+    SELECT t.k FROM t LEFT SEMI JOIN (SELECT k, k, k AS x FROM u) s ON t.k = x
+    """
+        .lines();
+  }
+
   static Stream<String> labels() {
     return """
     SELECT 'month' AS grain, k, date_trunc('month', min(DATE '2027-01-05'))::DATE FROM t GROUP BY 1, 2
@@ -42,6 +76,10 @@ final class NamesAndLabelsTest {
     SELECT 1 AS level, k, lag(count(*), 1) OVER (ORDER BY k) FROM t GROUP BY 1, 2
     SELECT NULL AS region, k, CASE WHEN count(*) > 1 THEN count(*) END FROM t GROUP BY 1, 2
     SELECT 'all' AS tag, k, grouping('all'), count(*) FROM t GROUP BY ROLLUP ('all', k)
+    SELECT 'all', coalesce('all', 'total'), max('all'), count(*) FROM t GROUP BY ROLLUP ('all')
+    SELECT k, count(*) FROM t GROUP BY GROUPING SETS ((k, 1 + 1), (k)) HAVING 1 + 1 IS NULL
+    SELECT k, count(*) FROM t GROUP BY CUBE ('all', k) ORDER BY coalesce('all', 'a'), k NULLS LAST, 2 LIMIT 3
+    SELECT 'month', date_trunc('month', min(DATE '2027-01-05'))::DATE FROM t GROUP BY 'month', ROLLUP (k)
     """
         .lines();
   }
@@ -51,6 +89,9 @@ final class NamesAndLabelsTest {
     SELECT k FROM t WHERE k IN (SELECT m + 1 AS k FROM (SELECT n AS m FROM u) GROUP BY k)
     SELECT k FROM t WHERE k IN (SELECT m + 1 AS k FROM (SELECT n AS m FROM u) GROUP BY ROLLUP (k))
     SELECT k FROM t JOIN u USING (k) WHERE EXISTS (SELECT 1 FROM (VALUES (1)) w (x) WHERE x = k)
+    SELECT k FROM t JOIN u USING (k) WHERE EXISTS (SELECT 1 FROM (VALUES (1)) t (x) WHERE x = k)
+    SELECT k, (SELECT count(*) FROM (SELECT n AS x FROM u) t WHERE x = k) FROM t
+    SELECT k, (WITH w AS (SELECT n FROM u WHERE u.k = t.k) SELECT count(*) FROM w, v t) FROM t
     SELECT k, (SELECT k + 1) FROM t RIGHT JOIN u USING (k)
     SELECT k, (SELECT count(*) FROM (SELECT n AS x FROM v) WHERE x = k) FROM t FULL JOIN u USING (k)
     SELECT k, (SELECT count(*) FROM (SELECT n AS x FROM v) WHERE x = k) FROM t LEFT JOIN u USING (k) GROUP BY k
@@ -71,9 +112,54 @@ final class NamesAndLabelsTest {
   }
 
   @ParameterizedTest
-  @MethodSource({"repeatedColumns", "labels", "subqueries"})
+  @MethodSource({"repeatedColumns", "madeUpNames", "labels", "subqueries"})
   void agreesWithDuckDb(String query) throws Exception {
     engines.assertAgree(query, false, Tuning.AUTOMATIC, 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("aliasesInASemiJoin")
+  void anAliasIsNoColumnOfASemiJoin(String query) throws Exception {
+    engines.assertAnswer(
+        query, engines.duck.query(query.replace("LEFT ", "")), false, Tuning.AUTOMATIC, 1);
+  }
+
+  /** The outer row has 1. A table that the right side or its ON can't read has 2 by that name. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "two a LEFT SEMI JOIN (SELECT x AS y) b ON y = 1",
+        "two o LEFT SEMI JOIN (SELECT o.x AS y) b ON y = 1",
+        "(SELECT 0 AS z) a LEFT SEMI JOIN (SELECT 1 AS y) b ON y = x CROSS JOIN two c",
+        "(SELECT 0 AS z) a LEFT ANTI JOIN (SELECT 2 AS y) b ON y = o.x CROSS JOIN two o"
+      })
+  void aSemiJoinReadsTheOuterRowAsAnyJoinDoes(String from) throws Exception {
+    assertThat(
+            engines.lines(
+                "WITH two (x) AS (SELECT 2) SELECT (SELECT count(*) FROM "
+                    + from
+                    + ") FROM (SELECT 1 AS x) o"))
+        .containsExactly("1");
+  }
+
+  @Test
+  void aMadeUpNameIsNoColumnOfADeclaredTable() throws Exception {
+    try (Engines days =
+        new Engines(
+            List.of(
+                new TestTable("t", "day BIGINT", "5\n"),
+                new TestTable("u", "day0 BIGINT", "900\n")))) {
+      assertThat(days.lines("SELECT (SELECT day0 FROM (SELECT * FROM t a, t b)) FROM u"))
+          .containsExactly("900");
+    }
+  }
+
+  @Test
+  void aRealColumnKeepsItsHeadingToItself() throws Exception {
+    String query = "SELECT 1, 2 AS column1, 3 AS \"EXPR$0\", 4";
+    assertThat(engines.compile(query).schema().columns())
+        .extracting(column -> column.name())
+        .containsExactly("column1_", "column1", "EXPR$0", "column4");
   }
 
   /** DuckDB refuses these. */

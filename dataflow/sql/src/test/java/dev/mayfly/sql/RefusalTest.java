@@ -23,6 +23,8 @@ final class RefusalTest {
     SELECT 1 FROM t LEFT ANTI JOIN u ON ^k = u.k => ambiguous
     SELECT 1 FROM t JOIN t x USING (k) LEFT SEMI JOIN u ON u.k = ^k => ambiguous
     SELECT 1 FROM t LEFT SEMI JOIN u ON EXISTS (SELECT 1 FROM (SELECT 1 AS z) WHERE z = ^k) => ambiguous
+    SELECT 1 FROM t LEFT SEMI JOIN u ON EXISTS (SELECT 1 FROM (SELECT 1 AS z) JOIN (SELECT 1 AS y) ON z = ^k) => ambiguous
+    SELECT (SELECT ^t.n FROM t GROUP BY k) FROM t => Expression 't.n' is not being grouped
     SELECT 1 FROM t LEFT ANTI JOIN ^t ON t.k = t.n => Duplicate relation name
     SELECT ^n, count(*) FROM t GROUP BY k => not being grouped
     SELECT k FROM t WHERE ^sum(n) > 1 => Aggregate expression is illegal

@@ -58,6 +58,9 @@ public final class Analyzer {
     }
   }
 
+  /** A query's algebra, and the names of its result's columns. */
+  public record Analysis(RelRoot root, List<String> headings) {}
+
   /** Standard SQL, and the additions that PostgreSQL and DuckDB have made usual. */
   private static final class Dialect extends SqlAbstractConformance {
     /** Allows LEFT SEMI JOIN and LEFT ANTI JOIN. */
@@ -100,13 +103,14 @@ public final class Analyzer {
   private Analyzer() {}
 
   /**
-   * Returns the query's algebra.
+   * Analyzes the script's query.
    *
    * @throws SqlException if it is wrong or unsupported
    */
-  public static RelRoot analyze(Script script) {
+  public static Analysis analyze(Script script) {
     SqlNode parsed = parse(script.query().text());
-    SqlNode query = new QueryMask().query(parsed);
+    RealNames names = new RealNames(script, parsed);
+    SqlNode query = new QueryMask(names).query(parsed);
     RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
     script.tables().forEach((name, scan) -> schema.add(name, new Table(scan)));
@@ -118,6 +122,7 @@ public final class Analyzer {
             CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "false"));
     SqlValidator validator =
         new Validator(
+            names,
             operators(),
             catalog,
             types,
@@ -129,8 +134,10 @@ public final class Analyzer {
     RelOptCluster cluster =
         RelOptCluster.create(new HepPlanner(HepProgram.builder().build()), new RexBuilder(types));
     try {
-      return new Converter(validator, catalog, cluster)
-          .convertQuery(validator.validate(query), false, true);
+      RelRoot root =
+          new Converter(validator, catalog, cluster)
+              .convertQuery(validator.validate(query), false, true);
+      return new Analysis(root, names.headings(root.validatedRowType.getFieldNames()));
     } catch (RuntimeException | AssertionError e) {
       throw explain(e, parsed);
     }
@@ -154,9 +161,8 @@ public final class Analyzer {
       if (cause instanceof SqlException refusal) {
         return refusal;
       } else if (cause instanceof CalciteContextException located && cause.getCause() != null) {
-        return new SqlException(
-            located.getPosLine(),
-            located.getPosColumn(),
+        return Refusals.at(
+            new SqlParserPos(located.getPosLine(), located.getPosColumn()),
             String.valueOf(cause.getCause().getMessage()));
       }
       last = cause;

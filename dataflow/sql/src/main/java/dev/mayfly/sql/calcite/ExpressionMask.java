@@ -34,6 +34,7 @@ final class ExpressionMask {
   private static final int NESTED_OPERANDS = 64;
 
   private final UnaryOperator<SqlNode> queries;
+  private final TableNames tables = new TableNames();
   private final AggregateMask aggregates = new AggregateMask(this);
 
   /** Calcite compares names in any letter case, so a constant is named by a number. */
@@ -47,6 +48,10 @@ final class ExpressionMask {
     return aggregates;
   }
 
+  TableNames tables() {
+    return tables;
+  }
+
   static SqlNode asCondition(SqlNode masked) {
     return new Opaque("condition", new Meaning.Condition(), masked.getParserPosition())
         .of(List.of(masked));
@@ -58,7 +63,7 @@ final class ExpressionMask {
         "",
         () ->
             switch (node) {
-              case SqlIdentifier name -> name;
+              case SqlIdentifier name -> tables.column(name);
               case SqlLiteral literal -> constant(Literals.value(literal), node);
               case SqlDataTypeSpec type ->
                   constant(new Expr.Literal(null, Literals.type(type)), node);
@@ -93,10 +98,14 @@ final class ExpressionMask {
   static SqlNode asWhole(SqlNode masked) {
     return masked instanceof SqlCall call
             && call.getOperator() instanceof Opaque opaque
-            && !Names.contains(call, ExpressionMask::readsRows)
+            && isConstant(call)
         ? new Opaque("whole " + opaque.getName(), opaque.meaning(), opaque.place())
             .of(call.getOperandList())
         : masked;
+  }
+
+  static boolean isConstant(SqlNode masked) {
+    return !Names.contains(masked, ExpressionMask::readsRows);
   }
 
   private static boolean readsRows(SqlNode masked) {

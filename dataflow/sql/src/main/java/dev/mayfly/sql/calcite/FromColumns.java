@@ -36,14 +36,12 @@ final class FromColumns {
   private record Prefix(List<String> tables, List<Column> columns) {}
 
   private final SqlValidator validator;
+  private final RealNames realNames;
   private final Map<String, List<Column>> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final List<Column> columns;
 
-  /** The clause of the query around this one. */
+  /** The clause of the query around this one. The left side of a semi or anti join is not that. */
   private final @Nullable FromColumns outer;
-
-  /** The names of USING and NATURAL. */
-  private final Set<String> merged = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
   /** What each join's ON can read. */
   private final IdentityHashMap<SqlJoin, Map<String, List<Column>>> sides = new IdentityHashMap<>();
@@ -56,11 +54,18 @@ final class FromColumns {
   /** Those, and the left side's if this is the right side of a semi or anti join. */
   private Map<String, List<Column>> visible;
 
+  private boolean followsLeftSide;
+
   /** The join whose ON is being validated. */
   private @Nullable SqlJoin joining;
 
   /** Also rewrites the conditions of the joins. */
-  FromColumns(SqlValidator validator, @Nullable SqlNode from, @Nullable FromColumns outer) {
+  FromColumns(
+      SqlValidator validator,
+      RealNames realNames,
+      @Nullable SqlNode from,
+      @Nullable FromColumns outer) {
+    this.realNames = realNames;
     this.validator = validator;
     this.outer = outer;
     this.columns =
@@ -69,13 +74,13 @@ final class FromColumns {
     this.visible = own;
   }
 
-  /** Makes this the right side of a join in the outer clause. */
-  void follow(SemiJoin join) {
-    Prefix left = Objects.requireNonNull(outer).prefixes.get(join.leftJoins());
-    merged.addAll(outer.merged);
+  /** Makes this the right side of a join in another clause. */
+  void follow(FromColumns clause, SemiJoin join) {
+    followsLeftSide = true;
+    Prefix left = clause.prefixes.get(join.leftJoins());
     visible = byName(Stream.concat(left.columns().stream(), columns.stream()).toList());
     for (String table : left.tables()) {
-      if (!table.equals(JsonEach.NO_TABLE) && tables.containsKey(table)) {
+      if (!JsonEach.isNoTable(table) && tables.containsKey(table)) {
         throw Refusals.at(
             Objects.requireNonNull(join.getFrom()).getParserPosition(),
             "Duplicate relation name '" + table + "' in FROM clause");
@@ -91,18 +96,13 @@ final class FromColumns {
     joining = before;
   }
 
-  /** Refuses a name that both sides of a semi or anti join have. */
-  void requireOneSide(SqlIdentifier name) {
-    if (!Objects.equals(visible.get(name.getSimple()), own.get(name.getSimple()))) {
-      throw Refusals.at(name.getParserPosition(), "Column '" + name + "' is ambiguous");
-    }
-  }
-
   boolean has(SqlIdentifier name) {
     return name.isSimple() && own.containsKey(name.getSimple());
   }
 
-  /** Replaces each name that means exactly one column with its value. */
+  /**
+   * Replaces each name that means exactly one column, here or in an outer query, with its value.
+   */
   SqlNode resolve(SqlNode node) {
     return resolve(node, visible);
   }
@@ -114,18 +114,20 @@ final class FromColumns {
   private @Nullable SqlNode value(SqlIdentifier name, Map<String, List<Column>> byName) {
     List<Column> found = byName.get(name.getSimple());
     if (found == null) {
-      return outer == null ? null : outer.mergedValue(name);
+      return outer == null ? null : outer.value(name, outer.seenBySubqueries());
     }
-    return found.size() == 1 ? found.getFirst().value().apply(name.getParserPosition()) : null;
+    if (found.size() == 1) {
+      return found.getFirst().value().apply(name.getParserPosition());
+    }
+    // Calcite refuses any other ambiguous name, but would give this one to the right side.
+    if (followsLeftSide) {
+      throw Refusals.at(name.getParserPosition(), "Column '" + name + "' is ambiguous");
+    }
+    return null;
   }
 
-  /** What a subquery reads by a name of USING. Calcite finds any other outer column itself. */
-  private @Nullable SqlNode mergedValue(SqlIdentifier name) {
-    Map<String, List<Column>> seen =
-        joining == null ? visible : sides.getOrDefault(joining, visible);
-    return merged.contains(name.getSimple()) || !seen.containsKey(name.getSimple())
-        ? value(name, seen)
-        : null;
+  private Map<String, List<Column>> seenBySubqueries() {
+    return joining == null ? visible : sides.getOrDefault(joining, visible);
   }
 
   /** Spells out a select list's stars, and resolves its other items under their own names. */
@@ -138,24 +140,34 @@ final class FromColumns {
       List<Column> starred = starred(item);
       if (starred != null) {
         for (Column column : starred) {
-          String name =
-              taken.add(column.name())
-                  ? column.name()
-                  : SqlValidatorUtil.uniquify(
-                      column.name(), reserved, SqlValidatorUtil.EXPR_SUGGESTER);
+          String name = taken.add(column.name()) ? column.name() : madeUp(column.name(), reserved);
           resolved.add(SqlValidatorUtil.addAlias(column.value().apply(place), name));
         }
       } else {
         SqlNode value = resolve(SqlUtil.stripAs(item));
         String name =
+            Objects.requireNonNullElse(
+                SqlValidatorUtil.alias(item), realNames.unnamed(resolved.size()));
+        taken.add(name);
+        resolved.add(
             value instanceof SqlIdentifier star && star.isStar()
-                ? null
-                : SqlValidatorUtil.alias(item);
-        resolved.add(name == null ? value : SqlValidatorUtil.addAlias(value, name));
-        Optional.ofNullable(name).ifPresent(taken::add);
+                ? value
+                : SqlValidatorUtil.addAlias(value, name));
       }
     }
     return resolved;
+  }
+
+  /** A name for a repeated column, which it also reserves. */
+  private String madeUp(String repeated, Set<String> reserved) {
+    String numbered =
+        SqlValidatorUtil.uniquify(repeated, reserved, SqlValidatorUtil.EXPR_SUGGESTER);
+    String name =
+        RealNames.lengthen(
+            numbered,
+            each -> realNames.has(each) || (!each.equals(numbered) && reserved.contains(each)));
+    reserved.add(name);
+    return name;
   }
 
   /** The names that the items have of their own, which a repeated column must not be given. */
@@ -172,12 +184,15 @@ final class FromColumns {
     return names;
   }
 
-  /** Null if the item is no star, or its table is an outer query's, or nobody's. */
+  /** Null if the item is no star, or has no table. */
   private @Nullable List<Column> starred(SqlNode item) {
-    if (!(item instanceof SqlIdentifier star) || !star.isStar() || tables.isEmpty()) {
+    if (!(item instanceof SqlIdentifier star) || !star.isStar()) {
       return null;
+    } else if (star.names.size() == 1) {
+      return tables.isEmpty() ? null : columns;
     }
-    return star.names.size() == 1 ? columns : tables.get(star.skipLast(1).toString());
+    List<Column> found = tables.get(star.skipLast(1).toString());
+    return found != null || outer == null ? found : outer.starred(star);
   }
 
   /** The columns of each part between commas. Calcite binds a comma as tightly as JOIN. */
@@ -199,7 +214,7 @@ final class FromColumns {
                   name -> new Column(name, place -> new SqlIdentifier(List.of(table, name), place)))
               .toList();
       tables.put(table, own);
-      return List.of(table.equals(JsonEach.NO_TABLE) ? List.of() : own);
+      return List.of(JsonEach.isNoTable(table) ? List.of() : own);
     }
     List<List<Column>> parts = new ArrayList<>(of(join.getLeft(), leftmost));
     List<Column> right = of(join.getRight(), false).stream().flatMap(List::stream).toList();
@@ -230,7 +245,6 @@ final class FromColumns {
       if (!others.removeAll(List.of(first, second))) {
         throw Refusals.at(name.getParserPosition(), "USING has the column " + name + " twice");
       }
-      merged.add(first.name());
       equalities.add(
           ExpressionMask.apply("=", name, both(first, second, name.getParserPosition())));
       shared.add(
@@ -269,6 +283,7 @@ final class FromColumns {
     }
     Refusals.refuseIf(join.getCondition() != null, join, "A NATURAL JOIN with a condition");
     return left.stream()
+        .filter(column -> !realNames.isUnnamed(column.name()))
         .filter(column -> !named(right, column.name()).isEmpty())
         .map(column -> new SqlIdentifier(column.name(), join.getParserPosition()))
         .toList();

@@ -2,6 +2,7 @@ package dev.mayfly.sql.calcite;
 
 import static dev.mayfly.sql.calcite.Refusals.refuseIf;
 
+import dev.mayfly.api.plan.Exprs;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -41,11 +42,17 @@ final class FromMask {
     this.queries = queries;
   }
 
-  /** Masks a query's FROM and WHERE. Semi and anti joins move to WHERE, as EXISTS. */
-  void apply(SqlSelect select) {
+  /** Masks a query's FROM, and returns the tables that its other clauses can read. */
+  TableNames.Scope maskTables(SqlSelect select) {
+    TableNames.Scope tables = new TableNames.Scope();
     if (select.getFrom() != null) {
-      select.setFrom(from(select.getFrom(), true));
+      select.setFrom(from(select.getFrom(), true, tables));
     }
+    return tables;
+  }
+
+  /** Masks its WHERE. Semi and anti joins move there, as EXISTS. */
+  void maskWhere(SqlSelect select) {
     if (select.getWhere() != null) {
       conditions.addFirst(condition(select.getWhere()));
     }
@@ -61,11 +68,20 @@ final class FromMask {
     return ExpressionMask.asCondition(expressions.mask(node));
   }
 
-  /** Masks a table or a join. It is preserved if no outer join above can replace it with nulls. */
-  private SqlNode from(SqlNode node, boolean preserved) {
+  /**
+   * Masks a table or a join, and adds its names to a scope. It is preserved if no outer join above
+   * can replace it with nulls.
+   */
+  private SqlNode from(SqlNode node, boolean preserved, TableNames.Scope tables) {
     if (JsonEach.callIn(node) != null) {
-      return JsonEach.afterOneRow(node, expressions);
+      return join(JsonEach.afterOneRow(node), preserved, tables);
     }
+    return node instanceof SqlJoin join
+        ? join(join, preserved, tables)
+        : expressions.tables().declare(table(node), tables);
+  }
+
+  private SqlNode table(SqlNode node) {
     return switch (node.getKind()) {
       case IDENTIFIER -> tableNames.apply((SqlIdentifier) node);
       case AS -> {
@@ -76,14 +92,14 @@ final class FromMask {
               alias.getParserPosition(),
               alias + " cannot be an alias; write LEFT SEMI JOIN or LEFT ANTI JOIN");
         }
-        yield QueryMask.inside(node, table -> from(table, false));
+        yield QueryMask.inside(node, this::table);
       }
-      case JOIN -> join((SqlJoin) node, preserved);
+      case JOIN -> join((SqlJoin) node, false, new TableNames.Scope());
       default -> queries.apply(node);
     };
   }
 
-  private SqlNode join(SqlJoin join, boolean preserved) {
+  private SqlNode join(SqlJoin join, boolean preserved, TableNames.Scope tables) {
     JoinType type = join.getJoinType();
     boolean hasOn = join.getConditionType() == JoinConditionType.ON;
     boolean keepsRight = type == JoinType.RIGHT || type == JoinType.FULL;
@@ -98,20 +114,25 @@ final class FromMask {
         left = earlier.getLeft()) {
       refuseIf(earlier.getJoinType() == JoinType.COMMA, join, type + " JOIN after a comma");
     }
-    join.setLeft(from(join.getLeft(), preserved && !keepsRight));
-
+    TableNames.Scope sides = new TableNames.Scope();
+    join.setLeft(from(join.getLeft(), preserved && !keepsRight, sides));
+    tables.addAll(sides);
     if (JsonEach.callIn(join.getRight()) != null) {
-      JsonEach.mask(join, expressions);
-      return join;
+      join.setRight(expressions.tables().declare(JsonEach.named(join.getRight()), sides));
+      tables.addAll(sides);
+      return expressions.tables().within(sides, () -> JsonEach.mask(join, expressions));
     }
-    join.setRight(from(join.getRight(), false));
+    join.setRight(from(join.getRight(), false, sides));
     if (hasOn) {
-      join.setOperand(CONDITION, condition(Objects.requireNonNull(join.getCondition())));
+      SqlNode on = Objects.requireNonNull(join.getCondition());
+      join.setOperand(CONDITION, expressions.tables().within(sides, () -> condition(on)));
     }
     if (filters) {
       conditions.add(asExists(join));
+      return join.getLeft();
     }
-    return filters ? join.getLeft() : join;
+    tables.addAll(sides);
+    return join;
   }
 
   /** Makes a join one with ON and a masked condition. */
@@ -123,9 +144,11 @@ final class FromMask {
     join.setOperand(CONDITION, condition);
   }
 
-  private static SqlNode asExists(SqlJoin join) {
+  private SqlNode asExists(SqlJoin join) {
     SqlParserPos place = join.getParserPosition();
-    SqlNode exists = SqlStdOperatorTable.EXISTS.createCall(place, new SemiJoin(join));
+    SqlNode exists =
+        SqlStdOperatorTable.EXISTS.createCall(
+            place, new SemiJoin(join, expressions.constant(Exprs.TRUE, join)));
     return ExpressionMask.asCondition(
         join.getJoinType() == JoinType.LEFT_SEMI_JOIN
             ? exists

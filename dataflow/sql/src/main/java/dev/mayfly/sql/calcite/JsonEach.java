@@ -26,11 +26,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class JsonEach {
   /** The alias of the one row that a FROM clause joins with if it starts with this function. */
-  static final String NO_TABLE = "no table";
+  private static final String NO_TABLE = "no table";
 
   private static final String NAME = "json_each";
 
   private JsonEach() {}
+
+  static boolean isNoTable(String alias) {
+    return TableNames.withoutMarks(alias).equals(NO_TABLE);
+  }
 
   /** The call that an item of FROM is, or null. */
   static @Nullable SqlCall callIn(SqlNode item) {
@@ -43,23 +47,27 @@ final class JsonEach {
   }
 
   /** Joins a call that has no table before it with one row. */
-  static SqlJoin afterOneRow(SqlNode item, ExpressionMask expressions) {
+  static SqlJoin afterOneRow(SqlNode item) {
     SqlParserPos place = item.getParserPosition();
-    SqlJoin join =
-        new SqlJoin(
-            place,
-            SqlValidatorUtil.addAlias(row(List.of("unread"), item, expressions), NO_TABLE),
-            SqlLiteral.createBoolean(false, place),
-            JoinType.CROSS.symbol(place),
-            item,
-            JoinConditionType.NONE.symbol(place),
-            null);
-    mask(join, expressions);
-    return join;
+    SqlNode unread = SqlValidatorUtil.addAlias(SqlLiteral.createNull(place), TableNames.MARK);
+    return new SqlJoin(
+        place,
+        SqlValidatorUtil.addAlias(
+            QueryMask.select(new SqlNodeList(List.of(unread), place), null, null), NO_TABLE),
+        SqlLiteral.createBoolean(false, place),
+        JoinType.CROSS.symbol(place),
+        item,
+        JoinConditionType.NONE.symbol(place),
+        null);
   }
 
-  /** Masks the right side and the condition of a join with such a call. */
-  static void mask(SqlJoin join, ExpressionMask expressions) {
+  /** Gives a call with no alias the function's name. */
+  static SqlNode named(SqlNode item) {
+    return item.getKind() == SqlKind.AS ? item : SqlValidatorUtil.addAlias(item, NAME);
+  }
+
+  /** Masks the right side and the condition of a join with a {@link #named} call. */
+  static SqlJoin mask(SqlJoin join, ExpressionMask expressions) {
     SqlNode item = join.getRight();
     SqlCall call = Objects.requireNonNull(callIn(item));
     SqlNode on = join.getCondition();
@@ -88,15 +96,13 @@ final class JsonEach {
         ExpressionMask.asCondition(
             on == null ? expressions.constant(Exprs.TRUE, call) : expressions.mask(on));
     SqlNode table = row(List.of("key", "value"), call, expressions);
-    join.setRight(
-        item.getKind() == SqlKind.AS
-            ? QueryMask.inside(item, _ -> table)
-            : SqlValidatorUtil.addAlias(table, NAME));
+    join.setRight(QueryMask.inside(item, _ -> table));
     FromMask.setOn(
         join,
         left ? JoinType.LEFT : JoinType.INNER,
         new Opaque(NAME, new Meaning.Members(), call.getParserPosition())
             .of(List.of(json, condition)));
+    return join;
   }
 
   private static SqlNode row(List<String> names, SqlNode at, ExpressionMask expressions) {

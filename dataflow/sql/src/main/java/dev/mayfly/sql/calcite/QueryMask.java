@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -23,6 +24,7 @@ import org.apache.calcite.sql.SqlSelectKeyword;
 import org.apache.calcite.sql.SqlSetOperator;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Masks every expression of a parsed query, and refuses each clause that it does not know. */
@@ -32,17 +34,27 @@ final class QueryMask {
 
   private final ExpressionMask expressions = new ExpressionMask(this::query);
 
-  private final IdentityHashMap<SqlNode, List<SqlNode>> windows = new IdentityHashMap<>();
+  /** What the expressions of a SELECT can name, those of its ORDER BY included. */
+  private record Declared(List<SqlNode> windows, TableNames.Scope tables) {}
+
+  private final IdentityHashMap<SqlNode, Declared> declared = new IdentityHashMap<>();
 
   /** Calcite matches the name of a WITH query only in the same letter case. */
   private final Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
+  private final RealNames names;
+
+  QueryMask(RealNames names) {
+    this.names = names;
+  }
+
   SqlNode query(SqlNode node) {
     switch (node) {
       case SqlSelect select -> {
-        windows.put(select, select.getWindowList());
+        FromMask from = new FromMask(expressions, this::query, this::respell);
+        declared.put(select, new Declared(select.getWindowList(), from.maskTables(select)));
         select.setOperand(WINDOW_CLAUSE, SqlNodeList.EMPTY);
-        return withWindowsOf(select, () -> select(select));
+        return within(select, () -> select(select, from));
       }
       case SqlOrderBy order -> {
         requireCounts(order.offset, order.fetch);
@@ -50,8 +62,14 @@ final class QueryMask {
         SqlNode input =
             query(order.query instanceof SqlOrderBy ? selectAll(order.query, null) : order.query);
         SqlNode body = input instanceof SqlWith with ? with.body : input;
-
-        SqlNodeList keys = withWindowsOf(body, () -> map(order.orderList, this::orderItem));
+        SqlNodeList group = body instanceof SqlSelect select ? select.getGroup() : null;
+        SqlNodeList keys =
+            within(
+                body,
+                () ->
+                    map(
+                        order.orderList,
+                        key -> Subtotals.readingConstantKeys(group, orderItem(key))));
         return new SqlOrderBy(order.getParserPosition(), input, keys, order.offset, order.fetch);
       }
       case SqlWith with -> {
@@ -64,7 +82,7 @@ final class QueryMask {
         with.body = query(with.body);
       }
       case SqlCall values when values.getKind() == SqlKind.VALUES -> {
-        return rebuild(values, row -> expressions.row((SqlCall) row));
+        return rebuild(values, row -> withNames((SqlCall) expressions.row((SqlCall) row)));
       }
       case SqlCall set when set.getOperator() instanceof SqlSetOperator operator -> {
         refuseIf(operator.isAll() && set.getKind() != SqlKind.UNION, set, operator.getName());
@@ -75,8 +93,21 @@ final class QueryMask {
     return node;
   }
 
-  private <T> T withWindowsOf(SqlNode select, Supplier<T> masking) {
-    return expressions.aggregates().with(windows.getOrDefault(select, List.of()), masking);
+  private <T> T within(SqlNode select, Supplier<T> masking) {
+    Declared own = declared.getOrDefault(select, new Declared(List.of(), new TableNames.Scope()));
+    return expressions
+        .tables()
+        .within(own.tables(), () -> expressions.aggregates().with(own.windows(), masking));
+  }
+
+  /** Names the columns of a row of VALUES, before Calcite does so with no regard for real names. */
+  private SqlNode withNames(SqlCall row) {
+    return row.getOperator()
+        .createCall(
+            row.getParserPosition(),
+            IntStream.range(0, row.operandCount())
+                .mapToObj(at -> SqlValidatorUtil.addAlias(row.operand(at), names.unnamed(at)))
+                .toList());
   }
 
   /** Spells a table's name as it was first spelled. */
@@ -132,28 +163,33 @@ final class QueryMask {
     return call;
   }
 
-  private SqlNode select(SqlSelect select) {
+  private SqlNode select(SqlSelect select, FromMask from) {
     refuseIf(select.isKeywordPresent(SqlSelectKeyword.STREAM), select, "STREAM");
     // Calcite parses a plain ORDER BY into a node of its own, and SELECT ... BY into this one.
     refuseIf(select.hasOrderBy(), select, "SELECT ... BY");
     requireCounts(select.getOffset(), select.getFetch());
     select.getSelectList().forEach(QueryMask::refuseNullTestAsAlias);
-    new FromMask(expressions, this::query, this::respell).apply(select);
+    from.maskWhere(select);
+    if (select.getGroup() != null) {
+      select.setGroupBy(Subtotals.spellOut(select.getGroup(), this::groupKey));
+    }
+    UnaryOperator<SqlNode> withKeys =
+        masked -> Subtotals.readingConstantKeys(select.getGroup(), masked);
     select.setSelectList(
         map(
             select.getSelectList(),
             item ->
-                item.getKind() == SqlKind.AS
-                    ? inside(item, expressions::maskWhole)
-                    : expressions.maskWhole(item)));
-    if (select.getGroup() != null) {
-      select.setGroupBy(Subtotals.spellOut(select.getGroup(), this::groupKey));
-    }
+                withKeys.apply(
+                    item.getKind() == SqlKind.AS
+                        ? inside(item, expressions::maskWhole)
+                        : expressions.maskWhole(item))));
     if (select.getHaving() != null) {
-      select.setHaving(ExpressionMask.asCondition(expressions.mask(select.getHaving())));
+      select.setHaving(
+          ExpressionMask.asCondition(withKeys.apply(expressions.mask(select.getHaving()))));
     }
     if (select.getQualify() != null) {
-      select.setQualify(ExpressionMask.asCondition(expressions.mask(select.getQualify())));
+      select.setQualify(
+          ExpressionMask.asCondition(withKeys.apply(expressions.mask(select.getQualify()))));
       refuseIf(
           !Names.contains(select.getQualify(), Names::isWindow)
               && select.getSelectList().stream()

@@ -10,7 +10,8 @@ public final class Refusals {
   private Refusals() {}
 
   public static SqlException at(SqlParserPos place, String message) {
-    return new SqlException(place.getLineNum(), place.getColumnNum(), message);
+    return new SqlException(
+        place.getLineNum(), place.getColumnNum(), TableNames.withoutMarks(message));
   }
 
   /** Runs a step, and gives a place to the IllegalArgumentException that it may throw. */

@@ -1,7 +1,6 @@
 package dev.mayfly.sql.calcite;
 
 import java.util.List;
-import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -14,12 +13,11 @@ import org.apache.calcite.sql.SqlSelect;
 final class SemiJoin extends SqlSelect {
   private final int leftJoins;
 
-  SemiJoin(SqlJoin join) {
+  SemiJoin(SqlJoin join, SqlNode constant) {
     super(
         join.getParserPosition(),
         null,
-        new SqlNodeList(
-            List.of(SqlIdentifier.star(join.getParserPosition())), join.getParserPosition()),
+        new SqlNodeList(List.of(constant), join.getParserPosition()),
         join.getRight(),
         join.getCondition(),
         null,

@@ -11,6 +11,8 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.util.Litmus;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the sets of keys of a GROUP BY. Calcite would drop those that repeat, with their rows. */
 final class Subtotals {
@@ -49,6 +51,36 @@ final class Subtotals {
       }
     }
     return keys;
+  }
+
+  /**
+   * Has a masked expression read each constant that is written out as a key and that some set
+   * lacks. Such a key is null in those totals, wherever it stands.
+   */
+  static SqlNode readingConstantKeys(@Nullable SqlNodeList items, SqlNode expression) {
+    if (items == null || items.isEmpty() || items.getFirst().getKind() != SqlKind.GROUPING_SETS) {
+      return expression;
+    }
+    List<List<SqlNode>> sets =
+        ((SqlCall) items.getFirst())
+            .getOperandList().stream().map(set -> keys(List.of(set))).toList();
+    List<SqlNode> totalled =
+        keys(items).stream()
+            .filter(ExpressionMask::isConstant)
+            .filter(key -> !sets.stream().allMatch(set -> has(set, key)))
+            .toList();
+    return totalled.isEmpty()
+        ? expression
+        : Names.replace(
+            expression,
+            part -> {
+              SqlNode whole = ExpressionMask.asWhole(part);
+              return has(totalled, whole) ? whole : null;
+            });
+  }
+
+  static boolean has(List<SqlNode> keys, SqlNode key) {
+    return keys.stream().anyMatch(each -> each.equalsDeep(key, Litmus.IGNORE));
   }
 
   private List<List<SqlNode>> product(List<SqlNode> items) {

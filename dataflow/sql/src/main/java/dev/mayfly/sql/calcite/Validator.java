@@ -7,8 +7,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
@@ -29,7 +29,6 @@ import org.apache.calcite.sql.validate.SqlValidatorException;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
 import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
-import org.apache.calcite.util.Litmus;
 import org.jspecify.annotations.Nullable;
 
 /** Calcite's validator, corrected where it would take a name for another column than SQL does. */
@@ -44,12 +43,16 @@ final class Validator extends SqlValidatorImpl {
   /** The inputs of the queries whose expressions are being validated, innermost first. */
   private final Deque<FromColumns> open = new ArrayDeque<>();
 
+  private final RealNames realNames;
+
   Validator(
+      RealNames realNames,
       SqlOperatorTable operators,
       SqlValidatorCatalogReader catalog,
       RelDataTypeFactory types,
       Config config) {
     super(operators, catalog, types, config);
+    this.realNames = realNames;
   }
 
   private FromColumns input(SqlSelect select) {
@@ -59,14 +62,9 @@ final class Validator extends SqlValidatorImpl {
   /** Gives each column its table before Calcite sees its name. */
   @Override
   protected void validateSelect(SqlSelect select, RelDataType target) {
-    FromColumns input = new FromColumns(this, select.getFrom(), open.peek());
+    FromColumns input = inputOf(select);
     inputs.put(select, input);
-    if (select instanceof SemiJoin join) {
-      input.follow(join);
-    }
     open.push(input);
-    select.getSelectList().forEach(this::requireOneSide);
-    Optional.ofNullable(select.getWhere()).ifPresent(this::requireOneSide);
     select.setSelectList(input.resolveItems(select.getSelectList()));
     if (select.getWhere() != null) {
       select.setWhere(input.resolve(select.getWhere()));
@@ -84,6 +82,18 @@ final class Validator extends SqlValidatorImpl {
     open.pop();
   }
 
+  /** The tables on the right of a semi or anti join are read apart from its left side. */
+  private FromColumns inputOf(SqlSelect select) {
+    if (!(select instanceof SemiJoin join)) {
+      return new FromColumns(this, realNames, select.getFrom(), open.peek());
+    }
+    FromColumns left = open.pop();
+    FromColumns right = new FromColumns(this, realNames, select.getFrom(), open.peek());
+    open.push(left);
+    right.follow(left, join);
+    return right;
+  }
+
   /**
    * A key is a column, or else an alias. Calcite would try an outer query's columns before that.
    */
@@ -93,11 +103,7 @@ final class Validator extends SqlValidatorImpl {
     }
     FromColumns input = input(select);
     SqlNode item =
-        key instanceof SqlIdentifier name
-                && !input.has(name)
-                && open.stream().anyMatch(outer -> outer.has(name))
-            ? aliased(select, name)
-            : null;
+        key instanceof SqlIdentifier name && !input.has(name) ? aliased(select, name) : null;
     return item != null ? item : input.resolve(key);
   }
 
@@ -115,20 +121,6 @@ final class Validator extends SqlValidatorImpl {
       aggregating.put(select, known);
     }
     return known;
-  }
-
-  /** Checks each bare name in the innermost query that has such a column. */
-  private void requireOneSide(SqlNode expression) {
-    var _ =
-        Names.replaceSimple(
-            expression,
-            name -> {
-              open.stream()
-                  .filter(input -> input.has(name))
-                  .findFirst()
-                  .ifPresent(input -> input.requireOneSide(name));
-              return null;
-            });
   }
 
   /**
@@ -185,14 +177,27 @@ final class Validator extends SqlValidatorImpl {
   private SqlNode afterGrouping(SqlSelect select, SqlNode condition, boolean inKeys) {
     FromColumns input = input(select);
     List<SqlNode> keys = Subtotals.keys(Objects.requireNonNullElse(select.getGroup(), List.of()));
+    Set<String> aliases = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    select.getSelectList().stream()
+        .map(SqlValidatorUtil::alias)
+        .filter(Objects::nonNull)
+        .forEach(aliases::add);
+    Predicate<SqlNode> isOnlyAnAlias =
+        part ->
+            part instanceof SqlIdentifier name
+                && name.isSimple()
+                && !input.has(name)
+                && aliases.contains(name.getSimple());
     SqlNode resolved =
         Names.replace(
             condition,
             part -> {
+              if (!Names.isAggregate(part) && Names.contains(part, isOnlyAnAlias)) {
+                return part instanceof SqlIdentifier name ? aliased(select, name) : null;
+              }
               SqlNode ofInput = input.resolve(part);
               if (Names.isAggregate(part)
-                  || ((inKeys || part instanceof SqlIdentifier)
-                      && keys.stream().anyMatch(key -> key.equalsDeep(ofInput, Litmus.IGNORE)))
+                  || ((inKeys || part instanceof SqlIdentifier) && Subtotals.has(keys, ofInput))
                   || (!isAggregate(select)
                       && part instanceof SqlIdentifier name
                       && input.has(name))) {

@@ -57,17 +57,16 @@ public final class Translator {
     this.depth = depth;
   }
 
-  /** Translates a whole query. A column without a name is called by its position. */
-  public static Plan translate(RelRoot root) {
+  /** Translates a whole query. */
+  public static Plan translate(Analyzer.Analysis query) {
+    RelRoot root = query.root();
     Plan plan =
         new Translator(List.of(), 0, new IdentityHashMap<>(), new Allowance()).translate(root.rel);
     List<Expr> columns = Relations.columns(plan);
-    List<String> names = new ArrayList<>();
-    for (String name : root.validatedRowType.getFieldNames()) {
-      names.add(name.startsWith("EXPR$") ? "column" + (names.size() + 1) : name);
-    }
     return new Plan.Project(
-        plan, root.fields.stream().map(field -> columns.get(field.getKey())).toList(), names);
+        plan,
+        root.fields.stream().map(field -> columns.get(field.getKey())).toList(),
+        query.headings());
   }
 
   /** The translator of a subquery that reads these outer values. */

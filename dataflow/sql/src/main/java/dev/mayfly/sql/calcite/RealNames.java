@@ -1,0 +1,93 @@
+package dev.mayfly.sql.calcite;
+
+import dev.mayfly.sql.script.Script;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWithItem;
+
+/**
+ * Every name that a script gives to a column. A name that is made up is none of them, so no query
+ * can read it in place of a real one, however far away that is declared.
+ */
+final class RealNames {
+  private final Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+
+  RealNames(Script script, SqlNode query) {
+    for (var scan : script.tables().values()) {
+      scan.table().columns().forEach(column -> names.add(column.name()));
+    }
+    // The parser nests a chain as deep as it is long, and shares the parts of a CASE.
+    Set<SqlNode> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    Deque<SqlNode> rest = new ArrayDeque<>(List.of(query));
+    while (!rest.isEmpty()) {
+      SqlNode node = rest.pop();
+      declaredBy(node).forEach(name -> names.add(name.toString()));
+      partsOf(node).stream().filter(Objects::nonNull).filter(seen::add).forEach(rest::push);
+    }
+  }
+
+  private static List<SqlNode> declaredBy(SqlNode node) {
+    return switch (node) {
+      case SqlWithItem item when item.columnList != null -> item.columnList;
+      case SqlCall as when as.getKind() == SqlKind.AS ->
+          as.getOperandList().subList(1, as.operandCount());
+      default -> List.of();
+    };
+  }
+
+  private static List<SqlNode> partsOf(SqlNode node) {
+    return switch (node) {
+      case SqlCall call -> call.getOperandList();
+      case SqlNodeList list -> list;
+      default -> List.of();
+    };
+  }
+
+  boolean has(String name) {
+    return names.contains(name);
+  }
+
+  /** A made-up name, with underscores after it until it is free. */
+  static String lengthen(String madeUp, Predicate<String> taken) {
+    String name = madeUp;
+    while (taken.test(name)) {
+      name += "_";
+    }
+    return name;
+  }
+
+  /** The name within the query of a column that has none. */
+  String unnamed(int index) {
+    return lengthen(SqlUtil.deriveAliasFromOrdinal(index), this::has);
+  }
+
+  boolean isUnnamed(String column) {
+    return SqlUtil.isGeneratedAlias(column) && !has(column);
+  }
+
+  /** The names of the result's columns. One that has none is called by its position. */
+  List<String> headings(List<String> columns) {
+    Set<String> taken = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    taken.addAll(columns);
+    return IntStream.range(0, columns.size())
+        .mapToObj(
+            at ->
+                isUnnamed(columns.get(at))
+                    ? lengthen("column" + (at + 1), taken::contains)
+                    : columns.get(at))
+        .toList();
+  }
+}
