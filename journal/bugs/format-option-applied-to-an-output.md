@@ -4,7 +4,7 @@ A tester, which was a model, found it while working on the clients.
 
 ## How it showed
 
-A table with `format 'csv'`, `header 'false'` and one column read a JSON Lines output as lines of raw text.
+A table with `format 'csv'` and one column read a JSON Lines output as lines of raw text.
 
 ## Cause
 

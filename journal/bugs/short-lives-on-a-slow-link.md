@@ -21,7 +21,26 @@ all eight succeed.
 
 **Cost.** A resumed reader of an exchange takes a few round trips to fill its link. A task with a large open file hands off 0.8 s sooner.
 
-**Still open.** A grouping loads its whole table in each life, and sizes it by memory alone. Once the table is more than a life can
-read, the job fails. With 7 s lives a window over Parquet also failed, and a distinct count over it stood still, since their first row group took
-most of a life. Sizing `memoryBudget()` by the link and the lifetime would bound the table. That was not built: the link's speed is
-only an estimate, and job code relies on the documented budget. `DoomedTest.aGroupingThatOutgrowsWhatALifeCanRestoreSucceeds` is marked.
+## A grouping's table
+
+A grouping loads its whole table in each life, and sized it by memory alone. Once the table was more than a life can read, the job
+failed. The operators of a task now keep at most a quarter of what a life can fetch. `memoryBudget()` is unchanged, since job code relies on it.
+
+These runs grouped 280,000 keys of 36 bytes, with lives of 5 s and links of 8 Mbit/s.
+
+| The link's speed is taken from | Result |
+|---|---|
+| Nowhere | Fails after 32 s |
+| `--link-mbit`, which was chosen | Succeeds in about a minute, if the operator has set that option |
+| That, or the fastest timed write if it is less | Succeeded in 65 to 69 s in three runs from SQL, but failed in `DoomedTest` |
+
+A measured speed comes too late. The first life saves a table before any write has been timed, and its successors can't restore that in time.
+A speed that was timed during trouble would also shrink every table on a sound cluster.
+
+**Test.** `PipelineTaskTest`.
+
+**Cost.** None with Lambda's link and lives of over 16 s. Shorter lives spill sooner.
+
+**Still open.** If `--link-mbit` is many times too high, such a grouping still fails.
+`DoomedTest.aGroupingThatOutgrowsWhatALifeCanRestoreSucceeds` leaves it at 625 for a link of 8, and is marked.
+[parquet-task-stands-still-on-a-slow-link.md](parquet-task-stands-still-on-a-slow-link.md) has the queries over Parquet.

@@ -125,6 +125,11 @@ public interface TaskContext {
     return Speeds.CLOUD;
   }
 
+  /** About how many bytes a worker can fetch in a life. State must be well below that. */
+  default long bytesInALife() {
+    return (long) (speeds().linkBytesPerSecond() * (double) lifetime().toMillis() / 1000);
+  }
+
   /**
    * Says how long a successor would take, after its restore, to get back to where this attempt is
    * now. A task that would have to read input again says so as it goes, and is then the last to be

@@ -67,13 +67,13 @@ final class Prefetcher implements AutoCloseable {
       TableFormat format,
       Findings findings,
       FileSource source,
-      long bytesPerRequest,
+      ReadAhead queue,
       List<FileRange> ranges) {
     this.findings = findings;
     this.format = format;
     this.source = source;
     this.ranges = ranges;
-    this.queue = new ReadAhead(source, bytesPerRequest);
+    this.queue = queue;
   }
 
   /** Opens the next file. */

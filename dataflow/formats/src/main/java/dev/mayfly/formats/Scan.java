@@ -5,6 +5,7 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Finding;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.Speeds;
+import dev.mayfly.formats.ahead.ReadAhead;
 import dev.mayfly.formats.file.Bookmark;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileRange;
@@ -66,6 +67,7 @@ public final class Scan implements Closeable {
       TableFormat format,
       FileSource source,
       Duration lifetime,
+      long bytesInALife,
       Speeds speeds,
       FileList planned,
       long position,
@@ -103,9 +105,36 @@ public final class Scan implements Closeable {
                 format,
                 findings,
                 source,
-                speeds.bytesPerRead(planned.readers()),
+                new ReadAhead(
+                    source,
+                    speeds.bytesPerRead(planned.readers()),
+                    ReadAhead.windowFor(bytesInALife)),
                 unreadRanges(source, lifetime, planned.share()));
     this.readers = prefetch.get();
+    catchUp();
+  }
+
+  /**
+   * Fetches again what an earlier attempt had in memory, and closes the scan if that fails. As
+   * steps, it would pass for work, and every life might be handed off before its first row.
+   */
+  private void catchUp() throws IOException {
+    if (cursor == FileRange.UNKNOWN || position >= end || index >= files.size()) {
+      return;
+    }
+    boolean done = false;
+    try {
+      openNext().catchUp();
+      done = true;
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } catch (OutOfMemoryError e) {
+      throw namingTheFile(e);
+    } finally {
+      if (!done) {
+        close();
+      }
+    }
   }
 
   private List<FileRange> unreadRanges(FileSource source, Duration lifetime, Share planned) {
@@ -163,10 +192,14 @@ public final class Scan implements Closeable {
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (OutOfMemoryError e) {
-      String file = files.get(Math.min(index, files.size() - 1)).name();
-      throw (OutOfMemoryError)
-          new OutOfMemoryError(e.getMessage() + ", while it read " + file).initCause(e);
+      throw namingTheFile(e);
     }
+  }
+
+  private OutOfMemoryError namingTheFile(OutOfMemoryError e) {
+    String file = files.get(Math.min(index, files.size() - 1)).name();
+    return (OutOfMemoryError)
+        new OutOfMemoryError(e.getMessage() + ", while it read " + file).initCause(e);
   }
 
   /** Ends the range earlier, at any place beyond the position. */

@@ -9,6 +9,9 @@ import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.task.Speeds;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -22,9 +25,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,7 +111,15 @@ class BoundedWorkTest {
     long end = table.size();
     Scan scan =
         new Scan(
-            table.format(), slow, Duration.ofSeconds(9), Speeds.CLOUD, files, end - 20, end, null);
+            table.format(),
+            slow,
+            Duration.ofSeconds(9),
+            Long.MAX_VALUE,
+            Speeds.CLOUD,
+            files,
+            end - 20,
+            end,
+            null);
     assertThatThrownBy(() -> MemoryTable.drain(scan))
         .hasMessageContainingAll("a.csv byte ", "'oops'");
   }
@@ -135,6 +148,69 @@ class BoundedWorkTest {
     read.addAll(MemoryTable.drain(table.open(position, table.size(), state)));
     assertThat(read.equals(rows)).isTrue();
     assertThat(table.requestedBytes).hasValueLessThan(table.size() / 2);
+  }
+
+  /** Two columns of 4 MB in one row group. */
+  private static MemoryTable longGroup() throws IOException {
+    String columns = "a BIGINT, b BIGINT";
+    Random random = new Random(1);
+    List<Row> rows =
+        Stream.generate(() -> Row.of(random.nextLong(), random.nextLong())).limit(500_000).toList();
+    return new MemoryTable(columns)
+        .with("a.parquet", MemoryTable.write(OutputFormat.PARQUET, Schema.parse(columns), rows));
+  }
+
+  /** Opens a scan whose life carries 6 MB, on a link that fails once it has no bytes left. */
+  private static Scan openOnASlowLink(MemoryTable table, AtomicLong left, long from, byte[] state)
+      throws IOException {
+    FileSource link =
+        (file, offset, length) ->
+            new FilterInputStream(table.read(file, offset, length)) {
+              @Override
+              public int read(byte[] into, int at, int wanted) throws IOException {
+                int count = in.read(into, at, wanted);
+                if (left.addAndGet(-count) < 0) {
+                  throw new IOException("the life is over");
+                }
+                return count;
+              }
+            };
+    return new Scan(
+        table.format(),
+        link,
+        Duration.ofSeconds(6),
+        6 * MB,
+        Speeds.CLOUD,
+        FileList.decode(table.files().whole().payload()),
+        from,
+        table.size(),
+        state == null ? null : new DataInputStream(new ByteArrayInputStream(state)));
+  }
+
+  @Test
+  void onASlowLinkNoColumnWaitsForTheWholeOfAnother() throws IOException {
+    try (Scan scan = openOnASlowLink(longGroup(), new AtomicLong(3 * MB), 0, null)) {
+      assertThat(scan.next(Batch.ROWS).size()).isPositive();
+    }
+  }
+
+  @Test
+  void aSuccessorHasItsPagesBeforeItsFirstStep() throws IOException {
+    MemoryTable table = longGroup();
+    AtomicLong left = new AtomicLong(Long.MAX_VALUE);
+    byte[] state;
+    long position;
+    try (Scan first = table.open(0, table.size(), null)) {
+      assertThat(first.next(10).size()).isEqualTo(10);
+      state = MemoryTable.save(first);
+      position = first.position();
+    }
+    List<Row> rows = new ArrayList<>();
+    try (Scan second = openOnASlowLink(table, left, position, state)) {
+      left.set(0);
+      collect(second.next(10), rows);
+    }
+    assertThat(rows).isEqualTo(table.rows().subList(10, 20));
   }
 
   private byte[] parquet(String query, String how) throws SQLException, IOException {

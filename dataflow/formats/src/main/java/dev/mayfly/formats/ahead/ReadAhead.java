@@ -30,6 +30,9 @@ public final class ReadAhead implements AutoCloseable {
   private static final long LARGEST_WINDOW = 64 << 20;
   private static final int HEAP_PER_WINDOW = 24;
 
+  /** A step may wait behind a whole window, and a hand-off allows it a tenth of a life. */
+  private static final int LIFE_PER_WINDOW = 10;
+
   /** A tenth of a second of a function's link. More would only delay the bytes needed first. */
   static final long MOST_IN_FLIGHT = 8 << 20;
 
@@ -97,10 +100,14 @@ public final class ReadAhead implements AutoCloseable {
 
   /** With a window that suits this process's heap. See {@link #bytesPerRequest}. */
   public ReadAhead(FileSource source, long bytesPerRequest) {
-    this(
-        source,
-        bytesPerRequest,
-        Math.min(LARGEST_WINDOW, Runtime.getRuntime().maxMemory() / HEAP_PER_WINDOW));
+    this(source, bytesPerRequest, windowFor(Long.MAX_VALUE));
+  }
+
+  /** The window that suits this process's heap, and a link that carries so much in one life. */
+  public static long windowFor(long bytesInALife) {
+    return Math.min(
+        Math.clamp(bytesInALife / LIFE_PER_WINDOW, 2 * SLICE_BYTES, LARGEST_WINDOW),
+        Runtime.getRuntime().maxMemory() / HEAP_PER_WINDOW);
   }
 
   public ReadAhead(FileSource source, long bytesPerRequest, long window) {

@@ -11,6 +11,11 @@ public abstract class ForwardingReader implements RowReader {
   }
 
   @Override
+  public final void catchUp() throws IOException {
+    stored.catchUp();
+  }
+
+  @Override
   public final long cursor() {
     return stored.cursor();
   }

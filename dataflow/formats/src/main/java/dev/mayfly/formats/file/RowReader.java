@@ -13,6 +13,9 @@ public interface RowReader extends Closeable {
    */
   boolean read(Batch batch, int maxRows) throws IOException;
 
+  /** Before the first step of a resumed reader, fetches what an earlier attempt had in memory. */
+  default void catchUp() throws IOException {}
+
   /** What {@link FileRange#cursor} must be to go on after the last batch. */
   long cursor();
 

@@ -37,6 +37,10 @@ public final class ParquetReader implements RowReader {
   /** A row group, whose rows before {@code endRow} are wanted. */
   private record Group(RowGroup stored, long firstRow, long endRow, List<Pages> pages) {}
 
+  private interface Work {
+    void doIn(Group group) throws IOException;
+  }
+
   private final FileRange range;
   private final TableFormat format;
   private final List<Group> groups = new ArrayList<>();
@@ -88,6 +92,24 @@ public final class ParquetReader implements RowReader {
 
   @Override
   public boolean read(Batch batch, int maxRows) {
+    return inGroup(current -> readRows(current, batch, maxRows));
+  }
+
+  /** Loads each column's dictionary and first page, which no bookmark can spare a successor. */
+  @Override
+  public void catchUp() {
+    inGroup(
+        _ -> {
+          for (ColumnReader leaf : leaves) {
+            if (leaf.hasEntries()) {
+              var _ = leaf.available();
+            }
+          }
+        });
+  }
+
+  /** Does some work in the cursor's row group. Returns false if no group is left. */
+  private boolean inGroup(Work work) {
     try {
       if (failure instanceof IOException checked) {
         throw checked;
@@ -102,7 +124,7 @@ public final class ParquetReader implements RowReader {
         }
         group = start(nextGroup++);
       }
-      readRows(group, batch, maxRows);
+      work.doIn(group);
       return true;
     } catch (OutOfMemoryError e) {
       refuseIfTooWide();

@@ -23,6 +23,9 @@ public final class PipelineTask implements ResumableTask {
   /** A growing array briefly takes two and a half times its contents. */
   private static final int GROWTH_ALLOWANCE = 3;
 
+  /** A life must fetch the state, do some work and save it again. */
+  private static final int LIFE_PER_STATE = 4;
+
   private static final String SOURCE = "source";
 
   private final Source.Spec sourceSpec;
@@ -59,7 +62,9 @@ public final class PipelineTask implements ResumableTask {
       reserved += spec.reservedBytes();
     }
     long shared = context.memoryBudget() - Math.min(reserved, mostReserved(context.memoryBudget()));
-    Setup setup = new Setup(context, saved, shared / shares / GROWTH_ALLOWANCE);
+    long heap = shared / shares / GROWTH_ALLOWANCE;
+    long restorable = context.bytesInALife() / shares / LIFE_PER_STATE;
+    Setup setup = new Setup(context, saved, heap, Math.min(heap, restorable));
     Optional<Source> early = context.openedAhead(SOURCE, Source.class);
     Source source = early.isPresent() ? early.get() : sourceSpec.open(setup);
     List<Operator> chain = new ArrayList<>(List.of(source));

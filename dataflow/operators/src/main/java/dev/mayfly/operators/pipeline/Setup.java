@@ -13,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  * What each part of a pipeline is opened with.
  *
  * @param saved the checkpoint, from which each part reads its own state in turn
- * @param memory the bytes that one part may hold; room for growing arrays is already set aside
+ * @param heap the bytes that one part may hold; room for growing arrays is already set aside
+ * @param memory how many of those it may keep between steps, since a successor must fetch them
  */
-public record Setup(TaskContext context, @Nullable StateReader saved, long memory) {
+public record Setup(TaskContext context, @Nullable StateReader saved, long heap, long memory) {
+  public Setup(TaskContext context, @Nullable StateReader saved, long memory) {
+    this(context, saved, memory, memory);
+  }
+
   /** Reads the next spool of the checkpoint, or starts an empty one. */
   public Spool spool(long spoolMemory) throws IOException {
     return new Spool(context, spoolMemory, saved);

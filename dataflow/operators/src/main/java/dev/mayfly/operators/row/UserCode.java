@@ -45,7 +45,7 @@ abstract class UserCode implements Operator {
     this.input = input;
     this.inputSchema = inputSchema;
     this.output = new Batch(outputSchema.types());
-    this.outputLimit = Math.max(LEAST_OUTPUT_LIMIT, setup.memory());
+    this.outputLimit = Math.max(LEAST_OUTPUT_LIMIT, setup.heap());
     this.pending = setup.rows(inputSchema.types());
     this.finished = setup.saved() != null && setup.saved().readBoolean();
   }

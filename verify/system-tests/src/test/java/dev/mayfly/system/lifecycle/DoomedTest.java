@@ -96,7 +96,7 @@ class DoomedTest {
     }
   }
 
-  /** Its table of 10 MB would spill if the worker knew that a life restores less than 5 MB. */
+  /** Its table of 10 MB would spill if the scheduler were told how slow the link is. */
   @Test
   void aGroupingThatOutgrowsWhatALifeCanRestoreSucceeds() throws Exception {
     try (TestCluster cluster =
