@@ -28,14 +28,17 @@ reads. Its fields all differ, none starts as a number or fits its type, and two 
 without digits. One word is enough beside a known name. By itself it is not, since `bob,unknown` is an
 ordinary row for a query that reads only the first column.
 
+A second tester showed that `host,p99_ms,p50_ms` passed after `host,p50,p99`. A word may now have digits where the
+names of the typed columns do. Allowing them everywhere would refuse rows such as `a,EUR5,x2`.
+
 I also weighed judging a VARCHAR or undeclared column by its earlier values. That would refuse sound
 files, such as one whose postcodes are numbers until the first British row, and each task would need the
 same earlier rows for the answer not to depend on the cuts.
 
 ## Test
 
-`MisleadingFilesTest.aLaterHeaderIsRefusedWhereverItsNewNamesAre`, `aBadRecordWithColumnsNamesIsNotSetAside`
-and `aLaterHeaderWithNewNamesIsToldByTheTypesOfAllColumns`.
+`MisleadingFilesTest.aLaterHeaderIsRefusedWhereverItsNewNamesAre`, `aBadRecordWithColumnsNamesIsNotSetAside`,
+`aLaterHeaderWithNewNamesIsToldByTheTypesOfAllColumns` and `whereNamesHaveDigitsALaterHeadersMayToo`.
 
 ## Cost
 
@@ -49,5 +52,6 @@ looks the same. With `repeated_headers 'data'` it is set aside as before.
 **Still open, with no fix possible.** A header with new names can't be told from a row if the table declares
 fewer than two columns of other types than text. The bytes `name,city⏎bob,oslo⏎customer,town⏎` are both two
 joined exports and one export of two rows, and a reader must read the second. With one typed column,
-`name,qty⏎bob,1⏎customer,unknown⏎` is the same. `DriftingFilesTest.aLaterHeaderWithOnlyNewNamesIsNoRowInATableOfText`
-is marked as expected to fail.
+`name,qty⏎bob,1⏎customer,unknown⏎` is the same: its last line is the very record that `max_bad_records` is for. The rows after
+such a line fit the types either way, so they prove nothing. `DriftingFilesTest.aLaterHeaderWithOnlyNewNamesIsNoRowInATableOfText` and
+`aLaterHeaderWithOnlyNewNamesIsNoBadRecordInATableOfOneTypedColumn` are marked as expected to fail.

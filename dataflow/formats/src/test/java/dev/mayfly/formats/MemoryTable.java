@@ -37,7 +37,10 @@ final class MemoryTable implements FileSource {
   private int drip = Integer.MAX_VALUE;
 
   MemoryTable(String columns, String... options) {
-    Schema schema = Schema.parse(columns);
+    this(Schema.parse(columns), options);
+  }
+
+  MemoryTable(Schema schema, String... options) {
     Map<String, String> pairs = new LinkedHashMap<>();
     for (int index = 0; index < options.length; index += 2) {
       pairs.put(options[index], options[index + 1]);

@@ -7,12 +7,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.Finding;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Well-formed files whose plain reading has the wrong rows give the right ones, or are refused. */
@@ -118,11 +121,38 @@ class MisleadingFilesTest {
         "7,unknown,none,never",
         "a,USD 5,five,Jan 4",
         "a,-,?,#N/A",
-        "a,NA,none,never"
+        "a,NA,none,never",
+        "a,NA,secret,never",
+        "a,unknown,n/a,never",
+        "a,Not available,N.A.,TBD",
+        "a,EUR5,x2,Q1"
       })
   void aRowWithOddValuesInColumnsThatAreNotReadIsARow(String row) throws IOException {
     assertThat(sales("store,price,qty,day\n" + row + "\n", "null_text", "NA").needing(0).rows())
         .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"p50, p99, p99_ms, p50_ms", "q1, q2, q4, q3", "rev 2026, total, rev 2027, cost 2027"})
+  void whereNamesHaveDigitsALaterHeadersMayToo(String a, String b, String laterA, String laterB) {
+    Schema declared =
+        Schema.of(
+            new Schema.Column("host", Type.VARCHAR),
+            new Schema.Column(a, Type.INTEGER),
+            new Schema.Column(b, Type.INTEGER));
+    String text = "host,%s,%s\nx,2,30\nnode,%s,%s\ny,90,4\n".formatted(a, b, laterA, laterB);
+    assertRefused(
+        new MemoryTable(declared, "max_bad_records", "9").with("a.csv", text),
+        "line 3",
+        "a header");
+  }
+
+  @Test
+  void aNameWithADigitDoesNotMakeNamesOfAmounts() throws IOException {
+    MemoryTable table =
+        new MemoryTable("shop VARCHAR, q1 DOUBLE, q2 DOUBLE")
+            .with("a.csv", "shop,q1,q2\na,USD 5,USD 6\n");
+    assertThat(table.needing(0).rows()).containsExactly(Row.of("a"));
   }
 
   private static MemoryTable sales(String text, String... options) {

@@ -155,6 +155,19 @@ final class DriftingFilesTest {
   }
 
   @Test
+  void aLaterHeaderWithOnlyNewNamesIsNoBadRecordInATableOfOneTypedColumn() throws IOException {
+    tester.put("t/a.csv", "src,dst,bytes\na,b,3\nto,from,size\nb,a,4\n");
+    String script =
+        "CREATE EXTERNAL TABLE t (src VARCHAR, dst VARCHAR, bytes INTEGER) LOCATION 't'"
+            + " OPTIONS (max_bad_records 5); SELECT * FROM t";
+
+    KnownBug.shows(
+        "later-header-swaps-columns-silently",
+        "Expecting code to raise",
+        () -> assertThatThrownBy(() -> run(script)).hasMessageContaining("line 3"));
+  }
+
+  @Test
   void aFractionAmongWholeNumbersIsKept() throws Exception {
     put(2, "{'n': 9007199254740993}", "{'n': 5.5::DOUBLE}");
     assertThat(run(TABLE + "SELECT c->>'n' FROM t")).containsExactly("5.5", "9007199254740993");

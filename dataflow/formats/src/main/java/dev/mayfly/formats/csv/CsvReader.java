@@ -314,7 +314,7 @@ public final class CsvReader extends TextReader {
                     + " such lines out, or 'data' to read them."
                 : " seems to be a header with other columns, or in another order. Store its rows as"
                     + " a file of their own, or if it is a row, set the table option"
-                    + " repeated_headers = 'data'."));
+                    + " repeated_headers = 'data', or null_text to its word for a missing value."));
   }
 
   private void refuseStrayQuotes(int start, int at, int count) {

@@ -11,6 +11,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +32,27 @@ final class FalseRows {
   private static final long ANY_LENGTH = -1;
   private static final Pattern NUMBER = Pattern.compile(" *[-+.]*\\d");
 
-  /** Unlike a value that is only written in another way, such as USD 5, it has no digit. */
-  private static final Pattern WORD = Pattern.compile(" *_*\\p{L}\\D*");
+  /**
+   * What a new name may look like: like {@code qty}, also like {@code p99}, or also like {@code rev
+   * 2026}. The first that fits the known names counts, since {@code USD 5} is more often a value.
+   */
+  private static final List<Pattern> WORDS =
+      Stream.of("\\D*", "(?!.* [-+.]*\\d).*", ".*")
+          .map(rest -> Pattern.compile(" *_*\\p{L}" + rest, Pattern.DOTALL))
+          .toList();
+
+  /** These stand for a missing value far more often than they name a column. */
+  private static final Pattern NO_VALUE =
+      Pattern.compile(
+          "n[./]?a\\.?|nan|nat|null|none|nil|unknown|missing|undefined|tbd|pending|invalid"
+              + "|no (data|value)|not (available|applicable|set|known)");
 
   private final List<String> names = new ArrayList<>();
   private final Set<String> nameSet;
   private final TypedFields typed;
   private final int[] typedFields;
+  private final Pattern word;
+  private final boolean wordsHaveDigits;
   private final CsvDialect dialect;
   private final int quote;
   private final byte[] garbledMark;
@@ -50,6 +65,9 @@ final class FalseRows {
   FalseRows(List<String> header, TypedFields typed, CsvDialect dialect, byte[] garbledMark) {
     this.typed = typed;
     this.typedFields = typed.fields().toArray();
+    int shape = typed.fields().map(field -> shapeOf(header.get(field))).max().orElse(0);
+    this.word = WORDS.get(shape);
+    this.wordsHaveDigits = shape > 0;
     this.dialect = dialect;
     this.quote = dialect.quote();
     this.garbledMark = garbledMark;
@@ -73,6 +91,13 @@ final class FalseRows {
     if (garbledMark.length > 0) {
       lengths[garbledMark[0] & 0xff] = ANY_LENGTH;
     }
+  }
+
+  private static int shapeOf(String name) {
+    return IntStream.range(0, WORDS.size())
+        .filter(shape -> WORDS.get(shape).matcher(name).matches())
+        .findFirst()
+        .orElse(0);
   }
 
   private void expect(String name) {
@@ -128,7 +153,7 @@ final class FalseRows {
     if (typedFields.length == 0 || count < names.size()) {
       return false;
     }
-    boolean word = false;
+    boolean anyWord = wordsHaveDigits;
     for (int field : typedFields) {
       int from = cuts[at + field] + 1;
       int to = cuts[at + field + 1];
@@ -136,12 +161,12 @@ final class FalseRows {
       if (from == to || isDigit(bytes[first]) || bytes[first] == '-') {
         return false;
       }
-      while (!word && from < to && !isDigit(bytes[from])) {
+      while (!anyWord && from < to && !isDigit(bytes[from])) {
         from++;
       }
-      word |= from == to;
+      anyWord |= from == to;
     }
-    return word;
+    return anyWord;
   }
 
   private static boolean isDigit(byte b) {
@@ -172,12 +197,16 @@ final class FalseRows {
     }
     List<String> values =
         IntStream.range(at, at + count).mapToObj(cut -> text(bytes, cuts, cut)).toList();
-    long words = typed.fields().filter(field -> WORD.matcher(values.get(field)).matches()).count();
+    long words = typed.fields().filter(field -> mayBeAName(values.get(field))).count();
     boolean named = IntStream.range(at, at + count).anyMatch(cut -> isName(bytes, cuts, cut));
     // Pandas gives its first column no name.
     return words >= (named ? 1 : 2)
         && values.stream().skip(1).noneMatch(String::isBlank)
         && values.stream().map(FalseRows::fold).distinct().count() == count;
+  }
+
+  private boolean mayBeAName(String value) {
+    return word.matcher(value).matches() && !NO_VALUE.matcher(fold(value)).matches();
   }
 
   private String text(byte[] bytes, int[] cuts, int cut) {
