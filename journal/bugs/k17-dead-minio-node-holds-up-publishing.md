@@ -13,7 +13,8 @@ every write takes 11 s would never have one confirmed.
 
 That left waits of 46 to 54 s at a third kill, in three runs of four. The stuck write goes on, and stalls at one healthy node after
 another. The client avoids a node for 30 s after a stall, but for at most 4 s after a refusal, and took the one that would be free first. So
-once the three healthy nodes had stalled, every request went to the dead one. A node that answered probes during its stall now comes before one that is down.
+once the three healthy nodes had stalled, every request went to the dead one. A node at which a request stalled now comes before one that is down or was found silent.
+My first version asked that it had been heard from in the last 2 s, but probes come less and less often, and two runs of three still waited.
 Avoiding such a node only briefly was the other option, but one with a hung disk answers probes too.
 
 **Test.** `VouchingTest.aMarkerWhoseKeyIsLockedIsPassedOverAndDoesNoHarmWhenItLands`, and `EndpointTest`.

@@ -22,9 +22,6 @@ final class Endpoint {
 
   private static final int MAX_DOUBLINGS = 3;
 
-  /** A server that answers {@link Liveness} is heard from more often than this. */
-  private static final long ALIVE_NANOS = 2_000_000_000L;
-
   final URI uri;
 
   /** Picks among the name's addresses. It starts anywhere, so that workers spread over them. */
@@ -37,7 +34,7 @@ final class Endpoint {
   private final Deque<HttpConnection> idle = new ArrayDeque<>();
   private long avoidUntilNanos = System.nanoTime();
 
-  /** The same, without stalls during which it answered. Those may be a locked key's fault. */
+  /** The same, without the stalls of single requests, which may be a locked key's fault. */
   private long downUntilNanos = System.nanoTime();
 
   private int failures;
@@ -105,8 +102,18 @@ final class Endpoint {
 
   /** Sends its requests elsewhere, and keeps new ones away. */
   void died() {
+    foundSilent();
     failed(true);
     guarded.forEach(HttpConnection::closeAsStalled);
+  }
+
+  /** It has left a probe or a new connection unanswered. */
+  synchronized void foundSilent() {
+    takeForDown(AVOID_AFTER_STALL_NANOS);
+  }
+
+  private void takeForDown(long baseNanos) {
+    downUntilNanos = System.nanoTime() + Math.max(downForNanos(), baseNanos << failures);
   }
 
   synchronized void succeeded() {
@@ -118,8 +125,8 @@ final class Endpoint {
   synchronized void failed(boolean stalled) {
     long base = stalled ? AVOID_AFTER_STALL_NANOS : AVOID_AFTER_ERROR_NANOS;
     avoidUntilNanos = System.nanoTime() + Math.max(avoidForNanos(), base << failures);
-    if (!stalled || silentForNanos() >= ALIVE_NANOS) {
-      downUntilNanos = System.nanoTime() + Math.max(downForNanos(), base << failures);
+    if (!stalled) {
+      takeForDown(base);
     }
     failures = Math.min(failures + 1, MAX_DOUBLINGS);
     if (stalled) {

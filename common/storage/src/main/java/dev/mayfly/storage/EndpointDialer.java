@@ -5,6 +5,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.util.List;
@@ -68,6 +69,9 @@ final class EndpointDialer {
       } catch (IOException e) {
         socket.close();
         if (last) {
+          if (e instanceof SocketTimeoutException) {
+            endpoint.foundSilent();
+          }
           throw e;
         }
       }
