@@ -1,15 +1,16 @@
 # An append whose first day went through the shared staging path lost that path's guards
 
-**Found by** a tester of the clients, a model.
+**Found by** a tester of the clients, and again by a tester of the core. Both are models.
 
 **How it showed.** A day whose input was mended kept its first rows. Another day was staged over waiting rows, and the lost day's two tasks then exited 0 again.
 
 **Cause.** Of two paths that feed each other, the one with the first version is taken for the table. Here that is the staging path.
 
-**Fix.** Two of the three guards no longer ask which path is which. Any step whose result has gone nowhere takes changed input, and any key whose rows were staged again is refused.
+**Fix.** Any step whose result has gone nowhere takes changed input, and any key whose rows were staged again is refused. Once the loop has gone round twice,
+both of its paths count as staging paths, so waiting rows are guarded at either. Guarding after one round would refuse the second night of a daily job that reads a weekly table made
+from its output. Counting any path with three versions was tried first, and the random model then stood still at seed 0, on a forgotten day whose rows were waiting.
 
-**Test.** `RetriedAppendTest.anAppendThatBeganAtItsStagingPathTakesMendedInput` and `anAppendThatBeganAtItsStagingPathDoesNotAnswerForAnotherDaysRows`.
+**Test.** `RetriedAppendTest`'s three tests that begin `anAppendThatBeganAtItsStagingPath`, and `thatHoldsTooIfTheFirstDayWentThroughTheStagingPath`.
 
-**What is open.** The next day can still be staged over waiting rows, so a late copy takes them and exits 0, as in
-[copy-key-is-spent-on-another-days-rows](copy-key-is-spent-on-another-days-rows.md). The versions of the two paths simply alternate, whichever is the table. Guarding both
-would refuse the second night of a daily job that reads a weekly table made from its output. The second test marks this as expected to fail.
+**What is open.** On the append's second day, the next can still be staged over waiting rows, as in
+[copy-key-is-spent-on-another-days-rows](copy-key-is-spent-on-another-days-rows.md). `anAppendThatBeganAtItsStagingPathDoesNotAnswerForAnotherDaysRows` marks this as expected to fail.

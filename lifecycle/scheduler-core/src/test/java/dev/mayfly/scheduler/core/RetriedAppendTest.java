@@ -275,12 +275,12 @@ class RetriedAppendTest {
     flow = new Workflow();
     flow.run("add/1", null, "staged", 1);
     copy(1);
-    append(2);
   }
 
   @Test
   void anAppendThatBeganAtItsStagingPathTakesMendedInput() {
     startThroughTheStagingPath();
+    append(2);
     flow.run("add/3", "total", "staged", -999);
 
     append(3);
@@ -290,16 +290,48 @@ class RetriedAppendTest {
   @Test
   void anAppendThatBeganAtItsStagingPathDoesNotAnswerForAnotherDaysRows() {
     startThroughTheStagingPath();
-    add(3);
-    String overwriting = add(4);
-    copy(3);
+    add(2);
+    String overwriting = add(3);
+    copy(2);
 
-    assertThat(add(3)).isEqualTo(DONE);
-    assertThat(copy(3)).contains("staged again");
+    assertThat(add(2)).isEqualTo(DONE);
+    assertThat(copy(2)).contains("staged again");
     KnownBug.shows(
         "append-that-starts-through-staging-loses-its-guards",
         "would lose rows",
         () -> assertThat(overwriting).contains("would lose rows"));
+  }
+
+  @Test
+  void anAppendThatBeganAtItsStagingPathGuardsWaitingRowsFromItsThirdDay() {
+    startThroughTheStagingPath();
+    append(2);
+    add(3);
+
+    assertThat(add(4)).contains("would lose rows");
+    append(3);
+    append(4);
+    assertThat(flow.days("total")).containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
+  void aLateCopyIsRefusedThoughTheFirstTotalWasMadeFromTheLookup() {
+    flow = new Workflow();
+    flow.run("seed", null, "lookup");
+    flow.run("add/0", null, staged(0), 0);
+    for (int day : new int[] {0, 2}) {
+      flow.alsoReads = "lookup";
+      assertThat(copy(day)).isEqualTo(DONE);
+      flow.alsoReads = null;
+      flow.run("lookup/" + day, "total", "lookup");
+      if (day == 0) {
+        add(1);
+        add(2);
+      }
+    }
+
+    flow.alsoReads = "lookup";
+    assertThat(copy(1)).contains("would lose rows");
   }
 
   @Test
@@ -368,6 +400,18 @@ class RetriedAppendTest {
     for (int seed = 0; seed < 100; seed++) {
       startTheTotal();
       // Until an append has gone round once, nothing shows that a path only stages rows.
+      append(-1);
+      runAtRandom(new Random(seed), "seed " + seed);
+    }
+  }
+
+  @Test
+  void thatHoldsTooIfTheFirstDayWentThroughTheStagingPath() {
+    oneStagingPath = true;
+    for (int seed = 0; seed < 100; seed++) {
+      flow = new Workflow();
+      flow.run("add/0", null, "staged", 0);
+      copy(0);
       append(-1);
       runAtRandom(new Random(seed), "seed " + seed);
     }

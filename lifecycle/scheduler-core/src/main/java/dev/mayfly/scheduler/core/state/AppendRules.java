@@ -69,9 +69,6 @@ final class AppendRules {
    * another was staged from an older one. A step that reads the newest version itself has its rows.
    */
   private Optional<Result> hiddenBase(long[] sources, Result newest) {
-    if (lineage.isStaging(newest.path)) {
-      return Optional.empty();
-    }
     Set<Result> current = lineage.offspring(List.of(newest));
     Set<Result> fromThePath = lineage.offspring(lineage.at(newest.path));
     Stream<long[]> earlierSteps =
@@ -114,9 +111,20 @@ final class AppendRules {
         : passedThrough(base, newest);
   }
 
+  /**
+   * Of two paths that feed each other, either may be the one that stages rows. One round is too few
+   * to tell, since a daily job may just have met the weekly table that is made from its output.
+   */
+  boolean mayBeStaged(Result result) {
+    return lineage.isStaging(result.path)
+        || lineage.numbered(result.sources).stream()
+            .anyMatch(
+                source -> lineage.isStaging(source.path) && lineage.at(source.path).size() > 1);
+  }
+
   /** Whether rows lie at a staging path from which every earlier version has gone on. */
   private boolean awaitsItsCopy(Result newest) {
-    return lineage.isStaging(newest.path)
+    return mayBeStaged(newest)
         && !lineage.passedOn().contains(newest.number)
         && skippedBefore(newest).isEmpty();
   }

@@ -158,7 +158,7 @@ final class KeyRules {
 
   /** Whether a retried step's rows are staged and have gone no further. */
   private boolean isStranded(Result result, ReserveJob request) {
-    return wentNowhere(result, request) && lineage.isStaging(result.path);
+    return wentNowhere(result, request) && appends.mayBeStaged(result);
   }
 
   /** Running such a step again replaces its result, and so applies nothing twice. */
