@@ -60,7 +60,7 @@ final class Launcher {
   private @Nullable PrivateTmp findPrivateTmp() throws IOException {
     Path layers = layersOf("trial");
     String problem = "";
-    for (PrivateTmp way : PrivateTmp.ways(folders)) {
+    for (PrivateTmp way : PrivateTmp.ways(folders, Path.of("/proc/self/mounts"))) {
       ProcessBuilder builder =
           new ProcessBuilder("true").directory(folders.toFile()).redirectErrorStream(true);
       try {

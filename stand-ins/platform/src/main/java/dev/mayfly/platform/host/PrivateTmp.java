@@ -1,10 +1,13 @@
 package dev.mayfly.platform.host;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Gives a sandbox a {@code /tmp} of its own, as Lambda does. It is an overlay, so the sandbox still
@@ -13,9 +16,10 @@ import java.util.List;
  * @param enter the command that makes a mount namespace
  * @param options for the overlay. It is volatile, or each sandbox's end would sync the host's disk
  * @param leave the command that gives up the rights that mounting took
- * @param hostsOwn the folder of {@code /tmp} in which the host lives, which stays as it is, or ""
+ * @param host the host's folder. If it is in {@code /tmp}, the folder there stays as it is
+ * @param mounts the kernel's table of mounts. An overlay leaves out those below it
  */
-record PrivateTmp(List<String> enter, String options, List<String> leave, String hostsOwn) {
+record PrivateTmp(List<String> enter, String options, List<String> leave, Path host, Path mounts) {
   /** Names the folder that holds all that a sandbox has changed in {@code /tmp}. */
   static final String VARIABLE = "MAYFLY_TMP_CHANGES";
 
@@ -26,29 +30,31 @@ record PrivateTmp(List<String> enter, String options, List<String> leave, String
   private static final String SCRIPT =
       """
       set -e
-      [ -z "$2" ] || exec 3<"$2"
+      exec 3</tmp
       mount -t overlay -o "lowerdir=/tmp,upperdir=%s,workdir=%s,$1" overlay /tmp
-      [ -z "$2" ] || mount --no-canonicalize --rbind /proc/self/fd/3 "$2"
-      cd "$3"
-      shift 3
+      shift
+      while [ -n "$1" ]; do
+        [ ! -e "/tmp/$1" ] || mount --no-canonicalize --rbind "/proc/self/fd/3/$1" "/tmp/$1"
+        shift
+      done
+      cd "$2"
+      shift 2
       unset PWD OLDPWD
       exec "$@" 3<&-
       """
           .formatted(CHANGES, WORK);
 
   /** The ways to try: with the right to mount, and through a user namespace. */
-  static List<PrivateTmp> ways(Path hostFolder) throws IOException {
-    Path tmp = Path.of("/tmp").toRealPath();
+  static List<PrivateTmp> ways(Path hostFolder, Path mounts) throws IOException {
     Path host = hostFolder.toRealPath();
-    String own =
-        host.startsWith(tmp) ? tmp.resolve(tmp.relativize(host).getName(0)).toString() : "";
     return List.of(
-        new PrivateTmp(List.of("unshare", "--mount"), "volatile", List.of(), own),
+        new PrivateTmp(List.of("unshare", "--mount"), "volatile", List.of(), host, mounts),
         new PrivateTmp(
             List.of("unshare", "--mount", "--map-current-user", "--keep-caps"),
             "volatile,userxattr",
             List.of("setpriv", "--inh-caps=-all", "--ambient-caps=-all", "--"),
-            own));
+            host,
+            mounts));
   }
 
   /** Makes the layers, and changes a process so that it starts as before, but over them. */
@@ -56,12 +62,29 @@ record PrivateTmp(List<String> enter, String options, List<String> leave, String
     Files.createDirectories(changesIn(layers));
     Files.createDirectories(layers.resolve(WORK));
     List<String> command = new ArrayList<>(enter);
-    command.addAll(List.of("sh", "-c", SCRIPT, "sh", options, hostsOwn));
-    command.add(process.directory().toString());
+    command.addAll(List.of("sh", "-c", SCRIPT, "sh", options));
+    command.addAll(uncovered());
+    command.addAll(List.of("", process.directory().toString()));
     command.addAll(leave);
     command.addAll(process.command());
     process.command(command).directory(layers.toFile());
     process.environment().put(VARIABLE, changesIn(layers).toString());
+  }
+
+  /** What is bound back over the overlay, relative to {@code /tmp}. */
+  private List<String> uncovered() throws IOException {
+    Path tmp = Path.of("/tmp").toRealPath();
+    Stream<Path> own =
+        Stream.of(host)
+            .filter(path -> path.startsWith(tmp))
+            .map(path -> tmp.relativize(path).getName(0));
+    Stream<Path> volumes =
+        new String(Files.readAllBytes(mounts), UTF_8)
+            .lines()
+            .map(line -> Path.of(line.split(" ", -1)[1].translateEscapes()))
+            .filter(path -> path.startsWith(tmp) && !path.equals(tmp))
+            .map(tmp::relativize);
+    return Stream.concat(own, volumes).map(Path::toString).distinct().toList();
   }
 
   static Path changesIn(Path layers) {
