@@ -33,6 +33,9 @@ public final class FakeMember implements AutoCloseable {
   public final List<Request> requests = new CopyOnWriteArrayList<>();
   public volatile boolean leads = true;
 
+  /** The leader that it names, if not itself. */
+  public volatile URI follows;
+
   private final HttpServer server;
   private final Answers answers;
 
@@ -71,7 +74,8 @@ public final class FakeMember implements AutoCloseable {
   private void handle(HttpExchange exchange) throws IOException {
     String path = exchange.getRequestURI().getPath();
     String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
-    Object answer = new MemberStatus("m", leads, url().toString(), 1, 1, null);
+    Object answer =
+        new MemberStatus("m", leads, (follows == null ? url() : follows).toString(), 1, 1, null);
     try (exchange) {
       if (!path.equals("/v1/member")) {
         Request request = new Request(exchange.getRequestMethod() + " " + path, body);

@@ -202,17 +202,17 @@ final class LeaderCalls {
   /** Gives up as soon as the call ends, so that a paused follower never delays an answer. */
   private @Nullable URI otherLeader(URI target, FutureTask<Reply> call)
       throws InterruptedException {
-    List<URI> others = members.stream().filter(member -> !member.equals(target)).toList();
-    List<FutureTask<Boolean>> probes =
-        others.stream()
-            .map(member -> new FutureTask<>(() -> leadsInstead(member, target)))
+    List<FutureTask<Optional<URI>>> probes =
+        members.stream()
+            .filter(member -> !member.equals(target))
+            .map(member -> new FutureTask<>(() -> leaderAccordingTo(member, target)))
             .toList();
     probes.forEach(Threads::start);
     while (!call.isDone()) {
       boolean allAnswered = probes.stream().allMatch(FutureTask::isDone);
-      for (int i = 0; i < probes.size(); i++) {
-        if (probes.get(i).state() == FutureTask.State.SUCCESS && probes.get(i).resultNow()) {
-          return others.get(i);
+      for (FutureTask<Optional<URI>> probe : probes) {
+        if (probe.state() == FutureTask.State.SUCCESS && probe.resultNow().isPresent()) {
+          return probe.resultNow().get();
         }
       }
       if (allAnswered) {
@@ -223,11 +223,22 @@ final class LeaderCalls {
     return null;
   }
 
-  /** The profile may spell the target's address differently from the member itself. */
-  private boolean leadsInstead(URI member, URI target) throws IOException {
+  /**
+   * The profile may spell the target's address differently from the member itself, and lacks a
+   * member that has replaced another. A follower's word counts only once that member agrees.
+   */
+  private Optional<URI> leaderAccordingTo(URI member, URI target) throws IOException {
     MemberStatus status = describe(member);
     String url = status.leaderUrl();
-    return status.leader() && (url == null || !URI.create(url).resolve("/").equals(target));
+    URI named = url == null ? member : URI.create(url).resolve("/");
+    if (named.equals(target)) {
+      return Optional.empty();
+    }
+    if (status.leader()) {
+      return Optional.of(member);
+    }
+    boolean isNew = !members.contains(named) && named.getScheme().equals(member.getScheme());
+    return isNew && describe(named).leader() ? Optional.of(named) : Optional.empty();
   }
 
   /** A handshake that was merely cut off says nothing about the certificate or the protocol. */

@@ -67,6 +67,20 @@ class SchedulerApiTest {
     }
   }
 
+  @Test
+  void leavesAPausedMemberForALeaderThatTheProfileLacks() throws IOException {
+    try (ServerSocket paused = silentPort();
+        var leader = new FakeMember(_ -> JOB);
+        var follower = new FakeMember(_ -> leader.url())) {
+      follower.leads = false;
+      follower.follows = leader.url();
+      var limits = new WaitLimits(Duration.ofSeconds(20), Duration.ZERO);
+
+      assertThat(FakeMember.api(limits, notices::add, url(paused), follower.url()).status("j1"))
+          .isEqualTo(JOB);
+    }
+  }
+
   /** No probe finds a successor, as when the member itself will lead again. */
   @Test
   void leavesAConnectionThatAPowerCutLeftOpen() throws Exception {
