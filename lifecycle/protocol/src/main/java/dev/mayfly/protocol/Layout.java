@@ -29,6 +29,9 @@ public final class Layout {
   /** The last object in here lists the jobs that accepted losses have given up on this disk. */
   public static final String GIVEN_UP = ROOT + "given-up/";
 
+  /** How the names of segment lists begin, in a job's folder. */
+  public static final String LISTS = "lists/";
+
   private Layout() {}
 
   /** The key of the empty object by which one acceptance of a loss knows its disk. */
@@ -58,7 +61,7 @@ public final class Layout {
 
   /** The name, in a job's folder, of a stage's segment list with this hash. */
   public static String listName(int stage, String sha256Hex) {
-    return "lists/" + stage + "-" + sha256Hex;
+    return LISTS + stage + "-" + sha256Hex;
   }
 
   /** The start of every name, in a job's folder, that one attempt writes. Ends in a slash. */

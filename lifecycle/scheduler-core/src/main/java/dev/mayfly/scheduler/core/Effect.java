@@ -12,6 +12,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.PutStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Something that the core asks its driver to do. The driver must not call back into the core. */
@@ -113,6 +114,6 @@ public sealed interface Effect {
   /** Deletes objects. */
   record Delete(List<String> keys) implements StorageWork {}
 
-  /** Discards unfinished multipart uploads under a prefix. */
-  record AbortUploads(String prefix) implements StorageWork {}
+  /** Discards unfinished multipart uploads under a prefix. Any thread may test their keys. */
+  record AbortUploads(String prefix, Predicate<String> dead) implements StorageWork {}
 }

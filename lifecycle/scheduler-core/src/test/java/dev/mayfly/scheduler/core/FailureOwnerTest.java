@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import java.time.Duration;
 import java.time.Instant;
@@ -203,6 +204,20 @@ class FailureOwnerTest {
         .startsWith("storage: what task 0 of stage 'stage' wrote was lost or damaged 25 times");
     assertThat(Duration.between(began, rig.now)).isGreaterThan(Duration.ofMinutes(9));
     awaitAttempt(job).finish();
+    awaitAttempt(job).finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void storageThatKeepsLosingAnAttemptsSpillsIsWaitedOutToo() {
+    String job = rig.submit(ANA, stage(1));
+    Instant began = rig.now;
+    for (int lost = 0; lost < 25; lost++) {
+      ScriptedWorker worker = awaitAttempt(job);
+      String attempt = Layout.attemptFolder(worker.grant.getLease().getToken(), "w");
+      worker.fail(Failure.Cause.LOST_OBJECT, Layout.jobFolder(job) + attempt + "0.state");
+    }
+    assertThat(Duration.between(began, rig.now)).isGreaterThan(Duration.ofMinutes(1));
     awaitAttempt(job).finish();
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
   }

@@ -48,6 +48,7 @@ final class Rig {
   final Set<String> markers = new TreeSet<>();
   final List<Effect.WriteManifest> manifests = new ArrayList<>();
   final List<Long> invocations = new ArrayList<>();
+  final List<String> uploads = new ArrayList<>();
   final List<Effect.Applied> applied = new ArrayList<>();
   final List<ScriptedWorker> workers = new ArrayList<>();
   PublishedVersion published = PublishedVersion.getDefaultInstance();
@@ -356,7 +357,8 @@ final class Rig {
       }
       case Effect.WriteManifest manifest -> manifests.add(manifest);
       case Effect.Delete(List<String> keys) -> keys.forEach(key -> holderOf(key).remove(key));
-      case Effect.AbortUploads _ -> {}
+      case Effect.AbortUploads(var prefix, var dead) ->
+          uploads.removeIf(key -> key.startsWith(prefix) && dead.test(key));
     }
     return new Event.Done();
   }

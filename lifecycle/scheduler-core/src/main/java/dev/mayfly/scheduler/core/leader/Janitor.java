@@ -108,7 +108,7 @@ final class Janitor {
     } else if (job.state().ended()) {
       sweptWhileRunningAtMs.remove(job);
       if (now > job.endedAtMs() + zombieMs()) {
-        sweep(job, () -> abortUploadsAndMark(job));
+        sweep(job, () -> markSwept(job));
       } else if (sweptSinceEnd.add(job)) {
         sweep(job, () -> busy.remove(job));
       }
@@ -126,22 +126,23 @@ final class Janitor {
     sweptSinceEnd.removeIf(Job::swept);
   }
 
+  /** No listing shows the parts of an unfinished upload, but they can fill a store all the same. */
   private void sweep(Job job, Runnable then) {
+    String folder = Layout.jobFolder(job.id());
     deleteUnder(
         job,
-        Layout.jobFolder(job.id()),
+        folder,
         keys -> job.deadAmong(keys, context.state.lastToken()),
-        then);
+        () ->
+            chores.run(
+                job,
+                new Effect.AbortUploads(folder, job.writerHasEnded(context.state.lastToken())),
+                () -> true,
+                _ -> then.run()));
   }
 
-  private void abortUploadsAndMark(Job job) {
-    chores.run(
-        job,
-        new Effect.AbortUploads(Layout.jobFolder(job.id())),
-        () -> true,
-        _ ->
-            context.propose(
-                LogRecord.newBuilder().setSwept(MarkSwept.newBuilder().setJob(job.id()))));
+  private void markSwept(Job job) {
+    context.propose(LogRecord.newBuilder().setSwept(MarkSwept.newBuilder().setJob(job.id())));
   }
 
   /** A job that was never submitted printed nothing, but its client may have uploaded very late. */

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -203,21 +204,23 @@ public final class Job {
     }
     Set<String> named = new HashSet<>();
     files.forEach(file -> named.add(file.getKey()));
+    if (!state.ended()) {
+      stages.forEach(stage -> stage.tasks.forEach(task -> task.objects().forEach(named::add)));
+    }
+    return found.filter(key -> !named.contains(key)).filter(writerHasEnded(lastToken)).toList();
+  }
+
+  /** Tests keys in the job's folder. It holds no state of the job, so any thread may use it. */
+  public Predicate<String> writerHasEnded(long lastToken) {
     if (state.ended()) {
-      return found.filter(key -> !named.contains(key)).toList();
+      return _ -> true;
     }
+    int folder = Layout.jobFolder(id()).length();
     Set<Long> live = new HashSet<>();
-    for (Stage stage : stages) {
-      stage.tasks.forEach(task -> task.objects().forEach(named::add));
-      stage.attempts().forEach(lease -> live.add(lease.token()));
-    }
-    return found
-        .filter(key -> !named.contains(key))
-        .filter(
-            key ->
-                Layout.attemptOf(key.substring(folder.length())).stream()
-                    .anyMatch(token -> token <= lastToken && !live.contains(token)))
-        .toList();
+    stages.forEach(stage -> stage.attempts().forEach(lease -> live.add(lease.token())));
+    return key ->
+        Layout.attemptOf(key.substring(folder)).stream()
+            .anyMatch(token -> token <= lastToken && !live.contains(token));
   }
 
   @Nullable Task task(int stage, int task) {

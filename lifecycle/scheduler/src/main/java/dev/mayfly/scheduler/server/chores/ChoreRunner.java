@@ -130,7 +130,7 @@ public final class ChoreRunner implements AutoCloseable {
         return outputs.write(manifestOf(sealed));
       }
       case Effect.Delete(var keys) -> store.discard(keys);
-      case Effect.AbortUploads(var prefix) -> store.abortUploads(prefix);
+      case Effect.AbortUploads(var prefix, var dead) -> store.abortUploads(prefix, dead);
     }
     return new Event.Done();
   }

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.leader.failures;
 
 import dev.mayfly.proto.Ending;
 import dev.mayfly.proto.Failure;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
@@ -11,6 +12,7 @@ import dev.mayfly.scheduler.core.state.Lease;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 
 /**
@@ -61,7 +63,10 @@ public final class Budgets {
               attempt.hadFreshWorker
                   ? tries(3) * (1000 - Math.clamp(failure.getExcusedPermille(), 0, 1000)) / 1000
                   : 0;
-          case LOST_OBJECT -> tries(20);
+          case LOST_OBJECT ->
+              isWrittenAgain(lease, failure.getLostKey())
+                  ? pausing(lease, failure.toBuilder().setCause(Failure.Cause.STORAGE).build(), 0)
+                  : tries(20);
           case OUT_OF_MEMORY -> blame(lease, tries(3));
           case JOB_CODE, UNRECOGNIZED -> pausing(lease, failure, blame(lease, tries(3)));
           case STORAGE, HOST -> pausing(lease, failure, blame(lease, 0));
@@ -72,6 +77,15 @@ public final class Budgets {
         failure.getCause() == Failure.Cause.RETURNED ? Ending.RETURNED : Ending.FAILED,
         failure,
         charge);
+  }
+
+  /** An attempt's own spill or a list of segments, which is made anew with no roll-back. */
+  private static boolean isWrittenAgain(Lease lease, String key) {
+    String folder = Layout.jobFolder(lease.task().job().id());
+    return key.startsWith(folder + Layout.LISTS)
+        || (key.startsWith(folder)
+            && Layout.attemptOf(key.substring(folder.length()))
+                .equals(OptionalLong.of(lease.token())));
   }
 
   /** The charge that uses up a whole budget in so many tries. */
