@@ -10,11 +10,17 @@ prefix, marker or delimiter gets past that.
 
 **Fix.** Puts now take turns, and a key overlaps all keys under its name. For markers, `FolderMarkers` refuses a
 location on MinIO that could reach into a folder named like an empty object. Names with an extension, Hadoop's and
-Hive's empty parts and a few flags such as `DONE` are taken as files. Refusing every object that a glob could take as a
+Hive's empty parts, a few flags such as `DONE` and [some others](empty-rotated-log-blocks-a-table-on-minio.md) are taken as files. Refusing every object that a glob could take as a
 folder would have refused any table with a `README` beside its days.
 
-A folder that another tool stores behind a file with contents or an extension is still hidden. No request shows that it
-exists.
+A folder that another tool stores behind a file with contents or an extension is still hidden. No listing shows that it
+exists: the walk ends at once if its own folder is an object, and returns only that object if it meets one.
+
+| Also considered | Why not |
+|---|---|
+| A prefix that reaches below the hidden folder | It needs the name of a folder inside, and shows no file that lies directly there |
+| MinIO's `inspect-data`, which takes a glob of paths on its disks | It is an administrator's call for support, and sends every disk's metadata as an encrypted archive. Not tried |
+| `put` stores an empty `NAME/` for each folder, which MinIO keeps beside a file `NAME` | It covers no other tool's folders, and every reader of the bucket would see those objects. Not tried |
 
 **Test.** `LocationsTest.aMarkerThatMayHideAFolderIsRefused`.
 `MinioContractTest.aFileDoesNotHideTheFolderOfItsName` shows the rest, and is expected to fail.
