@@ -52,3 +52,7 @@ of all later ones. And a scan of one folder gave nulls for a path that was spell
 A query with a JSON function reads up to 32 footers for each scan of Parquet with a text column while it
 is planned. If a path matches nothing, or the query may reach any field of a struct, it reads the footer of
 every scanned file, 32 at once. That is one request for each file, or two if its footer is over 32 KiB.
+
+**Still open.** If every sampled file holds text in a field, and other files store it as an integer and as a double, `5` and `5.0` are two
+groups. Reading on past text would make every query of a text field read every footer. A fixed spelling for such numbers would instead
+part a double from the text `5.0`, in tables that are right today. `DriftingFilesTest.aFieldThatIsTextInAllSampledFilesIsSpelledAlikeInTheOthers` is marked.

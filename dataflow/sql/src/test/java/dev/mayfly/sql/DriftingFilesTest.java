@@ -98,6 +98,9 @@ final class DriftingFilesTest {
           {'l': [{'id': 1}]} | {'l': [{'id': 1, 's': %s}]} | c->>'$.l[0].s' FROM t
           {'l': [{'id': 1}]} | {'l': [{'id': 1, 's': %s}]} | e.value->>'s' FROM t, json_each(c, '$.l') e
           NULL               | {'s': %s}                   | c->>'s' FROM t
+          NULL::VARCHAR      | {'s': %s}                   | c->>'s' FROM t
+          {'s': NULL::TEXT}  | {'s': %s}                   | c->>'s' FROM t
+          {'s': NULL::BOOL}  | {'s': %s}                   | c->>'s' FROM t
           """)
   void aFieldThatNoSampledFileHasIsSpelledAlikeToo(String usual, String odd, String value)
       throws Exception {
@@ -115,6 +118,27 @@ final class DriftingFilesTest {
     put(2, "{'n': '5'}", "{'n': 5::DOUBLE}");
     tester.put("t/02.parquet", file("{'n': 5}"));
     assertThat(run(TABLE + "SELECT DISTINCT c->>'n' FROM t")).containsExactly("5");
+  }
+
+  @Test
+  void aFieldThatIsTextInAllSampledFilesIsSpelledAlikeInTheOthers() throws Exception {
+    put(200, "{'n': '5'}", "{'n': 5::DOUBLE}");
+    tester.put("t/97.parquet", file("{'n': 5}"));
+    List<String> groups = run(TABLE + "SELECT DISTINCT c->>'n' FROM t");
+
+    KnownBug.shows("struct-field-case-drift", "5.0", () -> assertThat(groups).containsExactly("5"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t/0.parquet", "t/9.parquet"})
+  void fieldsThatOneStructHasSideBySideAreNoSpellingsOfEachOther(String both) throws Exception {
+    // DuckDB writes no such struct.
+    String stored = new String(file("{'fieldA': 1, 'fieldB': 2}"), StandardCharsets.ISO_8859_1);
+    tester.put(both, stored.replace("fieldB", "fielda").getBytes(StandardCharsets.ISO_8859_1));
+    tester.put("t/1.parquet", file("{'fieldA': 3}"));
+    tester.put("t/2.parquet", file("{'fielda': 4}"));
+    assertThat(run(TABLE + "SELECT c->>'fieldA' FROM t")).containsExactly("", "1", "3");
+    assertThat(run(TABLE + "SELECT c->>'fielda' FROM t")).containsExactly("", "2", "4");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.mayfly.formats.parquet;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.mayfly.api.data.Type;
 import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.json.JsonPath;
@@ -7,6 +9,7 @@ import dev.mayfly.formats.parquet.Footer.Field;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -29,6 +32,9 @@ public final class NestedShape implements Serializable {
 
   /** How any struct has spelled it, also in files that the scan does not read. */
   private final TreeSet<String> spellings = new TreeSet<>();
+
+  /** The spellings that some struct has side by side, and that are so known to be other fields. */
+  private final TreeSet<String> distinct = new TreeSet<>();
 
   // What its numbers and its times are read as. A field may be either in some files, and text in
   // others.
@@ -61,6 +67,7 @@ public final class NestedShape implements Serializable {
   private void add(NestedShape other) {
     Stream.of(other.number, other.time).filter(Objects::nonNull).forEach(this::add);
     spellings.addAll(other.spellings);
+    distinct.addAll(other.distinct);
     other.members.forEach(
         (key, member) ->
             members.computeIfAbsent(key, _ -> new NestedShape(member.names)).add(member));
@@ -84,20 +91,20 @@ public final class NestedShape implements Serializable {
     } else if (element != null) {
       add(element);
     } else if (!field.isVariant()) {
+      Map<String, List<String>> alike =
+          field.children().stream().map(Field::name).collect(groupingBy(NestedShape::key));
       for (Field child : field.children()) {
+        List<String> own = alike.getOrDefault(key(child.name()), List.of());
         NestedShape member =
-            members.computeIfAbsent(key(child.name()), key -> new NestedShape(names(field, key)));
+            members.computeIfAbsent(
+                key(child.name()), _ -> new NestedShape(own.toArray(String[]::new)));
         member.spellings.add(child.name());
+        if (own.size() > 1) {
+          member.distinct.add(child.name());
+        }
         member.add(child);
       }
     }
-  }
-
-  private static String[] names(Field struct, String key) {
-    return struct.children().stream()
-        .map(Field::name)
-        .filter(name -> key(name).equals(key))
-        .toArray(String[]::new);
   }
 
   private static String key(String name) {
@@ -134,8 +141,11 @@ public final class NestedShape implements Serializable {
     for (String other : spellings) {
       boolean named = !NestedReader.inside(paths, other).isEmpty();
       boolean unusual = !List.of(names).contains(child.name()) && other.equals(names[0]);
+      boolean apart =
+          struct.child(other) != null
+              || (distinct.contains(other) && distinct.contains(child.name()));
       // The files with the usual spelling can't know of this one, so it answers for them too.
-      if (struct.child(other) == null && (rest.isEmpty() ? named : unusual && (whole || !named))) {
+      if (!apart && (rest.isEmpty() ? named : unusual && (whole || !named))) {
         return Optional.of(
             "has the field %s, which other files of the table spell %s. A JSON path matches only one. Use the column only through paths that name both, as in coalesce(c->>%1$s, c->>%2$s), or read the files as separate tables."
                 .formatted(ColumnNames.quote(child.name()), ColumnNames.quote(other)));

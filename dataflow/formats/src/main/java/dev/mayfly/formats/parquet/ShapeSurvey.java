@@ -5,12 +5,12 @@ import dev.mayfly.api.task.InputFile;
 import dev.mayfly.formats.FileSource;
 import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.formats.parquet.Footer.Field;
-import dev.mayfly.formats.parquet.StoredType.Meaning;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
@@ -64,9 +64,9 @@ public final class ShapeSurvey {
   /** Reads all of these. The names in earlier files count. */
   public void read(List<InputFile> files) {
     files.stream()
-        .gather(Gatherers.mapConcurrent(AT_ONCE, this::fieldsIfSound))
-        .flatMap(List::stream)
-        .forEachOrdered(this::add);
+        .gather(Gatherers.mapConcurrent(AT_ONCE, this::footerIfSound))
+        .flatMap(Optional::stream)
+        .forEachOrdered(footer -> footer.fields().forEach(column -> add(column, footer)));
   }
 
   /** What the footers have shown of a column. */
@@ -74,29 +74,29 @@ public final class ShapeSurvey {
     return shapes.getOrDefault(column.strip(), new NestedShape());
   }
 
-  private List<Field> fieldsIfSound(InputFile file) {
+  private Optional<Footer> footerIfSound(InputFile file) {
     try {
-      return StoredColumns.footer(file, source).fields();
+      return Optional.of(StoredColumns.footer(file, source));
     } catch (BadInputException e) {
       // A scan that needs the file will refuse it.
-      return List.of();
+      return Optional.empty();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private void add(Field column) {
+  private void add(Field column, Footer footer) {
     List<JsonPath> paths = unmet.get(column.name().strip());
     if (paths != null && column.isNested()) {
       shapeOf(column.name()).add(column);
-      paths.removeIf(path -> endsAtAValue(List.of(path), column));
-    } else if (paths != null && isText(column)) {
+      paths.removeIf(path -> endsAtAValue(List.of(path), column, footer));
+    } else if (paths != null && isText(column) && StoredColumns.mayHaveValues(column, footer)) {
       paths.clear();
     }
   }
 
   /** Whether one path, which is all of the list, leads to no field that this file may lack. */
-  private static boolean endsAtAValue(List<JsonPath> given, Field field) {
+  private static boolean endsAtAValue(List<JsonPath> given, Field field, Footer footer) {
     List<JsonPath> path = field.isRepeated() ? NestedReader.inside(given, null) : given;
     List<JsonPath.Step> steps = path.getFirst().steps();
     Field entry = field.mapEntry();
@@ -104,22 +104,24 @@ public final class ShapeSurvey {
     if (field.isVariant()) {
       return true;
     } else if (field.children().isEmpty()) {
-      return isText(field) || (steps.isEmpty() && meaning(field) != Meaning.ALWAYS_NULL);
+      // Writers give a field of only nulls any type.
+      return (steps.isEmpty() || isText(field)) && StoredColumns.mayHaveValues(field, footer);
     } else if (inner != null) {
       boolean bare = entry == null && inner.isRepeated();
-      return endsAtAValue(bare ? path : NestedReader.inside(path, null), inner);
+      return endsAtAValue(bare ? path : NestedReader.inside(path, null), inner, footer);
     }
-    return !steps.isEmpty()
-        && field.children().stream()
-            .filter(child -> child.name().equalsIgnoreCase(steps.getFirst().key()))
-            .anyMatch(child -> endsAtAValue(NestedReader.inside(path, null), child));
+    if (steps.isEmpty()) {
+      return false;
+    }
+    String key = steps.getFirst().key();
+    Field exact = field.child(key);
+    return (exact == null ? field.children() : List.of(exact))
+        .stream()
+            .filter(child -> child.name().equalsIgnoreCase(key))
+            .anyMatch(child -> endsAtAValue(NestedReader.inside(path, null), child, footer));
   }
 
   private static boolean isText(Field leaf) {
-    return meaning(leaf).natural.equals("VARCHAR");
-  }
-
-  private static Meaning meaning(Field leaf) {
-    return StoredType.of(leaf.element()).meaning();
+    return StoredType.of(leaf.element()).meaning().natural.equals("VARCHAR");
   }
 }

@@ -73,10 +73,14 @@ public final class StoredColumns {
     if (field.isNested() || !element.isSetType()) {
       return new Column(element.getName(), Type.VARCHAR, true);
     }
-    boolean hasValues =
-        StoredType.of(element).meaning() != StoredType.Meaning.ALWAYS_NULL
-            && footer.rowGroups().stream().anyMatch(group -> mayHaveValues(field, group));
-    return new Column(element.getName(), type(element), hasValues);
+    return new Column(element.getName(), type(element), mayHaveValues(field, footer));
+  }
+
+  /** False if a leaf is known to hold only nulls. */
+  static boolean mayHaveValues(Field leaf, Footer footer) {
+    return leaf.element().isSetType()
+        && StoredType.of(leaf.element()).meaning() != StoredType.Meaning.ALWAYS_NULL
+        && footer.rowGroups().stream().anyMatch(group -> mayHaveValues(leaf, group));
   }
 
   private static boolean mayHaveValues(Field field, RowGroup group) {
