@@ -30,7 +30,7 @@ a job. The test now lets each node come back.
 Such a key keeps that gap, as do nodes behind a load balancer, and the manual asks for neither. The disks' state can be 10 s old.
 
 **Test.** `MinioContractTest.whatDisksKeptOfDeletedFilesDoesNotEndAListing`, and `MinioNodesTest`, which stops each of
-four processes in turn, and also the one that keeps a short name.
+four processes in turn, and also the one that keeps a short name. That test's last part, with a key that may only list, is expected to fail.
 
 **Cost.** While a disk is away, a table is walked twice. With one of four nodes down, the whole bucket can't be listed one time in four, and a table with a
 name of one letter one time in 64.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.NodeWatch;
 import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
@@ -76,12 +77,22 @@ final class MinioNodesTest {
       store.put(table + "day=9/0", new byte[1]);
       leaveOnThreeDisks(table + "day=9/0", table);
     }
+    var limited =
+        new StorageSettings(
+            minio.endpoints, Fixtures.BUCKET, minio.keysThatMayOnly("s3:ListBucket"));
     minio.kill(1);
 
     assertThat(Fixtures.keys(store, NESTED)).containsExactly(NESTED + "day=9/0");
     try (var brief = new S3Store(store.settings(), Fixtures.BRIEF)) {
       assertThatThrownBy(() -> brief.list("g/"))
           .hasMessageContaining(minio.endpoints.get(1).getAuthority() + " is away");
+    }
+    try (var unableToAsk = new S3Store(limited)) {
+      List<String> listed = Fixtures.keys(unableToAsk, NESTED);
+      KnownBug.shows(
+          "minio-leftovers-cut-a-listing-short",
+          "without admin:StorageInfo",
+          () -> assertThat(listed).as("without admin:StorageInfo").contains(NESTED + "day=9/0"));
     }
   }
 
