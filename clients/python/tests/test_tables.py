@@ -75,6 +75,11 @@ def test_columns_match_in_any_letter_case(cluster: mayfly.Cluster) -> None:
     assert cluster.read("case").to_pydict() == {"Total": [1, 2]}
 
 
+def test_the_inner_of_two_folders_counts_in_any_letter_case(cluster: mayfly.Cluster) -> None:
+    cluster.sql("SELECT 1 n", "zips/Zip=01/zip=02").wait()
+    assert cluster.read("zips").to_pydict() == {"n": [1], "Zip": ["02"]}
+
+
 def test_no_value_changes_at_the_edge_of_a_block(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -89,9 +89,13 @@ def _type(name: str) -> pa.DataType:
 def _with_folders(table: pa.Table, folders: Sequence[str]) -> pa.Table:
     """A `key=value` folder gives a column of text, unless the output has that column itself."""
     own = {name.lower() for name in table.column_names}
-    pairs = (folder.partition("=") for folder in folders)
-    for name, text in {unquote(k): unquote(v) for k, sign, v in pairs if k and sign}.items():
+    parts = (folder.partition("=") for folder in folders)
+    pairs = [(unquote(key), unquote(text)) for key, sign, text in parts if key and sign]
+    innermost = {name.lower(): text for name, text in pairs}
+    for name, _ in pairs:
         if name.lower() not in own:
+            own.add(name.lower())
+            text = innermost[name.lower()]
             value = pa.scalar(None if text == _NULL_FOLDER else text, pa.string())
             table = table.append_column(name, pa.repeat(value, table.num_rows))
     return table
