@@ -34,7 +34,8 @@ public final class Groups {
 
   /**
    * Gives a folder each group's rows in order, and yields what it emits. Rows that tie are ordered
-   * by their other columns. A key that is not a plain column is added to the rows.
+   * by their other columns. A key that is not a plain column is added to the rows. If they have a
+   * column of its name, the name still reads that one.
    */
   public Dataflow fold(List<Order> order, Schema result, Folder<?> folder) {
     Schema schema = input.schema();

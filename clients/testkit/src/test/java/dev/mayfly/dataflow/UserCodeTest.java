@@ -10,6 +10,7 @@ import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.dataflow.Measure;
 import dev.mayfly.api.dataflow.Order;
 import dev.mayfly.api.dataflow.Term;
+import dev.mayfly.api.plan.Folder;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.RowFunction;
 import dev.mayfly.api.task.BadInputException;
@@ -17,6 +18,7 @@ import dev.mayfly.operators.planner.Planner;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.Socket;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -62,6 +64,32 @@ class UserCodeTest {
           .hasMessageContaining(
               "a lambda in " + UserCodeTest.class.getName() + " captures a java.net.Socket");
     }
+  }
+
+  private record KeyAndValue() implements Folder<Long> {
+    @Override
+    public Long start(Row key) {
+      return key.getLong("v");
+    }
+
+    @Override
+    public Long add(Long key, Row row, Consumer<Row> output) {
+      output.accept(Row.of(key, row.getLong("v")));
+      return key;
+    }
+  }
+
+  @Test
+  void aFolderReadsTheColumnThatItsComputedKeyIsNamedAfter() throws IOException {
+    Output job =
+        numbers(2)
+            .groupBy(Term.column("v").plus(10).as("v"))
+            .fold(
+                List.of(Order.ascending("v")),
+                Schema.parse("key BIGINT, v BIGINT"),
+                new KeyAndValue())
+            .write("csv");
+    assertThat(tables.tester.run(job).lines()).contains("10,0", "11,1");
   }
 
   private record Holder(Thread helper) implements RowFunction {

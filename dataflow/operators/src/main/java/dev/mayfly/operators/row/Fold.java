@@ -8,6 +8,7 @@ import dev.mayfly.operators.pipeline.Setup;
 import dev.mayfly.operators.state.StateWriter;
 import java.io.IOException;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ public final class Fold<S extends Serializable> extends UserCode {
   private @Nullable Open<S> open;
 
   private Fold(Folder<S> folder, Spec spec, Operator input, Setup setup) throws Exception {
-    super(input, spec.from(), spec.to(), setup);
+    super(input, rowSchema(spec), spec.to(), setup);
     this.folder = folder;
     this.keys = spec.keys();
     this.keySchema = spec.from().select(keys);
@@ -40,6 +41,18 @@ public final class Fold<S extends Serializable> extends UserCode {
       Open<S> saved = (Open<S>) Closures.read(setup.saved(), folder.getClass().getClassLoader());
       open = saved;
     }
+  }
+
+  /** A computed key is added to the rows. Where they have its name, that stays their column's. */
+  private static Schema rowSchema(Spec spec) {
+    List<Schema.Column> columns = new ArrayList<>(spec.from().columns());
+    for (int key : spec.keys()) {
+      String name = spec.from().name(key);
+      if (spec.from().find(name) < key) {
+        columns.set(key, new Schema.Column(name + " (key)", spec.from().type(key)));
+      }
+    }
+    return new Schema(columns);
   }
 
   @Override
