@@ -2,6 +2,7 @@ package dev.mayfly.operators.join;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.operators.exchange.Fetcher;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.PipelineTask;
@@ -16,18 +17,28 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads a join's right side, one memory-sized chunk at a time. Its segments are committed, so a
- * checkpoint holds only where the chunk starts, and a restore loads the very same table.
+ * Loads a join's right side, one chunk at a time. Its segments are committed, so a checkpoint holds
+ * only where the chunk starts, and a restore loads the very same table.
  */
 final class RightSide implements Closeable {
-  /** A loaded chunk, and where the next one starts; null if it is the last. */
-  record Chunk(JoinTable table, Fetcher.@Nullable Cursor rest) {}
+  /**
+   * A loaded chunk, its bytes on the link, and where the next one starts; null if it is the last.
+   */
+  record Chunk(JoinTable table, long fetched, Fetcher.@Nullable Cursor rest) {}
 
   private record Loading(Fetcher fetcher, JoinTable table) {}
 
+  /** Each worker loads the chunk again before it gets on, so that may take only part of a life. */
+  private static final int LOADS_IN_A_LIFE = 3;
+
   private final JoinSpec spec;
   private final Setup setup;
+
+  /** The most that a chunk may take in memory, and on the link. */
   private final long chunkBytes;
+
+  private final long fetchBytes;
+  private long fetched;
   private final Blocks codec = new Blocks();
   private final Batch decoded;
   private Fetcher.Cursor start = Fetcher.Cursor.START;
@@ -41,6 +52,7 @@ final class RightSide implements Closeable {
     StateReader saved = setup.saved();
     // The next worker may have another budget, and must still cut the chunks in the same places.
     this.chunkBytes = saved == null ? memory(spec, setup) : saved.readLong();
+    this.fetchBytes = saved == null ? fetchable(setup.context()) : saved.readLong();
     if (saved != null) {
       start = Fetcher.Cursor.read(saved);
     }
@@ -55,8 +67,14 @@ final class RightSide implements Closeable {
         Math.min(reserved, PipelineTask.mostReserved(setup.context().memoryBudget())));
   }
 
+  private static long fetchable(TaskContext context) {
+    double seconds = context.lifetime().toMillis() / 1e3 / LOADS_IN_A_LIFE;
+    return (long) (context.speeds().linkBytesPerSecond() * seconds);
+  }
+
   void save(StateWriter out) throws IOException {
     out.writeLong(chunkBytes);
+    out.writeLong(fetchBytes);
     start.save(out);
   }
 
@@ -77,7 +95,7 @@ final class RightSide implements Closeable {
     }
     AtomicReference<Chunk> shared = sharedChunk();
     chunk = shared.get();
-    if (chunk == null) {
+    if (chunk == null || chunk.fetched() > fetchBytes) {
       chunk = loadForASlice();
     }
     if (chunk != null) {
@@ -101,17 +119,19 @@ final class RightSide implements Closeable {
   private @Nullable Chunk loadForASlice() throws Exception {
     if (loading == null) {
       loading = new Loading(spec.inlet().fetch(setup, start), emptyTable());
+      fetched = 0;
     }
     Fetcher fetcher = loading.fetcher();
     JoinTable table = loading.table();
     for (long end = Operator.sliceEnd(); System.nanoTime() - end < 0; ) {
-      if (fetcher.isDone() || table.usedBytes() > chunkBytes) {
+      if (fetcher.isDone() || table.usedBytes() > chunkBytes || fetched > fetchBytes) {
         if (table.chain()) {
-          return new Chunk(table, fetcher.isDone() ? null : fetcher.cursor());
+          return new Chunk(table, fetched, fetcher.isDone() ? null : fetcher.cursor());
         }
       } else {
         byte[] block = fetcher.poll();
         if (block != null) {
+          fetched += block.length;
           codec.decode(block, decoded);
           table.add(decoded);
         }
