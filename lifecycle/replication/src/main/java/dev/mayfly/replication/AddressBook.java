@@ -8,6 +8,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Where the members are. Raft's configuration holds only their names, so a move needs no
@@ -15,21 +17,32 @@ import java.util.concurrent.ConcurrentHashMap;
  * Thread-safe.
  */
 final class AddressBook {
+  /** A member at its new address, and how often it has moved. */
+  record Move(Member to, int number) {}
+
+  /** The configured address, the member at its new one, and the number, which 0.3.0 left out. */
+  private static final Pattern LINE = Pattern.compile("(\\S+) (\\S+ \\S+ \\d+)(?: (\\d+))?");
+
   private final LogSettings settings;
   private final Path file;
-  private final Map<String, Member> moved = new ConcurrentHashMap<>();
+  private final Map<String, Move> moved = new ConcurrentHashMap<>();
 
   AddressBook(LogSettings settings) throws IOException {
     this.settings = settings;
     this.file = settings.dir().resolve("moved-members.v1");
     List<String> lines = Files.exists(file) ? Files.readAllLines(file) : List.of();
-    for (Member member : settings.members()) {
-      for (String line : lines) {
-        // Settings that have caught up with a move must not let the replaced member back in.
-        if (line.startsWith(member.address() + " " + member.name() + " ")
-            || line.endsWith(" " + format(member))) {
-          moved.put(member.name(), parse(line.substring(line.indexOf(' ') + 1)));
-        }
+    for (String line : lines) {
+      Matcher parts = LINE.matcher(line);
+      if (!parts.matches()) {
+        throw new IOException(file + " has a line that is no move: " + line);
+      }
+      Member to = parse(parts.group(2));
+      int number = parts.group(3) == null ? 1 : Integer.parseInt(parts.group(3));
+      // Settings that have caught up with a move must not let the replaced member back in.
+      if (settings.members().stream()
+          .filter(member -> member.name().equals(to.name()))
+          .anyMatch(member -> member.address().equals(parts.group(1)) || member.equals(to))) {
+        moved.put(to.name(), new Move(to, number));
       }
     }
   }
@@ -51,7 +64,11 @@ final class AddressBook {
   }
 
   List<Member> members() {
-    return settings.members().stream().map(m -> moved.getOrDefault(m.name(), m)).toList();
+    return settings.members().stream().map(m -> latest(m).to()).toList();
+  }
+
+  private Move latest(Member configured) {
+    return moved.getOrDefault(configured.name(), new Move(configured, 0));
   }
 
   List<String> otherNames() {
@@ -75,27 +92,35 @@ final class AddressBook {
     }
   }
 
-  List<Member> moved() {
+  List<Move> moved() {
     return List.copyOf(moved.values());
   }
 
-  /** Takes another member's word for a move, if the settings agree. They alone refuse nobody. */
-  synchronized void learn(Member replacement) throws IOException {
-    if (!replacement.name().equals(settings.name())
-        && !moved.containsKey(replacement.name())
-        && settings.members().contains(replacement)) {
-      move(replacement);
+  /**
+   * Takes another member's word for a later move, if the settings agree. They alone refuse nobody.
+   */
+  synchronized void learn(Move move) throws IOException {
+    if (!move.to().name().equals(settings.name())
+        && move.number() > latest(move.to()).number()
+        && settings.members().contains(move.to())) {
+      store(move);
     }
   }
 
   synchronized void move(Member replacement) throws IOException {
-    Map<String, Member> next = new HashMap<>(moved);
-    next.put(other(replacement.name()).name(), replacement);
+    Move last = latest(other(replacement.name()));
+    boolean repeated = last.number() > 0 && last.to().equals(replacement);
+    store(repeated ? last : new Move(replacement, last.number() + 1));
+  }
+
+  private void store(Move move) throws IOException {
+    Map<String, Move> next = new HashMap<>(moved);
+    next.put(move.to().name(), move);
     StringBuilder text = new StringBuilder();
     for (Member configured : settings.members()) {
-      Member now = next.get(configured.name());
+      Move now = next.get(configured.name());
       if (now != null) {
-        text.append(configured.address()).append(' ').append(format(now)).append('\n');
+        text.append(configured.address() + " " + format(now.to()) + " " + now.number() + "\n");
       }
     }
     SyncedFiles.replace(file, text.toString().getBytes(StandardCharsets.UTF_8));

@@ -80,8 +80,8 @@ final class FloorSearch {
 
   private void learnMoves(History other) {
     try {
-      for (Member replacement : other.moved()) {
-        self.addresses().learn(replacement);
+      for (AddressBook.Move move : other.moved()) {
+        self.addresses().learn(move);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

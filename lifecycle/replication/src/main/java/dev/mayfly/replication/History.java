@@ -1,5 +1,6 @@
 package dev.mayfly.replication;
 
+import dev.mayfly.replication.AddressBook.Move;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -21,7 +22,7 @@ import java.util.TreeMap;
  * @param moved the members that it knows to have been replaced, at their new addresses
  */
 record History(
-    Report report, boolean vouchedFor, long committed, List<Opening> openings, List<Member> moved) {
+    Report report, boolean vouchedFor, long committed, List<Opening> openings, List<Move> moved) {
   static final int MOST_OPENINGS = 10_000;
 
   /**
@@ -78,8 +79,9 @@ record History(
     out.writeBoolean(vouchedFor);
     out.writeLong(committed);
     Opening.write(openings, out);
-    for (Member member : moved) {
-      out.writeUTF(AddressBook.format(member));
+    for (Move move : moved) {
+      out.writeUTF(AddressBook.format(move.to()));
+      out.writeInt(move.number());
     }
     return bytes.toByteArray();
   }
@@ -90,9 +92,9 @@ record History(
     boolean vouchedFor = in.readBoolean();
     long committed = in.readLong();
     List<Opening> openings = Opening.read(in);
-    List<Member> moved = new ArrayList<>();
+    List<Move> moved = new ArrayList<>();
     while (in.available() > 0) {
-      moved.add(AddressBook.parse(in.readUTF()));
+      moved.add(new Move(AddressBook.parse(in.readUTF()), in.readInt()));
     }
     return new History(report, vouchedFor, committed, openings, moved);
   }

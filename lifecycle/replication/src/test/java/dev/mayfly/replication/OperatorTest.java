@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -86,6 +87,33 @@ class OperatorTest {
       members.awaitAgreement();
       members.stop("c");
       assertKeptOut(members, before.get(2));
+    }
+  }
+
+  @Test
+  void anOldDiskLearnsThatAMemberHasMovedBack() throws IOException {
+    try (Members members = new Members(root, "a", "b", "c")) {
+      members.startAll();
+      members.commit(10);
+      members.awaitAgreement();
+      members.stop("c");
+      members
+          .node("b")
+          .log()
+          .replaceMember(new Member("c", "127.0.0.1", TestPorts.reserve()))
+          .join();
+      Path moves = members.settings("a").dir().resolve("moved-members.v1");
+      byte[] between = Files.readAllBytes(moves);
+      members.node("b").log().replaceMember(members.addresses.get(2)).join();
+      members.start("c");
+      members.awaitAgreement();
+
+      members.stop("a");
+      Files.write(moves, between);
+      members.start("a");
+
+      members.commit(1);
+      members.awaitAgreement();
     }
   }
 
