@@ -10,6 +10,7 @@ import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -172,6 +173,19 @@ class FailureOwnerTest {
     assertThat(rig.status(job).waitingFor()).startsWith("workers: the worker");
     awaitAttempt(job).finish();
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  /** An asynchronous invocation has no reply in which the platform could report the exit. */
+  @Test
+  void aLoneTaskThatExitsUnreportedFailsAfterTwentyTries() {
+    String job = rig.submit(ANA, stage(1));
+    for (int lost = 0; lost < 21 && rig.status(job).state() == JobState.RUNNING; lost++) {
+      lose(awaitAttempt(job), 0, null);
+    }
+    KnownBug.shows(
+        "exiting-task-never-fails-under-events",
+        "RUNNING",
+        () -> assertThat(rig.status(job).state()).isEqualTo(JobState.FAILED));
   }
 
   @Test

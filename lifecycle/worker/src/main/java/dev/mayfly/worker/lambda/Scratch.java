@@ -2,8 +2,9 @@ package dev.mayfly.worker.lambda;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.util.Comparator;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Stream;
 
 /** The temporary folder. Lambda keeps its files when it starts a new process in an old sandbox. */
@@ -33,9 +34,18 @@ public final class Scratch {
       return;
     }
     Files.createDirectories(folder);
-    try (Stream<Path> paths = Files.walk(folder)) {
-      for (Path path : paths.skip(1).sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(path);
+    empty(folder);
+  }
+
+  private static void empty(Path folder) throws IOException {
+    try (Stream<Path> children = Files.list(folder)) {
+      for (Path child : children.toList()) {
+        if (Files.isDirectory(child, LinkOption.NOFOLLOW_LINKS)) {
+          // A job may have unpacked an archive with read-only folders.
+          Files.setPosixFilePermissions(child, PosixFilePermissions.fromString("rwx------"));
+          empty(child);
+        }
+        Files.delete(child);
       }
     }
   }
