@@ -36,6 +36,9 @@ final class S3Request {
   /** Set once a listing is answered: whether that MinIO node lacked any disk. */
   boolean disksWereAway;
 
+  /** Whether the store has answered any try with an error that may pass. */
+  boolean wasPutOff;
+
   /** Whether this try of a listing went ahead on the quorum that an earlier request found. */
   boolean restsOnOldCheck;
 

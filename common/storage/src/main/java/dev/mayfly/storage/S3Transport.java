@@ -160,6 +160,7 @@ final class S3Transport {
         return answer;
       } catch (S3Exception e) {
         if (e.isPassing()) {
+          request.wasPutOff = true;
           retries.afterFailure(endpoint, e);
         } else if (e.status() == 404 && refuser == null && endpoints.size() > 1) {
           // "Missing" makes the scheduler redo committed work, so one node's word is not enough.

@@ -204,6 +204,8 @@ final class S3Upload extends ObjectStore.Upload {
       etag = transport.call(part).reply().header("etag");
     } catch (S3Exception e) {
       throw explained(e);
+    } catch (IOException e) {
+      throw transport.kind.isTrusted() ? e : afterAllTries(part, e);
     }
     partList
         .append("<Part>")
@@ -242,9 +244,18 @@ final class S3Upload extends ObjectStore.Upload {
       }
       return storedEtag().orElseThrow(() -> new LostUploadException(key, e));
     } catch (IOException e) {
-      // MinIO may answer 503 for good about an upload that it has half completed.
-      throw e.getCause() instanceof S3Exception ? new LostUploadException(key, e) : e;
+      throw afterAllTries(complete, e);
     }
+  }
+
+  /**
+   * MinIO may answer 503 for good about an upload that it has half completed, or that began while
+   * one node was down if another is now. The last try may have gone to that node.
+   */
+  private IOException afterAllTries(S3Request request, IOException failure) {
+    return request.wasPutOff && !Thread.currentThread().isInterrupted()
+        ? new LostUploadException(key, failure)
+        : failure;
   }
 
   private IOException explained(S3Exception refusal) {

@@ -3,7 +3,10 @@ package dev.mayfly.storage.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.storage.LostUploadException;
 import dev.mayfly.storage.NodeWatch;
+import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.Patience;
 import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
@@ -12,6 +15,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Future;
@@ -114,6 +118,28 @@ final class MinioNodesTest {
     try (var brief = new S3Store(nodes.withKind(StoreKind.MINIO), Fixtures.BRIEF)) {
       assertThatThrownBy(() -> brief.list("sales/"))
           .hasMessageContaining("3 of an erasure set's 5");
+    }
+  }
+
+  /** Only two of the disks that answer then know the uploads. */
+  @Test
+  void anUploadThatARollingRestartLeavesOnTooFewDisksIsLost() throws Exception {
+    start(4);
+    minio.kill(0);
+    var patience = new Patience(Duration.ofSeconds(5), Duration.ofSeconds(15));
+    try (var client = new S3Store(store.settings(), patience)) {
+      ObjectStore.Upload begun = client.upload("begun");
+      begun.begin();
+      begun.write(1);
+      ObjectStore.Upload staged = client.upload("staged");
+      staged.write(1);
+      staged.stage();
+      minio.start(0);
+      minio.awaitEveryDisk();
+      minio.kill(1);
+
+      assertThatThrownBy(begun::stage).isInstanceOf(LostUploadException.class);
+      assertThatThrownBy(staged::commit).isInstanceOf(LostUploadException.class);
     }
   }
 
