@@ -123,6 +123,25 @@ class RecalledKeysTest {
     assertThat(flow.days("total")).containsExactly(0, 2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAppendWhoseStagedRowsHaveExpiredIsStillApplied(boolean logKnowsIt) {
+    byte[] before = startAndBackUp();
+    flow.run("stage/2", "total", "staged/2", 2);
+    flow.run("copy/2", "staged/2", "total");
+    flow.expire("staged/2");
+    byte[] backup = logKnowsIt ? rig.core.snapshot() : before;
+    append(3);
+
+    for (int loss = 1; loss <= 2; loss++) {
+      flow.restoreLog(backup);
+      int jobs = rig.core.jobs().size();
+      assertThat(flow.run("stage/2", "total", "staged/2", 2)).isEqualTo(DONE);
+      assertThat(rig.core.jobs()).hasSize(jobs);
+      assertThat(flow.days("staged/2")).isEmpty();
+    }
+  }
+
   @Test
   void whatIsNoReceiptIsPassedOver() throws Exception {
     byte[] backup = startAndBackUp();

@@ -91,6 +91,12 @@ final class Workflow {
     rig.manifests.removeIf(old -> old.path().equals(path) && old.version() < at(path).version());
   }
 
+  /** Deletes every manifest of a path with another tool. */
+  void expire(String path) {
+    rig.manifests.removeIf(manifest -> manifest.path().equals(path));
+    outputs.remove(path);
+  }
+
   /** Puts an older log back, and accepts the loss, which may publish a version again. */
   void restoreLog(byte[] backup) {
     rig.restartFrom(backup);

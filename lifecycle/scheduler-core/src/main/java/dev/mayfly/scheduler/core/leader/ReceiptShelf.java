@@ -16,12 +16,14 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Receipts;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Writes jobs' receipts, keeps the newest, and reads back those that the log has lost. */
 record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
@@ -34,6 +36,12 @@ record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
 
   /** A receipt that the log lacks. Its sources are not held, since each can have thousands. */
   record Lost(ReceiptKey key, String path, long version) {}
+
+  /**
+   * @param lost oldest first
+   * @param sources the jobs among those whose results another has read
+   */
+  record Contents(List<Lost> lost, Set<String> sources) {}
 
   /**
    * Calls back once the job's receipt is stored, if it has one. Its manifest must wait for that.
@@ -62,8 +70,8 @@ record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
     }
   }
 
-  /** Finds the newest receipts of jobs that the log does not know to have published, in order. */
-  void findLost(Witness witness, Consumer<List<Lost>> then) {
+  /** Finds the newest receipts of jobs that the log does not know to have published. */
+  void findLost(Witness witness, Consumer<Contents> then) {
     witness.run(
         LIST,
         listed -> {
@@ -84,17 +92,26 @@ record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
                   .filter(key -> key.marker() >= oldest && !settled.contains(key.job()))
                   .limit(Receipts.MOST)
                   .toList();
-          List<Lost> lost = new ArrayList<>();
+          Set<String> jobs = unknown.stream().map(ReceiptKey::job).collect(Collectors.toSet());
+          Contents found = new Contents(new ArrayList<>(), new HashSet<>());
           read(
               witness,
               unknown.reversed(),
               (key, receipt, done) -> {
-                lost.add(
-                    new Lost(
-                        key, receipt.getReservation().getOutput(), receipt.getSeal().getVersion()));
+                receipt.getReservation().getReadsList().stream()
+                    .flatMap(read -> ManifestKey.parse(read).map(ManifestKey::job).stream())
+                    .filter(jobs::contains)
+                    .forEach(found.sources()::add);
+                found
+                    .lost()
+                    .add(
+                        new Lost(
+                            key,
+                            receipt.getReservation().getOutput(),
+                            receipt.getSeal().getVersion()));
                 done.run();
               },
-              () -> then.accept(lost));
+              () -> then.accept(found));
         });
   }
 

@@ -14,6 +14,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.leader.ReceiptShelf.Contents;
 import dev.mayfly.scheduler.core.leader.ReceiptShelf.Lost;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
@@ -73,12 +74,12 @@ final class Restoration {
     return List.copyOf(sites.values());
   }
 
-  private void survey(List<Lost> lost) {
+  private void survey(Contents shelved) {
     // A job that this log has not seen to its last sweep may have published in the lost history.
     context.state.jobs().stream()
         .filter(job -> !job.swept() || job.seal().getVersion() > 0)
         .forEach(job -> at(job.output()).jobs.add(job));
-    lost.forEach(each -> at(each.path()).receipts.add(each));
+    shelved.lost().forEach(each -> at(each.path()).receipts.add(each));
     Receipts.remembered(context.state).forEach(result -> at(result.path()).results.add(result));
     forEach(
         allSites(),
@@ -89,10 +90,10 @@ final class Restoration {
                   site.found = (Event.Surveyed) found;
                   done.run();
                 }),
-        () -> GivenUp.read(witness, givenUp -> vouching.look(() -> begin(lost, givenUp))));
+        () -> GivenUp.read(witness, givenUp -> vouching.look(() -> begin(shelved, givenUp))));
   }
 
-  private void begin(List<Lost> lost, GivenUp givenUp) {
+  private void begin(Contents shelved, GivenUp givenUp) {
     witness.run(
         new Effect.ListMarkers(null),
         listing -> {
@@ -106,13 +107,13 @@ final class Restoration {
             end();
           } else {
             vouching.log(
-                Vouch.newBuilder().setAccepting(true), () -> settle(lost, givenUp, marker));
+                Vouch.newBuilder().setAccepting(true), () -> settle(shelved, givenUp, marker));
           }
         });
   }
 
   /** The log must have its records before a newer version hides why they were made. */
-  private void settle(List<Lost> lost, GivenUp givenUp, long marker) {
+  private void settle(Contents shelved, GivenUp givenUp, long marker) {
     context.count(Metric.LOSSES, "accepted");
     for (Site site : sites.values()) {
       givenUp.add(site.sealed(true));
@@ -120,8 +121,12 @@ final class Restoration {
       site.newestWhole().ifPresent(key -> givenUp.remove(key.job()));
     }
     Runnable accept = () -> vouching.acceptLoss(marker, () -> mend(givenUp));
+    // A result that is gone may be the only link between two that stand.
     recall(
-        lost.stream().map(Lost::key).filter(key -> !givenUp.has(key.job())).toList(),
+        shelved.lost().stream()
+            .map(Lost::key)
+            .filter(key -> !givenUp.has(key.job()) || shelved.sources().contains(key.job()))
+            .toList(),
         () -> forEach(allSites(), (site, done) -> keep(site, givenUp, done), accept));
   }
 

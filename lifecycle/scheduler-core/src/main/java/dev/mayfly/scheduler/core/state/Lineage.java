@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -277,6 +278,15 @@ final class Lineage {
   /** Notes that storage holds no version of a path above this one. */
   void loseAbove(String path, long version) {
     at(path).forEach(result -> result.gone |= result.version > version);
+  }
+
+  /** The jobs whose staged rows are lost, and had gone on into a result that stands. */
+  Set<String> lostAfterUse() {
+    return ancestry(numbers(results.values().stream().filter(result -> !result.gone).toList()), 0)
+        .stream()
+        .filter(result -> result.lost && result.appends && isStaging(result.path))
+        .map(result -> result.job)
+        .collect(Collectors.toSet());
   }
 
   /** The results that jobs are known to have sealed. */

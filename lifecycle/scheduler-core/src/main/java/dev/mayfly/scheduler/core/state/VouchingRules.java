@@ -44,6 +44,15 @@ final class VouchingRules {
   /** An unfinished job may have been cancelled in the lost history, or have lost its input. */
   private Verdict acceptLoss(long floor, long at) {
     state.markers().restartAt(floor);
+    // Such a job must not run again, so it counts as pruned.
+    Set<String> used = state.lineage.lostAfterUse();
+    for (Job job : state.jobs()) {
+      if (LOST.equals(job.failure) && used.contains(job.id())) {
+        job.state = JobState.SUCCEEDED;
+        job.failure = null;
+        job.pruned = true;
+      }
+    }
     for (Job job : List.copyOf(state.activeJobs())) {
       endings.failJob(
           job, "the cluster lost part of its history while this job ran; submit it again", at);
