@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 
 /**
  * New contents for keys that may be written more than once. Nothing shows before {@link #commit}.
@@ -59,8 +61,11 @@ final class Replacement implements Closeable {
     default void sentAgain(Unfinished upload) throws IOException {}
   }
 
+  /** What was read of a key's content. */
+  private record Sent(Content content, long size, long checksum) {}
+
   private final ObjectStore store;
-  private final Map<String, Content> contents = new ConcurrentHashMap<>();
+  private final Map<String, Sent> firstSends = new ConcurrentHashMap<>();
   private final Map<String, ObjectStore.Upload> open = new ConcurrentHashMap<>();
   private final Map<String, String> etags = new ConcurrentHashMap<>();
 
@@ -70,8 +75,8 @@ final class Replacement implements Closeable {
 
   /** Sends a key's bytes, and returns how many they were. */
   long stage(String key, Content content) throws IOException {
-    contents.put(key, content);
-    try (InputStream bytes = content.open()) {
+    CRC32C checksum = new CRC32C();
+    try (InputStream bytes = new CheckedInputStream(content.open(), checksum)) {
       ObjectStore.Upload upload = store.upload(key);
       open.put(key, upload);
       long expected = content.size();
@@ -81,6 +86,12 @@ final class Replacement implements Closeable {
         }
       }
       long size = Transfers.copy(bytes, upload);
+      Sent sent = new Sent(content, size, checksum.getValue());
+      if (!firstSends.computeIfAbsent(key, _ -> sent).equals(sent)) {
+        throw new IOException(
+            "storage lost the upload of %s, and its file has changed since; run the put again"
+                .formatted(key));
+      }
       upload.stage();
       return size;
     }
@@ -115,7 +126,7 @@ final class Replacement implements Closeable {
         }
         upload.close();
         guard.beforeSendingAgain();
-        stage(key, Objects.requireNonNull(contents.get(key)));
+        stage(key, Objects.requireNonNull(firstSends.get(key)).content());
         guard.sentAgain(staged(key));
       }
     }

@@ -90,7 +90,8 @@ public final class Uploads {
             turn.release();
           }
         };
-    try (end) {
+    try (Sources sources = new Sources();
+        end) {
       // This only spares the user a long upload that would be refused.
       var _ = change.survey(store, List.of());
       List<Uploaded> stored =
@@ -100,7 +101,7 @@ public final class Uploads {
               file ->
                   new Uploaded(
                       file.getKey(),
-                      replacement.stage(file.getKey(), Replacement.Content.of(file.getValue()))));
+                      replacement.stage(file.getKey(), sources.contentOf(file.getValue()))));
       List<String> outputs = turn.hold().outputs();
       FolderChange.Survey done =
           Parallel.uninterrupted(

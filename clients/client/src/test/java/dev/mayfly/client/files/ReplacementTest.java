@@ -10,8 +10,14 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 class ReplacementTest {
   private final MemoryStore memory = new MemoryStore();
@@ -29,18 +35,45 @@ class ReplacementTest {
     assertThatThrownBy(() -> replaceLosing(100)).hasMessageContaining("lost a part");
   }
 
+  @Test
+  void aFileThatHasChangedIsNotSentInPlaceOfALostUpload() throws IOException {
+    try (var replacement = new Replacement(losing(1))) {
+      replacement.stage("a", () -> new ByteArrayInputStream(new byte[] {uploads.byteValue()}));
+      assertThatThrownBy(() -> replacement.commit(new Replacement.Guard() {}))
+          .hasMessageContaining("has changed");
+    }
+    assertThat(memory.list("")).isEmpty();
+  }
+
+  @Test
+  @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aPipesBytesAreSentAgain(@TempDir Path folder) throws Exception {
+    Path pipe = folder.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    var writer = new FutureTask<>(() -> Files.write(pipe, new byte[] {1, 2}));
+    Thread.ofPlatform().daemon().start(writer);
+
+    assertThat(Uploads.put(losing(1), pipe, "t"))
+        .containsExactly(new Uploads.Uploaded("t/pipe", 2));
+    assertThat(uploads).hasValue(2);
+    assertThat(memory.get("t/pipe")).containsExactly(1, 2);
+  }
+
   private void replaceLosing(int lost) throws IOException {
+    try (var replacement = new Replacement(losing(lost))) {
+      replacement.stage("a", () -> new ByteArrayInputStream(new byte[] {1, 2}));
+      replacement.commit(new Replacement.Guard() {});
+    }
+  }
+
+  private ObjectStore losing(int lost) {
     InvocationHandler loses =
         (_, method, arguments) ->
             method.getName().equals("upload") && uploads.incrementAndGet() <= lost
                 ? new LostUpload()
                 : method.invoke(memory, arguments);
     Class<?>[] types = {ObjectStore.class};
-    var store = (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(), types, loses);
-    try (var replacement = new Replacement(store)) {
-      replacement.stage("a", () -> new ByteArrayInputStream(new byte[] {1, 2}));
-      replacement.commit(new Replacement.Guard() {});
-    }
+    return (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(), types, loses);
   }
 
   private static final class LostUpload extends ObjectStore.Upload {
