@@ -6,7 +6,9 @@ import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
 from decimal import Decimal
+from enum import Enum
 from pathlib import Path
+from typing import Any
 
 import pytest
 from conftest import CHECKOUT
@@ -40,6 +42,14 @@ def test_parameters_stay_values(cluster: mayfly.Cluster, tmp_path: Path) -> None
     assert job.status()["limits"]["deadlineMs"] == 3_600_000
     with pytest.raises(TypeError, match="None"):
         cluster.sql(query, "none", {"t": None})
+
+
+def test_an_enums_member_is_its_value(cluster: mayfly.Cluster) -> None:
+    text: Any = Enum("text", {"EU": "eu", "NAME": "r", "PATH": "by-enum"}, type=str)
+    number: Any = Enum("number", {"TWO": 2}, type=int)
+    params = {text.NAME: text.EU, "n": number.TWO}
+    cluster.sql("SELECT $r r, $n n", text.PATH, params, priority=number.TWO).wait()
+    assert cluster.read("by-enum").to_pylist() == [{"r": "eu", "n": "2"}]
 
 
 def test_a_jar_runs_with_arguments(cluster: mayfly.Cluster, tmp_path: Path) -> None:

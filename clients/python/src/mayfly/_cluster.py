@@ -7,6 +7,7 @@ import os
 import tempfile
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
+from enum import Enum
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
 
@@ -77,7 +78,7 @@ class Cluster:
     ) -> Job:
         """Starts a query, given as text or as a `Path`, and returns once its job is durable."""
         source, text = ("-", query) if isinstance(query, str) else (os.path.abspath(query), "")
-        pairs = [f"{name}={_spell(value)}" for name, value in (params or {}).items()]
+        pairs = [f"{_plain(name)}={_spell(value)}" for name, value in (params or {}).items()]
         return self._start(
             "sql", [source], output, {"format": format, "param": pairs, **options}, text
         )
@@ -137,7 +138,7 @@ class Cluster:
                 elif isinstance(value, datetime.timedelta):
                     words.append(f"{option}={value // datetime.timedelta(milliseconds=1)}ms")
                 elif value is not None and value is not False:
-                    words.append(f"{option}={value}")
+                    words.append(f"{option}={_plain(value)}")
         return call([*words, "--", *arguments], text)
 
 
@@ -174,7 +175,13 @@ class Job:
         return dict(self._cluster._call(command, [self.id]))
 
 
-def _spell(value: Value) -> str:
+def _plain(value: object) -> object:
+    """A member of an enum of text or numbers equals its value, but would be spelled as its name."""
+    return value.value if isinstance(value, Enum) and isinstance(value, Value) else value
+
+
+def _spell(given: Value) -> str:
+    value = _plain(given)
     if isinstance(value, bool):
         return str(value).lower()
     if isinstance(value, Decimal):
