@@ -11,7 +11,8 @@ again, and not even that if the query spelled it `s3://…`.
 **Fix.** The query is compiled inside the planning, from [the same snapshot](../planning-from-one-state.md). The comparison by path is gone, and
 with it the matter of spelling.
 
-**Test.** `RacingPutsTest.aTablesColumnsAndRowsAreOfOneVersion` and `anOvertakenAppendKeepsNewColumnsHoweverItSpellsItsInput`. The tester's script waited for a third look
+**Test.** `RacingPutsTest.aTablesColumnsAndRowsAreOfOneVersion` and `anOvertakenAppendKeepsNewColumnsHoweverItSpellsItsInput`, which both fail if the query is compiled only once.
+`LocationsTest.anAppendNamesTheVersionThatItReadHoweverItSpellsItsTable` fails if the cluster's own bucket is taken for another. The tester's script waited for a third look
 at the journal, which no longer comes, so it was replaced by one that replaces the output at each of the command's requests in turn.
 
 **Cost.** A mistake in the SQL is reported only once a scheduler has answered.

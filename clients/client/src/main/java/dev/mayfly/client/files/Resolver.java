@@ -153,7 +153,8 @@ record Resolver(
     if (passed.isPresent()) {
       throw new BadInputException(
           "'%s' has only markers and hidden files, such as %s; names that start with _ or . are not data"
-              .formatted(shown, passed.get().key()));
+              .formatted(shown, passed.get().key()),
+          new NoSuchFileException(shown));
     }
     if (output.isPresent()
         && empty.stream().anyMatch(part -> takes(part.place(), nextManifest(output.get())))) {

@@ -281,7 +281,9 @@ public final class StoreCatalog implements Catalog {
               .toList();
       return new Table(files, table.versions());
     } catch (BadInputException e) {
-      throw new BadInputException("in the bucket " + url.bucket() + ", " + e.getMessage(), e);
+      // The cause says whether the input is missing.
+      throw new BadInputException(
+          "in the bucket " + url.bucket() + ", " + e.getMessage(), e.getCause());
     }
   }
 

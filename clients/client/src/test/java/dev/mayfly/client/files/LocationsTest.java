@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.task.Catalog.HiddenFiles;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.client.Referee;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -129,6 +131,38 @@ class LocationsTest {
 
     assertThat(resolve(location)).containsExactly("logs/2027-01/a.csv", published);
     assertThat(resolve("daily/*/*.json")).containsExactly(published);
+  }
+
+  /** That cause is what lets a retried task return its earlier job. */
+  @ParameterizedTest
+  @ValueSource(strings = {"gone", "marked", "s3://other/gone", "s3://other/marked"})
+  void anInputThatWasCleanedUpIsMissing(String location) throws IOException {
+    put("marked/_SUCCESS");
+    assertThatThrownBy(() -> new StoreCatalog(withBuckets(), 1).resolve(location))
+        .hasCauseInstanceOf(NoSuchFileException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"daily", "s3://own/daily", "s3a://own/daily/"})
+  void anAppendNamesTheVersionThatItReadHoweverItSpellsItsTable(String location)
+      throws IOException {
+    Manifest read = publish("daily", 3);
+    StoreCatalog catalog =
+        new StoreCatalog(new ClusterBucket(withBuckets(), Referee.NONE), 1).publishingAt("daily");
+
+    assertThat(catalog.resolve(location)).hasSize(1);
+    assertThat(catalog.versionRead()).contains(3L);
+    assertThat(catalog.outputsRead()).containsExactly(read.key().toString());
+  }
+
+  /** The bucket "own", beside which every other has the same objects. */
+  private ObjectStore withBuckets() {
+    return new ForwardingStore(store) {
+      @Override
+      public ObjectStore bucket(String name) {
+        return name.equals("own") ? this : store;
+      }
+    };
   }
 
   @Test
