@@ -15,7 +15,11 @@ have failed sound jobs on a store that is slow for a while.
 
 **Cost.** One field in the grant.
 
-**Still open.** On a store that always takes over 4 s to answer, such a step waits for its deadline, and its status says
+An operator who knows that the store is always slower says so with `--store-latency`, and the allowance then stops at twice that. With answers of 5 s
+and lives of 30 s, the job now fails in its fourth life, where it was still running in its seventh.
+`StorageDelayTest.answersThatTheOperatorCallsUsualWasteNothing` shows it.
+
+**Still open.** On a store that always takes over 4 s to answer, and without that option, such a step waits for its deadline, and its status says
 that storage is slow. `aStoreThatAlwaysTakesFiveSecondsWastesNothing` is marked. No rule can end it safely. In a life of 10
 minutes, the endless step makes 120 requests of 5 s. A sound step of 200 requests, which takes 4 s on a healthy store, makes
 the same 120 while the store is in trouble, and a leader that was elected during that trouble has seen the same answers.

@@ -15,6 +15,7 @@ final class Intake {
         new StorageDelay(
             grant.getFastestBytesPerSecond(),
             grant.getQuickestAnswerMs(),
+            grant.getSpeeds().getLatencyMs(),
             sandbox.store().sentBytes());
     activity = new Activity(delay);
     reads = new Reads(sandbox.store(), Layout.jobFolder(grant.getLease().getJob()), activity);

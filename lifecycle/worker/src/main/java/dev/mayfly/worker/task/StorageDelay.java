@@ -10,7 +10,10 @@ import java.time.Duration;
 final class StorageDelay {
   private static final long LEAST_REQUEST_MS = 100;
 
-  /** A leader that has only seen slower answers than this has only seen the store in trouble. */
+  /**
+   * A leader that has only seen slower answers than this has only seen the store in trouble, unless
+   * the operator has said that they are usual.
+   */
   private static final long MOST_REQUEST_MS = 2000;
 
   /** Used until the cluster has timed a large write. */
@@ -32,9 +35,10 @@ final class StorageDelay {
 
   private long delayNanos;
 
-  StorageDelay(long fastestBytesPerSecond, long quickestAnswerMs, long sentBytes) {
-    nanosForARequest =
-        1_000_000 * Math.clamp(2 * quickestAnswerMs, LEAST_REQUEST_MS, MOST_REQUEST_MS);
+  StorageDelay(
+      long fastestBytesPerSecond, long quickestAnswerMs, long usualAnswerMs, long sentBytes) {
+    long mostMs = Math.max(MOST_REQUEST_MS, 2 * usualAnswerMs);
+    nanosForARequest = 1_000_000 * Math.clamp(2 * quickestAnswerMs, LEAST_REQUEST_MS, mostMs);
     nanosForAByte = 2e9 / Math.max(LEAST_BYTES_PER_SECOND, (double) fastestBytesPerSecond);
     this.sentBytes = sentBytes;
   }
@@ -64,7 +68,7 @@ final class StorageDelay {
     moved(allSentBytes - sentBytes);
     sentBytes = allSentBytes;
     delayNanos += Math.max(0, -creditNanos);
-    creditNanos = Math.clamp(creditNanos, 0, MOST_CREDIT_NANOS);
+    creditNanos = Math.clamp(creditNanos, 0, Math.max(MOST_CREDIT_NANOS, nanosForARequest));
     return Duration.ofNanos(delayNanos);
   }
 

@@ -9,7 +9,7 @@ class ActivityTest {
   @Test
   @Timeout(60)
   void aLargeWriteWaitsForStorageOnlyWhileNoByteLeaves() throws InterruptedException {
-    Activity activity = new Activity(new StorageDelay(0, 0, 0));
+    Activity activity = new Activity(new StorageDelay(0, 0, 0, 0));
     activity.sends("large");
     while (activity.stalledKey(100) == null) {
       Thread.sleep(100);

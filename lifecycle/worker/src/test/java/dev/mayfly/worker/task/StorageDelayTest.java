@@ -15,8 +15,8 @@ class StorageDelayTest {
   @ParameterizedTest
   @CsvSource({"40, 40, 0", "40, 20, 0", "40, 2, 9", "2, 2, 0", "0, 1, 0", "0, 0, 10"})
   void bytesAreJudgedByTheBestSpeedOfTheCluster(long bestMb, long mb, long lostSeconds) {
-    StorageDelay reading = new StorageDelay(bestMb * MB, 0, 0);
-    StorageDelay writing = new StorageDelay(bestMb * MB, 0, 0);
+    StorageDelay reading = new StorageDelay(bestMb * MB, 0, 0, 0);
+    StorageDelay writing = new StorageDelay(bestMb * MB, 0, 0, 0);
     reading.waitBegan(0);
     writing.waitBegan(0);
     reading.moved(10 * mb * MB);
@@ -26,7 +26,7 @@ class StorageDelayTest {
 
   @Test
   void manyQuickRequestsAreTheJobsOwnTimeAndSlowAnswersAreNot() {
-    StorageDelay delay = new StorageDelay(0, 0, 0);
+    StorageDelay delay = new StorageDelay(0, 0, 0, 0);
     for (long at = 0; at < 10 * SECOND; at += SECOND / 20) {
       delay.requested();
       delay.waitBegan(at);
@@ -46,7 +46,7 @@ class StorageDelayTest {
   @CsvSource({"250, 250, 0", "10, 250, 6", "5000, 5000, 6"})
   void requestsAreJudgedByTheQuickestAnswerOfTheStore(
       long quickestMs, long answerMs, long lostSeconds) {
-    StorageDelay delay = new StorageDelay(0, quickestMs, 0);
+    StorageDelay delay = new StorageDelay(0, quickestMs, 0, 0);
     long answer = answerMs * 1_000_000;
     for (long at = 0; at < 10 * SECOND; at += answer) {
       delay.requested();
@@ -57,9 +57,21 @@ class StorageDelayTest {
     assertThat(delay.until(10 * SECOND, 0)).hasSeconds(lostSeconds);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5, 0", "30, 20"})
+  void answersThatTheOperatorCallsUsualWasteNothing(long answerSeconds, long lostSeconds) {
+    StorageDelay delay = new StorageDelay(0, 5000, 5000, 0);
+    delay.requested();
+    delay.waitBegan(0);
+    assertThat(delay.until(0, 0)).isZero();
+    delay.waitEnded(answerSeconds * SECOND);
+
+    assertThat(delay.until(answerSeconds * SECOND, 0)).hasSeconds(lostSeconds);
+  }
+
   @Test
   void aStoreThatAlwaysTakesFiveSecondsWastesNothing() {
-    StorageDelay delay = new StorageDelay(0, 5000, 0);
+    StorageDelay delay = new StorageDelay(0, 5000, 0, 0);
     delay.requested();
     delay.waitBegan(0);
     delay.waitEnded(5 * SECOND);
