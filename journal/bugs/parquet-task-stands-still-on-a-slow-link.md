@@ -17,6 +17,8 @@ That wait was a step, so the worker took it for work, and was handed off as soon
 The window is at most a tenth of what a life can fetch, so the columns of such a group are fetched side by side. A resumed scan also loads
 its dictionaries and pages as part of its restore. If those don't fit in a life, the job now fails with "restoring took 5.2 s and left no time to work".
 
+A task that runs out of time also names its file, if it has opened only one. Of several, the worker can't tell which were only read ahead.
+
 | Change | Result |
 |---|---|
 | Only loading pages in the restore | Fails after 30 s, at 38%, with the true cause |
@@ -28,6 +30,7 @@ open its columns one after another on fast links too.
 ## Test
 
 `BoundedWorkTest.onASlowLinkNoColumnWaitsForTheWholeOfAnother` and `aSuccessorHasItsPagesBeforeItsFirstStep`.
+`OutOfTimeTest.theFailureNamesTheFileThatWasBeingRead` and `AttemptTest.anAttemptNamesItsInputOnlyIfItOpenedNoOther` cover the name.
 
 ## Cost
 

@@ -83,6 +83,7 @@ final class HeldLease {
   private Duration checkAt;
   private int stalledChecks;
   private @Nullable String stalledKey;
+  private @Nullable String onlyInput;
 
   HeldLease(
       Grant grant,
@@ -178,6 +179,10 @@ final class HeldLease {
 
   void stalledOn(@Nullable String key) {
     stalledKey = key;
+  }
+
+  void readsOnly(@Nullable String file) {
+    onlyInput = file;
   }
 
   void hindered(Hindrance soFar, Duration now) {
@@ -418,7 +423,8 @@ final class HeldLease {
   }
 
   private String circumstances() {
-    return "the state last held "
+    return (onlyInput == null ? "" : "it was reading " + onlyInput + ", ")
+        + "the state last held "
         + pacer.bytes()
         + " bytes, and a worker lives "
         + DurationMath.describe(lifetime.cap());

@@ -179,6 +179,11 @@ public final class LeaseKeeper {
     ifHeld(token, held -> held.stalledOn(key));
   }
 
+  /** Notes the one file that the attempt has read, or null for none or several. */
+  public void readsOnly(long token, @Nullable String file) {
+    ifHeld(token, held -> held.readsOnly(file));
+  }
+
   /** All the time that an attempt has lost so far. Report it before its progress. */
   public void hindered(long token, Hindrance soFar, Duration now) {
     ifHeld(token, held -> held.hindered(soFar, now));

@@ -123,6 +123,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
         keeper.progressed(run.token(), attempt.phase(), attempt.position(), attempt.progress());
         keeper.replayTakes(run.token(), attempt.replay());
         keeper.stalledOn(run.token(), attempt.stalledKey());
+        keeper.readsOnly(run.token(), attempt.onlyInput());
         keeper.sentReads(equipment.sandbox().store().sentReads());
       }
       news.accept(now());

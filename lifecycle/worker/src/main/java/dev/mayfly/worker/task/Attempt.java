@@ -302,6 +302,11 @@ public final class Attempt implements AutoCloseable {
     return activity.stalledKey(sandbox.store().sentBytes());
   }
 
+  /** The name of its input file, if it has opened only one. */
+  public @Nullable String onlyInput() {
+    return reads.onlyInput();
+  }
+
   /** The time that it has lost so far to storage that was slower than it can be. */
   public Duration storageDelay() {
     return delay.until(System.nanoTime(), sandbox.store().sentBytes());

@@ -66,6 +66,11 @@ final class Reads {
    */
   private final SequencedMap<Checksum, Range> suspects = new LinkedHashMap<>();
 
+  /** The first input file to be opened, and whether it was followed by another. */
+  private @Nullable InputFile firstInput;
+
+  private boolean severalInputs;
+
   Reads(ObjectStore store, String jobFolder, Activity activity) {
     this.store = store;
     this.jobFolder = jobFolder;
@@ -73,7 +78,18 @@ final class Reads {
   }
 
   InputStream open(InputFile file, long offset, long length) throws IOException {
+    noteInput(file);
     return inputs.read(file, offset, length);
+  }
+
+  private synchronized void noteInput(InputFile file) {
+    firstInput = firstInput == null ? file : firstInput;
+    severalInputs |= !firstInput.key().equals(file.key());
+  }
+
+  /** The name of the input file, if only one was opened. Of several, any may be read ahead. */
+  synchronized @Nullable String onlyInput() {
+    return firstInput == null || severalInputs ? null : firstInput.name();
   }
 
   private InputStream openUnchecked(InputFile file, long offset, long length) throws IOException {

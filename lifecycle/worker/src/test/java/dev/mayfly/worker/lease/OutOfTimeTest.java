@@ -37,6 +37,13 @@ class OutOfTimeTest {
   }
 
   @Test
+  void theFailureNamesTheFileThatWasBeingRead() {
+    Rig rig = restoring();
+    rig.keeper.readsOnly(1, "in/a.parquet");
+    assertThat(end(rig).getMessage()).contains("it was reading in/a.parquet, the state");
+  }
+
+  @Test
   void aRestoreThatStorageSlowedIsStoragesFaultThoughItHasAnswered() {
     Rig rig = restoring();
     rig.pass(ofSeconds(17));

@@ -66,6 +66,28 @@ class AttemptTest {
     assertThat(store.get(last.getSegments(0).getKey())).isEqualTo(noise(size));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "b.csv"})
+  void anAttemptNamesItsInputOnlyIfItOpenedNoOther(String second) throws Exception {
+    List<InputFile> files =
+        List.of(
+            new InputFile("a.csv", 10, store.put("a.csv", new byte[10])),
+            new InputFile(second, 10, store.put(second, new byte[10])));
+    Scripted reads =
+        Scripted.once(
+            task -> {
+              for (InputFile file : files) {
+                task.read(file, 0, 10).close();
+              }
+            });
+    Grant grant = grants.of(reads, 0, 1).build();
+    try (Attempt attempt = new Attempt(sandbox, grant, "worker", WriteTurns.AT_ONCE)) {
+      attempt.restore();
+      attempt.step();
+      assertThat(attempt.onlyInput()).isEqualTo(second.equals("a.csv") ? second : null);
+    }
+  }
+
   @Test
   void aCheckpointCarriesOnlyCutsInTheUnreadRangeAndStopsATaskThatCannotNarrow() throws Exception {
     Grant grant = grants.of(new Scripted(_ -> true, _ -> {}), 10, 100).build();
