@@ -25,3 +25,6 @@ has all of `/tmp` emptied.
 **Still open.** A file in any other folder of the host stays there, and so does one in `/tmp` on a host that allows no mounts. The script as it was
 written shows that, since its file lies beside the cluster's folder. Three other scripts need a file that a job writes in just
 that place to stay, and nothing tells the two apart. `InvokeTest.aFileInAnotherFolderOfTheHostEndsWithItsSandbox` is marked.
+
+Binding back only the sandbox's own folder was tried. It makes that test pass, because the test's host lies in `/tmp`, but closes nothing outside `/tmp`, so it
+was dropped. Covering every folder would also cut the system tests off from their jobs, which report through files under `target`.

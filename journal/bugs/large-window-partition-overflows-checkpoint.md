@@ -19,5 +19,6 @@ that. [long-messages.md](../long-messages.md) has the options.
 
 **Still open.** A task that keeps over about 300,000 objects fails, with a message that states the limit. At the window's
 rate that is about 400 GB in one partition. Each checkpoint names all that it keeps, and an entry of the log is bounded, so a fix
-needs checkpoints that name only what changed, and a grant that is fetched in parts. That was not built.
+needs checkpoints that name only what changed, and a grant that is fetched in parts. That was not built. Compression was sized instead: a list of 500,000
+typical names shrinks from 43 to 6 MB. That would only move the limit, and every member would still hold the names in full for each such task.
 `AttemptTest.aCheckpointMayKeepHalfAMillionObjects` is marked.
