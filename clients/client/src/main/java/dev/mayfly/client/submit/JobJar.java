@@ -1,6 +1,8 @@
 package dev.mayfly.client.submit;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.TaskGraph;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -60,8 +62,19 @@ final class JobJar implements AutoCloseable {
     return Files.readAllBytes(path);
   }
 
-  /** Makes an instance of one of its classes. */
-  Object instantiate(String className) {
+  /** Plans one of its classes. Its libraries find their resources as they do on a worker. */
+  TaskGraph plan(String className, Catalog catalog, List<String> arguments) throws IOException {
+    Thread thread = Thread.currentThread();
+    ClassLoader own = thread.getContextClassLoader();
+    thread.setContextClassLoader(loader);
+    try {
+      return JobPlanner.of(instantiate(className), catalog, arguments);
+    } finally {
+      thread.setContextClassLoader(own);
+    }
+  }
+
+  private Object instantiate(String className) {
     try {
       return Class.forName(className, true, loader).getConstructor().newInstance();
     } catch (ClassNotFoundException e) {

@@ -48,7 +48,7 @@ public final class Submitter {
   /** Plans a class from a JAR. The JAR stays open, since the graph's code may load more of it. */
   public static TaskGraph plan(Path jar, String className, List<String> arguments, Catalog catalog)
       throws IOException {
-    return JobPlanner.of(new JobJar(jar).instantiate(className), catalog, arguments);
+    return new JobJar(jar).plan(className, catalog, arguments);
   }
 
   /**
@@ -149,7 +149,7 @@ public final class Submitter {
       case Submission.Planned(TaskGraph graph) -> graph;
       case Submission.Planning planning -> planning.plan(catalog);
       case Submission.JobClass(String name, List<String> arguments) ->
-          JobPlanner.of(Objects.requireNonNull(jar).instantiate(name), catalog, arguments);
+          Objects.requireNonNull(jar).plan(name, catalog, arguments);
     };
   }
 
@@ -184,7 +184,12 @@ public final class Submitter {
         throw new IOException("the submit was given up");
       }
       JobStatus job = api.reserve(reservation);
-      reserved.accept(job.id());
+      try {
+        reserved.accept(job.id());
+      } catch (RuntimeException e) {
+        releaseAfter(e, reservation);
+        throw e;
+      }
       return job.state() == JobState.RESERVED
           ? start(job.id(), reservation, encoded, submission)
           : job;

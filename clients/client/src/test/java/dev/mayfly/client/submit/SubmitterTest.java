@@ -16,10 +16,13 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -53,6 +56,7 @@ class SubmitterTest {
             case "lambda" -> Capturing.of(thread);
             case "omitted" -> Calling.of();
             case "throws" -> throw new IllegalStateException("no such day");
+            case "resource" -> thread.getContextClassLoader().getResource("acme/Calling.class").getProtocol();
             default -> "fine";
           };
           var tasks = List.of(new TaskGraph.Task(0, 1, 0, new byte[100_000]));
@@ -142,6 +146,46 @@ class SubmitterTest {
     assertThat(submit("acme.Report", "fine").state()).isEqualTo(JobState.SUCCEEDED);
     assertThat(member.routes()).containsExactly("POST /v1/jobs");
     assertThat(store.list("")).isEmpty();
+  }
+
+  @Test
+  void planningFindsTheJarsResourcesThroughItsThread() throws IOException {
+    ClassLoader own = Thread.currentThread().getContextClassLoader();
+    assertThat(submit("acme.Report", "resource").state()).isEqualTo(JobState.RUNNING);
+    assertThat(Thread.currentThread().getContextClassLoader()).isSameAs(own);
+  }
+
+  @Test
+  void aCallbackThatThrowsFreesThePath() throws IOException {
+    var submitter = new Submitter(FakeMember.api(WaitLimits.DEFAULT, _ -> {}, member.url()), store);
+    Submission submission = Submission.of(jar, "acme.Report", List.of("fine"), "out");
+    Consumer<String> failing =
+        _ -> {
+          throw new IllegalStateException("no notebook");
+        };
+    assertThatThrownBy(() -> submitter.submit(submission, new StoreCatalog(store, 1), failing))
+        .hasMessage("no notebook");
+    assertThat(member.routes()).containsExactly("POST /v1/jobs", "POST /v1/key/release");
+  }
+
+  @Test
+  void planningCodeIsTheSameRequestOnOtherInput() throws IOException {
+    Submission.Planning planning =
+        catalog -> {
+          var task = new TaskGraph.Task(0, catalog.resolve("total").size());
+          var scan = new TaskGraph.Stage("scan", new Stub(0), List.of(), List.of(task), 0);
+          return new TaskGraph(List.of(scan), "csv", List.of());
+        };
+    List<String> hashes = new ArrayList<>();
+    for (String file : List.of("total/first.csv", "total/appended.csv")) {
+      store.put(file, new byte[1]);
+      var encoded = new EncodedJob(planning.plan(new StoreCatalog(store, 1)), null);
+      hashes.add(encoded.requestHash(Submission.of("append", null, planning, "out")));
+    }
+    KnownBug.shows(
+        "retried-java-append-without-a-source-is-refused",
+        hashes.getFirst(),
+        () -> assertThat(hashes.getLast()).isEqualTo(hashes.getFirst()));
   }
 
   @Test
