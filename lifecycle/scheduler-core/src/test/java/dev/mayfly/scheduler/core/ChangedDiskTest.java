@@ -8,6 +8,7 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
+import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -162,6 +163,22 @@ class ChangedDiskTest {
     assertThat(ask(Kind.LOOK)).isInstanceOf(Effect.Vouched.class);
     rig.storedAgain.addAll(rig.markers);
     assertThat(refusalOf(ask(Kind.LOOK)).message()).contains("bucket is a copy");
+  }
+
+  @Test
+  void aLogAndABucketThatGoBackTogetherAreNoticed() {
+    flow.run("start", null, "total", 0);
+    Runnable oldDisk = flow.copyDisk();
+    byte[] oldLog = rig.core.snapshot();
+    append(1);
+
+    oldDisk.run();
+    rig.restartFrom(oldLog);
+
+    KnownBug.shows(
+        "k8-log-and-bucket-go-back-together",
+        "the answer",
+        () -> assertThat(ask(Kind.LOOK)).as("the answer").isInstanceOf(Effect.Refuse.class));
   }
 
   private void runStagedAppend() {
