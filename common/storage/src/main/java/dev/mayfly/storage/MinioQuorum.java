@@ -57,6 +57,11 @@ final class MinioQuorum {
     return Optional.ofNullable(count).flatMap(Count::disks);
   }
 
+  /** As the latest listing found. */
+  boolean disksAreAway() {
+    return disksAreAway;
+  }
+
   /** Throws if the endpoint may not have the request. */
   void before(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
     if (request.quorumKeys.isEmpty()) {

@@ -337,8 +337,12 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     S3Request request = new S3Request("DELETE", key);
     request.quorumKeys = List.of(key);
     request.gate = gate;
-    transport.call(request);
-    return request.sends.get() == 1;
+    boolean isMinio = transport.call(request).reply().header("server").startsWith("MinIO");
+    boolean clean = request.sends.get() == 1;
+    if (!clean && isMinio && !transport.kind.isTrusted() && transport.nodes() > 1) {
+      CutOffDelete.finish(transport, this, request);
+    }
+    return clean;
   }
 
   private boolean deleteBatch(List<String> keys, int checked, Gate gate) throws IOException {

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
@@ -64,6 +66,7 @@ final class Deletions {
 
   /** Refuses keys that an earlier delete could still remove, and forgets those that can't. */
   static void requireNoneUnderWay(ObjectStore store, Set<String> keys) throws IOException {
+    NavigableSet<String> sorted = new TreeSet<>(keys);
     for (ObjectInfo list : store.list(FOLDER)) {
       String name = list.key();
       Instant until =
@@ -73,13 +76,25 @@ final class Deletions {
         store.delete(List.of(name));
         continue;
       }
+      // On MinIO, a delete that is sent again takes the folder of its name too.
       Optional<String> doomed =
-          new KeyList(store, name).read().stream().filter(keys::contains).findFirst();
+          new KeyList(store, name)
+              .read().stream()
+                  .filter(
+                      key ->
+                          keys.contains(key)
+                              || (store.hidesFolders() && hasUnder(sorted, key + "/")))
+                  .findFirst();
       if (doomed.isPresent()) {
         throw new IOException(
             "an earlier put deleted %s, and a try that storage did not answer could still remove a new file of that name; give the file another name, or put it after %s"
                 .formatted(doomed.get(), until));
       }
     }
+  }
+
+  private static boolean hasUnder(NavigableSet<String> keys, String folder) {
+    String next = keys.ceiling(folder);
+    return next != null && next.startsWith(folder);
   }
 }

@@ -1,6 +1,7 @@
 package dev.mayfly.client.files;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectStore;
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +46,29 @@ class VeryLateDeleteTest {
         "k15-very-late-delete",
         "the later put's file",
         () -> assertThat(store.head("t/a.csv")).as("the later put's file").isPresent());
+  }
+
+  @Test
+  void onMinioNothingIsPutUnderTheNameOfAnUnansweredDelete() throws IOException {
+    ObjectStore minio =
+        new ForwardingStore(store) {
+          @Override
+          public boolean hidesFolders() {
+            return true;
+          }
+
+          @Override
+          public boolean deleteCleanly(List<String> keys, Gate gate) throws IOException {
+            var _ = super.deleteCleanly(keys, gate);
+            return false;
+          }
+        };
+    putOnly("a", minio);
+    putOnly("b", minio);
+
+    Deletions.requireNoneUnderWay(minio, Set.of("t/a.csv", "t/ab/x"));
+    assertThatThrownBy(() -> Deletions.requireNoneUnderWay(minio, Set.of("t/a.csv", "t/a/x")))
+        .hasMessageContaining("an earlier put deleted t/a,");
   }
 
   private void putOnly(String name, ObjectStore bucket) throws IOException {

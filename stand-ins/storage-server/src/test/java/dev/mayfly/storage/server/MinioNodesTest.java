@@ -22,6 +22,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -119,6 +120,48 @@ final class MinioNodesTest {
       assertThatThrownBy(() -> brief.list("sales/"))
           .hasMessageContaining("3 of an erasure set's 5");
     }
+  }
+
+  /** With the copy of the node that is down, one more would be a read quorum. */
+  @Test
+  void aDeleteThatWasCutOffLeavesNoCopyOnADiskThatAnswers() throws Exception {
+    start(4);
+    store.put("t/a", new byte[1]);
+    deleteAfterHalfATry("t/a");
+
+    assertThat(minio.stored(2, "t/a/xl.meta")).doesNotExist();
+  }
+
+  @Test
+  void aDeleteThatWasCutOffSparesTheFolderOfItsName() throws Exception {
+    start(4);
+    store.put("t/a/inside", new byte[1]);
+    store.put("t/a", new byte[1]);
+    assertThatThrownBy(() -> deleteAfterHalfATry("t/a")).hasMessageContaining("bring it back");
+
+    assertThat(store.get("t/a/inside")).hasSize(1);
+    KnownBug.shows(
+        "cut-off-delete-comes-back-on-minio",
+        "a second copy",
+        () -> assertThat(minio.stored(2, "t/a/xl.meta")).as("a second copy").doesNotExist());
+  }
+
+  /** The first try reaches two disks and is not answered. One of the others stays away. */
+  private void deleteAfterHalfATry(String key) throws IOException {
+    AtomicBoolean first = new AtomicBoolean(true);
+    ObjectStore.Gate crash =
+        () -> {
+          if (first.getAndSet(false)) {
+            minio.processes.values().forEach(node -> node.destroyForcibly().onExit().join());
+            Files.delete(minio.stored(0, key + "/xl.meta"));
+            Files.delete(minio.stored(3, key + "/xl.meta"));
+            for (int node : List.of(0, 2, 3)) {
+              minio.start(node);
+            }
+          }
+        };
+    assertThat(store.deleteCleanly(List.of(key), crash)).isFalse();
+    assertThat(minio.stored(1, key + "/xl.meta")).exists();
   }
 
   /** Only two of the disks that answer then know the uploads. */
