@@ -5,6 +5,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
+import dev.mayfly.client.Parallel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,14 +32,19 @@ record MinioFolders(List<Path> disks) {
    *
    * @param changed when the disk's own count was written. Only the other disks hold that
    */
-  private record Start(long number, String changed) {}
+  private record Start(long number, String changed) {
+    static final Start NONE = new Start(0, "");
+  }
 
   /** Before MinIO starts on some of the disks. One old disk among sound ones is set aside. */
   void prepare(List<Path> starting) throws IOException {
     if (starting.isEmpty()) {
       return;
     }
-    List<Path> used = disks.stream().filter(disk -> Files.exists(disk.resolve(FORMAT))).toList();
+    List<Path> used =
+        disks.stream()
+            .filter(disk -> Files.exists(disk.resolve(FORMAT)) && works(() -> read(disk, disk)))
+            .toList();
     Set<Path> old = new HashSet<>();
     Set<Path> copies = new HashSet<>();
     boolean anyIsOriginal = false;
@@ -58,7 +64,7 @@ record MinioFolders(List<Path> disks) {
       }
     }
     for (Path disk : starting) {
-      Files.createDirectories(disk);
+      var _ = works(() -> Files.createDirectories(disk));
     }
     if (old.isEmpty() && !anyIsOriginal) {
       for (Path disk : used) {
@@ -102,15 +108,31 @@ record MinioFolders(List<Path> disks) {
         disk, aside);
   }
 
-  /** On the disk itself first, so that a crash in between does not make it look old. */
+  /**
+   * On the disk itself first, so that neither a crash nor its failure makes it look old. Its own
+   * count only grows, so it is written in place, which a full disk allows.
+   */
   private void countStart(Path disk) throws IOException {
     long number = latestStart(disk).number() + 1;
-    Files.writeString(countFile(disk, disk), number + " ", CREATE, TRUNCATE_EXISTING, SYNC);
+    if (!works(() -> Files.writeString(countFile(disk, disk), number + " ", CREATE, SYNC))) {
+      return;
+    }
     String start = number + " " + changeTime(disk);
     for (Path witness : disks) {
-      if (!witness.equals(disk) && Files.isDirectory(witness)) {
-        Files.writeString(countFile(witness, disk), start, CREATE, TRUNCATE_EXISTING, SYNC);
+      if (!witness.equals(disk)) {
+        Path file = countFile(witness, disk);
+        var _ = works(() -> Files.writeString(file, start, CREATE, TRUNCATE_EXISTING, SYNC));
       }
+    }
+  }
+
+  /** MinIO runs on without a disk that has failed, which is then like one that is away. */
+  private static boolean works(Parallel.Call<?> access) {
+    try {
+      var _ = access.run();
+      return true;
+    } catch (IOException failed) {
+      return false;
     }
   }
 
@@ -120,7 +142,7 @@ record MinioFolders(List<Path> disks) {
     return Files.exists(own) ? Files.getAttribute(own, "unix:ctime").toString() : "";
   }
 
-  private Start latestStart(Path disk) throws IOException {
+  private Start latestStart(Path disk) {
     Start latest = startOf(disk, disk);
     for (Path witness : disks) {
       Start known = startOf(witness, disk);
@@ -129,12 +151,18 @@ record MinioFolders(List<Path> disks) {
     return latest;
   }
 
-  private Start startOf(Path witness, Path disk) throws IOException {
+  private Start startOf(Path witness, Path disk) {
+    try {
+      return read(witness, disk);
+    } catch (IOException failed) {
+      return Start.NONE;
+    }
+  }
+
+  private Start read(Path witness, Path disk) throws IOException {
     Path file = countFile(witness, disk);
-    Matcher text = START.matcher(Files.exists(file) ? Files.readString(file, ISO_8859_1) : "");
-    return text.matches()
-        ? new Start(Long.parseLong(text.group(1)), text.group(2))
-        : new Start(0, "");
+    Matcher text = START.matcher(Files.notExists(file) ? "" : Files.readString(file, ISO_8859_1));
+    return text.matches() ? new Start(Long.parseLong(text.group(1)), text.group(2)) : Start.NONE;
   }
 
   private Path countFile(Path witness, Path disk) {

@@ -72,6 +72,20 @@ class MinioFoldersTest {
     assertThat(copies).allMatch(disk -> Files.exists(disk.resolve(FORMAT)));
   }
 
+  /** A folder in place of each count fails every read and write of it, whoever runs this. */
+  @Test
+  void aFailedDiskKeepsNoneFromStarting() throws IOException {
+    for (int number = 1; number <= disks.size(); number++) {
+      Path count = disks.getFirst().resolve("mayfly-starts-of-" + number);
+      Files.delete(count);
+      Files.createDirectory(count);
+    }
+    folders.prepare(disks.subList(2, 3));
+    folders.prepare(disks);
+
+    assertThat(disks).allMatch(disk -> Files.exists(disk.resolve(FORMAT)));
+  }
+
   @Test
   void twoOldDisksAreRefused() throws IOException {
     restore(0);
