@@ -12,8 +12,11 @@ with no notice. `logs/{d,s}*` did the same.
 `logs/{d,s}*` can mean either. Braces are the documented way to read files and outputs together, so leaving the output out would drop rows for one user,
 as reading it adds them for another. It is refused if two wildcards in one folder find one kind each, and the message says how to spell either meaning.
 
-**Test.** `LocationsTest.aManifestIsNotTakenForOneOfATablesJsonFiles`, `anOutputThatOnlyAWildcardFindsBesideATablesFilesIsRefused` and
-`outputsElsewhereAreReadWithFiles`.
+A tester of that fix, also a model, then read `logs/{2026,2027}/*` while `2027` had no files but an output. So one pattern that finds one kind in each of two
+folders is refused too. Wildcards that differ in both, as in `{logs/*.csv,daily/*}`, were written apart on purpose, and read both kinds.
 
-**Cost.** A location of 0.3.0 that meant such outputs must name them, or end in `/manifest-*`. Publishing beside a table such as `logs/{d,s}*` makes
+**Test.** `LocationsTest.aManifestIsNotTakenForOneOfATablesJsonFiles`, `anOutputThatOnlyAWildcardFindsBesideATablesFilesIsRefused`,
+`anOutputInAFolderThatHasNoFilesYetIsRefused` and `outputsElsewhereAreReadWithFiles`.
+
+**Cost.** A location of 0.3.0 that meant such outputs, as `{logs,daily}/2027-*` does, must name them, or end in `/manifest-*`. Publishing beside a table such as `logs/{d,s}*` makes
 its queries fail until it is spelled more narrowly.

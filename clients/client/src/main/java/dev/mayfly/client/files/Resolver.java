@@ -69,6 +69,11 @@ record Resolver(
     String folder() {
       return place.spelled().substring(0, place.spelled().lastIndexOf('/') + 1);
     }
+
+    /** What it asks for in that folder. */
+    String pattern() {
+      return name.substring(folder().length());
+    }
   }
 
   /**
@@ -187,11 +192,10 @@ record Resolver(
     Set<Manifest> versions =
         new TreeSet<>(Comparator.comparing(Manifest::path).thenComparingLong(Manifest::version));
     boolean hasFiles = parts.stream().anyMatch(Part::hasFiles);
-    Set<String> foldersOfFiles =
-        parts.stream()
-            .filter(part -> part.hasFiles() && part.guessesOutputs())
-            .map(Part::folder)
-            .collect(Collectors.toSet());
+    List<Part> globsOfFiles =
+        parts.stream().filter(part -> part.hasFiles() && part.guessesOutputs()).toList();
+    Set<String> folders = globsOfFiles.stream().map(Part::folder).collect(Collectors.toSet());
+    Set<String> patterns = globsOfFiles.stream().map(Part::pattern).collect(Collectors.toSet());
     Set<String> passedOver = new TreeSet<>();
     Set<String> doubtful = new TreeSet<>();
     for (Part part : parts) {
@@ -204,7 +208,8 @@ record Resolver(
       for (ManifestKey matched : outputsAmong(data)) {
         if (!plain.isEmpty() || (hasFiles && part.takesForJson(matched))) {
           passedOver.add(matched.path());
-        } else if (part.guessesOutputs() && foldersOfFiles.contains(part.folder())) {
+        } else if (part.guessesOutputs()
+            && (folders.contains(part.folder()) || patterns.contains(part.pattern()))) {
           doubtful.add(matched.path());
         } else {
           versions.add(read(part, matched));
@@ -253,13 +258,13 @@ record Resolver(
   /**
    * Says which outputs a location does not read.
    *
-   * @param doubtful those that a wildcard found beside the files of another, as in <code>
-   *     logs/{d,s}*</code>. They may be meant, or anyone may have published them there.
+   * @param doubtful those that a wildcard found where another finds files, in the same folder or by
+   *     the same pattern. They may be meant, or anyone may have published them there.
    */
   private void tellOf(String name, Set<String> passedOver, Set<String> doubtful) {
     if (!doubtful.isEmpty()) {
       throw new BadInputException(
-          "'%s' matches both files and published outputs beside them, such as '%s'; to read such outputs, name them without a wildcard or end their glob with /manifest-*, and otherwise end the files' glob with their extension, as in /*.csv"
+          "'%s' matches both files and published outputs, such as '%s'; to read such outputs, name them without a wildcard or end their glob with /manifest-*, and otherwise end the files' glob with their extension, as in /*.csv"
               .formatted(name, doubtful.iterator().next()));
     }
     if (!passedOver.isEmpty()) {

@@ -120,7 +120,8 @@ class LocationsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "{logs,daily}/2027-*",
+        "{logs/2027-*,daily/2027-*/manifest-*}",
+        "{logs/2027-*,daily/*}",
         "{logs/*/*.csv,dai*}",
         "{logs,daily/*/*}",
         "{logs,daily/*/manifest-*.json}"
@@ -163,6 +164,18 @@ class LocationsTest {
         return name.equals("own") ? this : store;
       }
     };
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"logs/{2026,2027}/*", "logs/{2026,2027}/**", "{logs/2026/*,logs/2027/*}"})
+  void anOutputInAFolderThatHasNoFilesYetIsRefused(String location) throws IOException {
+    put("logs/2026/a.csv");
+    assertThat(resolve(location)).hasSize(1);
+    publish("logs/2027/summary", 1);
+
+    assertThatThrownBy(() -> resolve(location)).hasMessageContaining("'logs/2027/summary'");
+    assertThat(resolve("logs/{2026,2027}/*.csv")).hasSize(1);
+    assertThat(resolve("logs/{2026,2027}")).hasSize(2);
   }
 
   @Test
