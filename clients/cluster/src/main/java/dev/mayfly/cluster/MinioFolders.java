@@ -27,6 +27,9 @@ record MinioFolders(List<Path> disks) {
   private static final String FORMAT = ".minio.sys/format.json";
   private static final String HEALING = ".minio.sys/buckets/.healing.bin";
 
+  /** MinIO keeps that file afterwards, with this flag in MessagePack. */
+  private static final String HEALED = "\250Finished\303";
+
   /**
    * A disk's last start, as some disk knows it.
    *
@@ -89,11 +92,19 @@ record MinioFolders(List<Path> disks) {
         || disks.stream()
             .anyMatch(
                 any ->
-                    !Files.exists(any.resolve(FORMAT))
-                        || (!any.equals(disk) && Files.exists(any.resolve(HEALING))))) {
+                    !Files.exists(any.resolve(FORMAT)) || (!any.equals(disk) && isHealing(any)))) {
       throw new IOException(
           "MinIO was not started, since %s is a copy or is older than other storage folders, and could bring deleted files back and hide stored ones. It can't be rebuilt while another is old, empty or healing. Put the current folders back, or restore them all from one backup. To start on them as they are, delete the files %s* in each"
               .formatted(disk, STARTS));
+    }
+  }
+
+  private static boolean isHealing(Path disk) {
+    Path tracker = disk.resolve(HEALING);
+    try {
+      return Files.exists(tracker) && !Files.readString(tracker, ISO_8859_1).contains(HEALED);
+    } catch (IOException unknown) {
+      return true;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.mayfly.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,6 +102,17 @@ class MinioFoldersTest {
     create(disks.getLast().resolve(".minio.sys/buckets/.healing.bin"));
 
     assertThatThrownBy(() -> folders.prepare(disks)).hasMessageContaining("is older than");
+  }
+
+  @Test
+  void aDiskThatHasFinishedHealingIsSound() throws IOException {
+    restore(0);
+    Path tracker = disks.getLast().resolve(".minio.sys/buckets/.healing.bin");
+    create(tracker);
+    Files.writeString(tracker, "\250Finished\303", ISO_8859_1);
+    folders.prepare(disks);
+
+    assertThat(folder.resolve("a.old-2").resolve(FORMAT)).exists();
   }
 
   @Test
