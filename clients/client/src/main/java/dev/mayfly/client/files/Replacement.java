@@ -75,6 +75,23 @@ final class Replacement implements Closeable {
 
   /** Sends a key's bytes, and returns how many they were. */
   long stage(String key, Content content) throws IOException {
+    for (int sends = 1; ; sends++) {
+      try {
+        return send(key, content);
+      } catch (LostUploadException e) {
+        discardLost(key, sends, e);
+      }
+    }
+  }
+
+  private void discardLost(String key, int sends, LostUploadException loss) throws IOException {
+    if (sends == MOST_SENDS) {
+      throw loss;
+    }
+    Objects.requireNonNull(open.get(key)).close();
+  }
+
+  private long send(String key, Content content) throws IOException {
     CRC32C checksum = new CRC32C();
     try (InputStream bytes = new CheckedInputStream(content.open(), checksum)) {
       ObjectStore.Upload upload = store.upload(key);
@@ -121,12 +138,9 @@ final class Replacement implements Closeable {
         open.remove(key);
         return key;
       } catch (LostUploadException e) {
-        if (sends == MOST_SENDS) {
-          throw e;
-        }
-        upload.close();
+        discardLost(key, sends, e);
         guard.beforeSendingAgain();
-        stage(key, Objects.requireNonNull(firstSends.get(key)).content());
+        send(key, Objects.requireNonNull(firstSends.get(key)).content());
         guard.sentAgain(staged(key));
       }
     }

@@ -22,9 +22,18 @@ import org.junit.jupiter.api.io.TempDir;
 class ReplacementTest {
   private final MemoryStore memory = new MemoryStore();
   private final AtomicInteger uploads = new AtomicInteger();
+  private boolean losesParts;
 
   @Test
   void anUploadThatStorageLostIsSentAgain() throws IOException {
+    replaceLosing(2);
+    assertThat(uploads).hasValue(3);
+    assertThat(memory.get("a")).containsExactly(1, 2);
+  }
+
+  @Test
+  void anUploadThatIsLostBeforeItsLastPartIsSentAgain() throws IOException {
+    losesParts = true;
     replaceLosing(2);
     assertThat(uploads).hasValue(3);
     assertThat(memory.get("a")).containsExactly(1, 2);
@@ -76,12 +85,16 @@ class ReplacementTest {
     return (ObjectStore) Proxy.newProxyInstance(getClass().getClassLoader(), types, loses);
   }
 
-  private static final class LostUpload extends ObjectStore.Upload {
+  private final class LostUpload extends ObjectStore.Upload {
     @Override
     public void write(int b) {}
 
     @Override
-    public void write(byte[] bytes, int offset, int length) {}
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      if (losesParts) {
+        throw new LostUploadException("a", new IOException("SlowDownWrite"));
+      }
+    }
 
     @Override
     public String commit() throws IOException {
