@@ -19,6 +19,7 @@ The testers are models.
 | [figures-of-the-second-release](figures-of-the-second-release.md) | 0.2.0 on one machine, and against Trino and DuckDB |
 | [the-starting-point](the-starting-point.md) | 0.2.0 at 40 TB, where the work on 0.3.0 began |
 | [forty-terabytes](forty-terabytes.md) | 0.3.0 at 40 TB, on smaller fleets, and against 0.2.0 |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | 0.4.0 against 0.3.0 |
 
 ## The log and the schedulers
 
@@ -156,6 +157,7 @@ The testers are models.
 | [tries-of-one-submit](tries-of-one-submit.md) | A leader takes the tries of one key in turn |
 | [a-key-for-retried-tasks](a-key-for-retried-tasks.md) | With `--retry`, the log decides whether a key starts another job. Its loops among paths are **superseded** |
 | [which-versions-made-a-result](which-versions-made-a-result.md) | A retry is judged by the versions that jobs read and published |
+| [receipts](receipts.md) | Each job leaves its key and sources in the bucket, so that a log that went back can learn them |
 | [ordering-puts](ordering-puts.md) | Puts take turns in the log |
 | [planning-from-one-state](planning-from-one-state.md) | A plan counts only between two equal stamps from the leader |
 | [accepting-a-loss](accepting-a-loss.md) | The newest whole version is published again above the lost ones |
@@ -183,6 +185,7 @@ The testers are models.
 | [checking-merges](checking-merges.md) | Early merges, removals and retries are checked on real processes |
 | [review-findings](review-findings.md) | What a reading of the code found |
 | [outside-world](outside-world.md) | The code, read against Lambda, S3 and Ratis |
+| [contradictions-about-storage-and-files](contradictions-about-storage-and-files.md) | How seven disagreements between pages were settled |
 | [testing-with-gates](testing-with-gates.md) | Tests aim their faults with files and proxies |
 | [timing-faults](timing-faults.md) | Faults are dealt from a shuffled hand, and fire in mid-task |
 | [finding-a-free-port](finding-a-free-port.md) | A test holds its port with a socket that does not listen |

@@ -56,3 +56,49 @@ simpler, but then a slow machine would never test the report. The test also requ
 | The host starts 7 s late | Failed, as on the busy machine | Passed |
 | 25 s and 45 s late | Not run | Passed |
 | The leader charges the report, whatever its look shows | Passed | Failed |
+
+## Changed between `d6507050` and `84019486`
+
+A model that wrote none of these changes read every changed or removed line of a test, and every change to the simulator's checks. No test file was
+deleted, no chaos scenario or existing Spin model changed, and no seed changed. A verdict rests on reading, unless it names a run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `MinioNodeLossTest` (`bb7f3343`) | Writes and lists under `objects/`, where it listed the whole bucket | **It hides a fault.** That commit refuses to list the whole bucket while one particular node of four is down. `mayfly ls` then failed after 120 s in 2 runs of 2, and 0.3.0 lists. The manual states this cost, but the README and changelog don't, and no test is marked for it |
+| `MinioNodeLossTest.aNodeIsPaused` | Removed for `MinioNodesTest.writesGoOnBesideAFrozenNode` | Looser, and declared in [K16](bugs/k16-frozen-minio-node-stops-every-job.md). The old one required a large write just after the freeze to succeed, though containers skipped it. That write is now expected to fail. The rest runs with the leader's watch, and allows up to 29 writes at each node to hang first |
+| `MinioNodesTest`, `Minio` | Run on loopback, with `MINIO_CONN_USER_TIMEOUT=2s` and without syncing | Justified. `up` sets that timeout, no test here cuts power, and fewer tests are skipped |
+| `DeliveredLogsTest.oneBadRecordTooManyFails` | The bad record `x,y` became `x,x` | Changed to suit the product: `x,y` now fails the job as a possible header. Justified, since the other reading swaps columns silently, and the manual and changelog say so. It did hide how wide the rule was: a tester showed `unknown,n/a` refused, and such words are now excepted |
+| `FailureOwnerTest` | Four kinds of loss no longer fail a job at 250 | Justified by [K25](bugs/k25-twenty-lost-workers-fail-a-sound-job.md): the job must now outlast 300 and succeed. What that costs, a lone task that exits unreported, has a marked test |
+| `RetriedKeyTest` | A marked case is removed | Justified. Its bug is fixed, and `RecalledKeysTest` requires the repeat to succeed and each day to count once. A lost job of 0.3.0 is still refused, as the journal says |
+| `DamageTest` | Two cases removed | Stricter. `DamageOnTheWayTest` has them on both stores, with the marked one now required |
+| `DriftingFilesTest` | `json_each` gives another spelling in two cases, and a refusal may name either of two files | Justified. Each still requires one exact spelling, and the refusal both field names. A narrower open case is marked |
+| `GuardsTest`, `LargePlansTest`, `FileNamesTest`, `HealingNodeTest` | Marked cases are now required | Stricter. A `CASE` of 25 nested subqueries is newly marked |
+| `InvokeTest` | The marked case for a fixed path is renamed | As strict. The new cases for `/tmp` can be skipped only outside CI |
+| `DiskTest` | Looks only at `jdk.FileForce` events | Justified: the JVM's other events are no syncs |
+| `RetriedAppendTest` | Its random walk may also lose the log | Stricter. The old walks keep their seeds and draws |
+| The simulator's `Oracle` | Roll-backs no longer excuse a failed job | Stricter |
+| The simulator's `OutputChecks` | Lets receipts be written | Narrow: only while their job is publishing or has succeeded |
+| The simulator's `Rewind`, `Chores`, `LoneLeader`, `Bucket` | A half-copied bucket, witnesses and dated markers | Stricter. The sixth kind of loss changes the ending that a seed draws |
+| `FrameDecoderTest`, `TaskRoomTest`, `AttemptTest`, `BoundedWorkTest`, `StorageDelayTest`, `ActivityTest`, `ReplacementTest`, `MinioContractTest`, `Rig` | New signatures and helpers | As strict |
+
+### The history checker's judge
+
+A roll-back now ends every backup of its job. That is right: rule 2 of the design says that a change of the roll-back epoch ends a backup,
+and `TaskRules.rollBack` ends them in every stage. Nine made-up audit trails went through both judges. The old one raised a false FE1 and FE2 on a
+sound trail, and **missed a commit by a backup that a roll-back had ended**, which the new one reports. Both pass the two other sound trails and catch the five other faults.
+The record of seed 90303 had been deleted, so it was not judged again.
+
+### Replaced scripts
+
+Run on 0.3.0 and on `09289dcb`. An exit of 1 shows the bug. The judge wrote the first four, so they still need another reader.
+
+| Script | The old one on 0.4.0 | The replacement | 0.3.0 | 0.4.0 |
+|---|---|---|---|---|
+| `manifest-version-stops-every-scheduler` | 2: `put` refuses the name | Stores it with the analyst's S3 keys, and tries two more versions | 1 | 0 |
+| `k22-upgraded-job-publishes-for-ever` | 2: `up` refuses 0.2.0's key name | Renames the key, as the manual says | 1 | 0 |
+| `one-failing-job-stalls-all-others` | 0, but its neighbour has failed, so it proves nothing | A proxy refuses the neighbour's reads, and it must keep failing | 1 | 0 |
+| `k40-fixed-path-files-reach-the-next-job` | 1, rightly | Adds a file in `/tmp`. That and the relative path are fixed, and a file beside the cluster's folder is not | 1 | **1** |
+| `select-star-gets-new-rows-with-old-columns` | 2: there is no third listing | Stricter: replaces before each of the query's 10 requests to storage | 1 | 0 |
+| `ended-print-leaves-its-job-running` | 2: the route has a query string | As strict: only that match differs | 1 | 0 |
+| `five-minio-nodes-hide-files-from-a-query` | Not run. Its fixer saw 2, since a put now fails with two of five down | As strict: takes the files off two disks, checks where they are, and requires the right count afterwards | 1 | 0 |
+| `five-minio-nodes-raise-a-false-loss` | The same | As strict: the same for the marker, and it reads `doctor` too | 1 | 0 |
