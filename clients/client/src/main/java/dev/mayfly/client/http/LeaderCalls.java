@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A paused member accepts connections and never answers, which looks just like a long poll or a
  * large submit. So rather than guess with a short timeout, a pending call keeps asking the other
  * members whether one of them has taken over. It also asks its own, since a machine that loses
- * power closes no connection, and may come back as the leader.
+ * power closes no connection, and may come back as the leader. If only the call's own connection is
+ * dead, one of its {@link Repeats} gets the answer.
  */
 final class LeaderCalls {
   private static final Duration WATCH_EVERY = Duration.ofMillis(400);
@@ -162,10 +164,11 @@ final class LeaderCalls {
 
   private Reply sendUnlessDeposed(URI target, Request request, long deadline)
       throws IOException, InterruptedException, Deposed {
-    FutureTask<Reply> call = new FutureTask<>(() -> transport.send(target, request, LONGEST_CALL));
+    Callable<Reply> send = () -> transport.send(target, request, LONGEST_CALL);
+    FutureTask<Reply> call = new FutureTask<>(send);
     Threads.start(call);
     FutureTask<MemberStatus> own = null;
-    try {
+    try (Repeats repeats = new Repeats(request, limits, send)) {
       while (true) {
         try {
           return call.get(WATCH_EVERY.toMillis(), MILLISECONDS);
@@ -176,12 +179,17 @@ final class LeaderCalls {
           if (call.isDone()) {
             continue;
           }
+          Optional<Reply> answer = repeats.answer();
+          if (answer.isPresent()) {
+            return answer.get();
+          }
           if (successor != null) {
             throw new Deposed(successor);
           }
           if (System.nanoTime() - deadline > 0 || wasRefused(own)) {
             throw new IOException("does not answer", e);
           }
+          repeats.sendIfDue();
           if (own == null || own.isDone()) {
             own = new FutureTask<>(() -> describe(target));
             Threads.start(own);

@@ -20,6 +20,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -109,6 +110,45 @@ class SchedulerApiTest {
       follower.leads = false;
       assertThat(api(leader.url(), url(paused), follower.url()).status("j1")).isEqualTo(JOB);
       assertThat(leader.requests).hasSize(1);
+    }
+  }
+
+  @Test
+  void repeatsACallThatALiveLeaderNeverAnswers() throws IOException {
+    AtomicInteger tries = new AtomicInteger();
+    CountDownLatch end = new CountDownLatch(1);
+    FakeMember.Answers losingTheFirst =
+        _ -> {
+          if (tries.incrementAndGet() == 1) {
+            end.await();
+          }
+          return JOB;
+        };
+    try (var leader = new FakeMember(losingTheFirst)) {
+      SchedulerApi api = FakeMember.api(WaitLimits.BRIEF, notices::add, leader.url());
+      assertThat(api.reserve(new ReserveRequest("key", "hash", 1, "out", false))).isEqualTo(JOB);
+      assertThat(leader.requests).hasSizeGreaterThan(1).containsOnly(leader.requests.getFirst());
+    } finally {
+      end.countDown();
+    }
+  }
+
+  @Test
+  void keepsASlowCallWhoseRepeatsAreTurnedAway() throws IOException {
+    AtomicInteger tries = new AtomicInteger();
+    CountDownLatch twoRepeats = new CountDownLatch(2);
+    FakeMember.Answers answeringOnlyTheFirst =
+        _ -> {
+          if (tries.incrementAndGet() == 1) {
+            twoRepeats.await();
+            return JOB;
+          }
+          twoRepeats.countDown();
+          return new Refusal(Reason.UNAVAILABLE, "an earlier try has its turn", 1);
+        };
+    try (var leader = new FakeMember(answeringOnlyTheFirst)) {
+      var limits = new WaitLimits(Duration.ofSeconds(20), Duration.ZERO);
+      assertThat(FakeMember.api(limits, notices::add, leader.url()).status("j1")).isEqualTo(JOB);
     }
   }
 
