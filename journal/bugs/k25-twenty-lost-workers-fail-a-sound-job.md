@@ -13,8 +13,8 @@ task has got over a loss since this one's first. Any other loss costs nothing.
 After the third in a row the task pauses, for 250 ms more each time and at most 30 s, keeps off the host, and its job
 says why it waits.
 
-The first fix gave such losses 250 tries, because a task can overload its own host, and an asynchronous invocation never
-reports an exit. That only moved the bug, and the deadline and cost limit already end such a job with the reason for its
+The first fix gave such losses 250 tries, because a task can overload its own host, and an asynchronous invocation
+[reports no exit](exiting-task-never-fails-under-events.md). That only moved the bug, and the deadline and cost limit already end such a job with the reason for its
 wait. The 20 tries on circumstantial evidence stay. A task that alone loses every worker, among others that lose none, looks
 the same whether it kills them or the platform singles it out, and only the first happens in practice.
 

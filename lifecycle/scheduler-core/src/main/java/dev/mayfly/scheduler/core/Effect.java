@@ -30,8 +30,12 @@ public sealed interface Effect {
   /** Closes a connection once what was sent is flushed. */
   record Close(long connection) implements Effect {}
 
-  /** Invokes a worker function once, with no retry, with a ticket for this number. */
-  record Invoke(long invocation, String function) implements Effect {}
+  /**
+   * Invokes a worker function once, with no retry, with a ticket for this number.
+   *
+   * @param watched whether to hear how the worker ends, even where invocations are events
+   */
+  record Invoke(long invocation, String function, boolean watched) implements Effect {}
 
   /** A request is durable. */
   record Answer(long request, JobStatus status) implements Effect {}

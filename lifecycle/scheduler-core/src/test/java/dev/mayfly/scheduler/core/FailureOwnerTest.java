@@ -10,7 +10,6 @@ import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
-import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -133,6 +132,7 @@ class FailureOwnerTest {
   @CsvSource({
     "Runtime.OutOfMemory signal: killed, 0, false, 3",
     "exit status 42, 5000, false, 20",
+    "Runtime exited without providing a reason, 0, false, 20",
     "signal: segmentation fault, 0, false, 20",
     "signal: killed, 0, true, 21",
     ", 0, true, 21"
@@ -175,17 +175,33 @@ class FailureOwnerTest {
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
   }
 
-  /** An asynchronous invocation has no reply in which the platform could report the exit. */
-  @Test
-  void aLoneTaskThatExitsUnreportedFailsAfterTwentyTries() {
+  /** An event has no reply in which the platform could report the end. */
+  @ParameterizedTest
+  @CsvSource({"exit status 3, 23", "Runtime.OutOfMemory signal: killed, 6"})
+  void amongEventsALoneTaskThatEndsItsWorkersFailsThreeTriesLater(String report, int lives) {
     String job = rig.submit(ANA, stage(1));
-    for (int lost = 0; lost < 21 && rig.status(job).state() == JobState.RUNNING; lost++) {
+    int lost = 0;
+    for (; rig.status(job).state() == JobState.RUNNING && lost <= lives; lost++) {
+      ScriptedWorker worker = awaitAttempt(job);
+      lose(worker, 0, rig.watched.contains(worker.invocation) ? report : null);
+    }
+
+    assertThat(lost).isEqualTo(lives);
+    assertThat(rig.status(job).state()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void workersAreWatchedOnlyUntilTheTaskGetsOverItsLosses() {
+    String job = rig.submit(ANA, stage(1));
+    for (int lost = 0; lost < 3; lost++) {
       lose(awaitAttempt(job), 0, null);
     }
-    KnownBug.shows(
-        "exiting-task-never-fails-under-events",
-        "RUNNING",
-        () -> assertThat(rig.status(job).state()).isEqualTo(JobState.FAILED));
+    ScriptedWorker last = awaitAttempt(job);
+    assertThat(rig.watched).containsExactly(last.invocation);
+
+    last.commit(Commit.Kind.PERIODIC, 1);
+    rig.submit(BO, stage(3));
+    assertThat(rig.invocations).isNotEmpty().doesNotContainAnyElementsOf(rig.watched);
   }
 
   @Test

@@ -48,6 +48,7 @@ final class Rig {
   final Set<String> markers = new TreeSet<>();
   final List<Effect.WriteManifest> manifests = new ArrayList<>();
   final List<Long> invocations = new ArrayList<>();
+  final List<Long> watched = new ArrayList<>();
   final List<String> uploads = new ArrayList<>();
   final List<Effect.Applied> applied = new ArrayList<>();
   final List<ScriptedWorker> workers = new ArrayList<>();
@@ -268,7 +269,12 @@ final class Rig {
       case Effect.Send send ->
           on(send.connection()).forEach(worker -> worker.receive(send.message()));
       case Effect.Close close -> on(close.connection()).forEach(worker -> worker.connection = 0);
-      case Effect.Invoke(long invocation, _) -> invocations.add(invocation);
+      case Effect.Invoke(long invocation, _, boolean isWatched) -> {
+        invocations.add(invocation);
+        if (isWatched) {
+          watched.add(invocation);
+        }
+      }
       case Effect.Answer answer -> answers.put(answer.request(), answer);
       case Effect.PutAnswer answer -> answers.put(answer.request(), answer);
       case Effect.Vouched vouched -> answers.put(vouched.request(), vouched);

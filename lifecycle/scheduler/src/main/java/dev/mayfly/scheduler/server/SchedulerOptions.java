@@ -72,7 +72,7 @@ final class SchedulerOptions {
   @Option(
       names = "--invocation-type",
       defaultValue = "RequestResponse",
-      description = "RequestResponse, or Event, with which the platform reports no deaths.")
+      description = "RequestResponse, or Event, which seldom holds a connection for a worker.")
   InvocationType invocationType;
 
   @Option(names = "--audit", description = "Append a JSON line here for every applied record.")

@@ -46,6 +46,7 @@ import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
 /** The Lambda client against what the real service asks of it. */
 @Timeout(120)
 class InvokerTest {
+  private static final String TYPE = "X-Amz-Invocation-Type";
   private static final Response DONE = Response.json(200, "{}".getBytes(UTF_8));
 
   @AutoClose private final ScriptedPlatform platform = new ScriptedPlatform();
@@ -59,7 +60,7 @@ class InvokerTest {
   void threeThousandCallsStayOpenTogetherAndEachIsReportedOnce() throws Exception {
     start(new Credentials("a", "s"));
     for (int i = 0; i < 3000; i++) {
-      invoker.invoke(new Effect.Invoke(i, "f"), reports::add);
+      invoker.invoke(new Effect.Invoke(i, "f", false), reports::add);
     }
     List<Exchange> held = new ArrayList<>();
     while (held.size() < 3000) {
@@ -134,7 +135,7 @@ class InvokerTest {
   void aCallIsSignedAsTheAwsSdkWouldSignIt() throws Exception {
     start(new Credentials("a", "s", "session"));
     invoker.invoke(
-        new Effect.Invoke(1, "arn:aws:lambda:us-east-1:123456789012:function:f:$LATEST"),
+        new Effect.Invoke(1, "arn:aws:lambda:us-east-1:123456789012:function:f:$LATEST", false),
         reports::add);
     Exchange call = platform.nextCall();
     assertThat(call.rawPath()).endsWith("%3Afunction%3Af%3A%24LATEST/invocations");
@@ -183,7 +184,7 @@ class InvokerTest {
     call();
     platform.close();
     assertThat(((InvocationEnded) reports.take()).result()).isEqualTo(InvocationResult.UNKNOWN);
-    invoker.invoke(new Effect.Invoke(++invoked, "f"), reports::add);
+    invoker.invoke(new Effect.Invoke(++invoked, "f", false), reports::add);
     assertThat(((InvocationEnded) reports.take()).detail()).contains("refused");
   }
 
@@ -198,15 +199,39 @@ class InvokerTest {
     assertThat(call().header("X-Amz-Security-Token")).isEqualTo("second");
   }
 
+  @Test
+  void amongEventsABoundedNumberOfWatchedCallsHearHowTheirWorkersEnd() throws Exception {
+    start(new Credentials("a", "s"), true);
+    List<Exchange> held = new ArrayList<>();
+    while (held.size() < 256) {
+      held.add(call(true));
+    }
+    assertThat(held).extracting(call -> call.header(TYPE)).containsOnly("RequestResponse");
+    assertThat(call(true).header(TYPE)).isEqualTo("Event");
+
+    held.getFirst().respond(ScriptedPlatform.crash("exit status 3"));
+    assertThat(((InvocationEnded) reports.take()).result()).isEqualTo(InvocationResult.DIED);
+    assertThat(call(false).header(TYPE)).isEqualTo("Event");
+    assertThat(call(true).header(TYPE)).isEqualTo("RequestResponse");
+  }
+
   private void start(Credentials keys) throws IOException {
+    start(keys, false);
+  }
+
+  private void start(Credentials keys, boolean asEvent) throws IOException {
     var settings =
-        new InvokerSettings(platform.uri(), "us-east-1", false, keys, Tls.NONE.trustManagers());
+        new InvokerSettings(platform.uri(), "us-east-1", asEvent, keys, Tls.NONE.trustManagers());
     invoker =
         new LambdaInvoker(settings, Settings.DEFAULTS, _ -> new Invocation("t", List.of("a:1")));
   }
 
   private Exchange call() throws InterruptedException {
-    invoker.invoke(new Effect.Invoke(++invoked, "f"), reports::add);
+    return call(false);
+  }
+
+  private Exchange call(boolean watched) throws InterruptedException {
+    invoker.invoke(new Effect.Invoke(++invoked, "f", watched), reports::add);
     return platform.nextCall();
   }
 }

@@ -93,7 +93,7 @@ final class Hub {
       case Effect.Answer(long request, JobStatus job) when request == 1 ->
           post(new Event.Submit(2, ANALYST, job.id(), plan()));
       case Effect.Applied applied when applied.token() != 0 -> trial.grants.incrementAndGet();
-      case Effect.Invoke(long invocation, _) -> invoker.accept(invocation);
+      case Effect.Invoke(long invocation, _, _) -> invoker.accept(invocation);
       case Effect.Send(long connection, ToWorker message) -> {
         Outbox outbox = outboxes.get(connection);
         if (outbox != null) {

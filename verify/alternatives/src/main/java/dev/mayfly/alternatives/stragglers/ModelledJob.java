@@ -160,7 +160,7 @@ final class ModelledJob {
       case Effect.Send(long connection, ToWorker message) ->
           connections.get((int) connection - 1).send().accept(message);
       case Effect.Close(long connection) -> connections.get((int) connection - 1).close().run();
-      case Effect.Invoke(long invocation, _) ->
+      case Effect.Invoke(long invocation, _, _) ->
           agenda.after(random.nextLong(200, 500 + shape.slots), () -> start(invocation));
       default -> {}
     }

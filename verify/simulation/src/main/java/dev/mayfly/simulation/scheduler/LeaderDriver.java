@@ -115,7 +115,7 @@ final class LeaderDriver {
       case Effect.Propose(LogRecord record) -> propose(record);
       case Effect.Send(long number, ToWorker message) -> send(number, message);
       case Effect.Close(long number) -> close(number);
-      case Effect.Invoke(long invocation, _) -> invoke(invocation);
+      case Effect.Invoke(long invocation, _, _) -> invoke(invocation);
       case Effect.Answer answer -> reply(answer.request(), answer);
       case Effect.PutAnswer answer -> reply(answer.request(), answer);
       case Effect.Vouched vouched -> reply(vouched.request(), vouched);

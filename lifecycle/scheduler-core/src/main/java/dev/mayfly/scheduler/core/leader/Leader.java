@@ -96,7 +96,7 @@ public final class Leader {
     setbacks = new Setbacks(context, placement, hosts);
     Budgets budgets = new Budgets(context, hosts, setbacks);
     Expiry expiry = new Expiry(context, budgets);
-    fleet = new Fleet(context);
+    fleet = new Fleet(context, setbacks::hasUnexplainedLosses);
     workforce = new Workforce(context, executors, queue, placement, expiry, fleet);
     outlook = new Outlook(context, executors, queue, fleet, setbacks, chores, room);
     waits = new Waits(context);
@@ -135,7 +135,7 @@ public final class Leader {
   }
 
   private void emitted(Effect effect) {
-    if (effect instanceof Effect.Invoke(long invocation, _)) {
+    if (effect instanceof Effect.Invoke(long invocation, _, _)) {
       billing.invoked(invocation);
     }
   }

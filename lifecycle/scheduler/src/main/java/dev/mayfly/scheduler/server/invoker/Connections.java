@@ -53,12 +53,9 @@ final class Connections implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           THREADS, new DefaultThreadFactory("invoker", true), NioIoHandler.newFactory());
   private final FixedChannelPool pool;
-  private final Duration longestCall;
 
   /** Calls beyond {@code open} wait for a connection, and those beyond {@code waiting} fail. */
-  Connections(URI server, TrustManagerFactory trust, int open, int waiting, Duration longestCall)
-      throws IOException {
-    this.longestCall = longestCall;
+  Connections(URI server, TrustManagerFactory trust, int open, int waiting) throws IOException {
     SslContext tls =
         server.getScheme().equals("https")
             ? SslContextBuilder.forClient()
@@ -100,7 +97,7 @@ final class Connections implements AutoCloseable {
   }
 
   /** Sends a request once. It is made on the connection's thread, when that is ready for it. */
-  CompletableFuture<Reply> call(Callable<FullHttpRequest> request) {
+  CompletableFuture<Reply> call(Callable<FullHttpRequest> request, Duration longestCall) {
     CompletableFuture<Reply> reply = new CompletableFuture<>();
     if (threads.isShuttingDown()) {
       return CompletableFuture.failedFuture(new IOException("the scheduler is stopping"));
@@ -110,7 +107,7 @@ final class Connections implements AutoCloseable {
         _ -> {
           if (acquired.isSuccess()) {
             Channel channel = acquired.getNow();
-            channel.eventLoop().execute(() -> send(channel, request, reply));
+            channel.eventLoop().execute(() -> send(channel, request, longestCall, reply));
           } else {
             reply.completeExceptionally(acquired.cause());
           }
@@ -119,7 +116,10 @@ final class Connections implements AutoCloseable {
   }
 
   private void send(
-      Channel channel, Callable<FullHttpRequest> request, CompletableFuture<Reply> reply) {
+      Channel channel,
+      Callable<FullHttpRequest> request,
+      Duration longestCall,
+      CompletableFuture<Reply> reply) {
     Future<?> deadline =
         channel
             .eventLoop()

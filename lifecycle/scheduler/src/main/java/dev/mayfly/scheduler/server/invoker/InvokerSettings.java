@@ -7,7 +7,7 @@ import javax.net.ssl.TrustManagerFactory;
 /**
  * Where the worker function is, and how to call it.
  *
- * @param asEvent whether to invoke without waiting for the result, and so without hearing of deaths
+ * @param asEvent whether to invoke without waiting for the result, unless an invocation is watched
  * @param trust whom to trust at an {@code https} endpoint
  */
 public record InvokerSettings(

@@ -18,9 +18,11 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.slf4j.Logger;
@@ -51,12 +53,18 @@ public final class LambdaInvoker implements AutoCloseable {
   /** Events are answered at once, and a socket for each would double a storm's descriptors. */
   private static final int EVENT_CALLS = 256;
 
+  /** Among events, so many watched invocations at a time are synchronous. */
+  private static final int WATCHED_CALLS = 256;
+
   private static final int DETAIL_CHARACTERS = 2000;
   private static final String NO_REASON = "no reason given";
 
   private final InvokerSettings platform;
   private final LongFunction<Invocation> payloads;
   private final Connections connections;
+  private final Duration longestEvent;
+  private final Duration longestLife;
+  private final Semaphore watches = new Semaphore(WATCHED_CALLS);
 
   /** Kept while the keys stay the same, since it holds the day's signing key. */
   private volatile Signer signer;
@@ -81,11 +89,10 @@ public final class LambdaInvoker implements AutoCloseable {
             platform.endpoint(),
             platform.trust(),
             // Zombies and the workers of earlier terms keep their calls, beyond the slots.
-            platform.asEvent() ? EVENT_CALLS : 4 * settings.slots() + 64,
-            settings.slots() + 64,
-            platform.asEvent()
-                ? settings.dialTimeout()
-                : settings.workerLifetime().plus(settings.dialTimeout()).plusSeconds(30));
+            platform.asEvent() ? EVENT_CALLS + WATCHED_CALLS : 4 * settings.slots() + 64,
+            settings.slots() + 64);
+    longestEvent = settings.dialTimeout();
+    longestLife = settings.workerLifetime().plus(settings.dialTimeout()).plusSeconds(30);
     // A dry run loads the call's path, and shows a wrong address or key early.
     settings.functions().forEach(this::dryRun);
   }
@@ -93,7 +100,7 @@ public final class LambdaInvoker implements AutoCloseable {
   private void dryRun(String function) {
     var _ =
         connections
-            .call(() -> request(function, "DryRun", "null"))
+            .call(() -> request(function, "DryRun", "null"), longestEvent)
             .whenComplete(
                 (reply, failure) -> {
                   if (failure != null || isRefusal(reply)) {
@@ -108,17 +115,24 @@ public final class LambdaInvoker implements AutoCloseable {
   /** Starts a worker, and reports how the call ended. An accepted event is not reported. */
   public void invoke(Effect.Invoke invoke, Consumer<Event> report) {
     long number = invoke.invocation();
-    String type = platform.asEvent() ? "Event" : "RequestResponse";
+    boolean watched = invoke.watched() && watches.tryAcquire();
+    boolean asEvent = platform.asEvent() && !watched;
+    String type = asEvent ? "Event" : "RequestResponse";
     var _ =
         connections
-            .call(() -> request(invoke.function(), type, payloads.apply(number).toJson()))
+            .call(
+                () -> request(invoke.function(), type, payloads.apply(number).toJson()),
+                asEvent ? longestEvent : longestLife)
             .whenComplete(
                 (reply, failure) -> {
+                  if (watched) {
+                    watches.release();
+                  }
                   if (failure != null) {
                     report.accept(ended(number, InvocationResult.UNKNOWN, explain(failure)));
                   } else if (isRefusal(reply)) {
                     report.accept(ended(number, refusal(reply), explain(reply)));
-                  } else if (!platform.asEvent()) {
+                  } else if (!asEvent) {
                     boolean died = reply.headers().contains("X-Amz-Function-Error");
                     report.accept(
                         ended(
@@ -148,7 +162,7 @@ public final class LambdaInvoker implements AutoCloseable {
         .forEach(request.headers()::set);
     HttpUtil.setContentLength(request, body.length);
     // A call that lasts a worker's life can afford a connection of its own, which is never stale.
-    HttpUtil.setKeepAlive(request, platform.asEvent());
+    HttpUtil.setKeepAlive(request, type.equals("Event"));
     return request;
   }
 

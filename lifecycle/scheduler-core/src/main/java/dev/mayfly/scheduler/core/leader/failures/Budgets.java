@@ -25,7 +25,9 @@ public final class Budgets {
 
   /** How platforms word an exit, a crash or a full folder. Status 143 is an outside SIGTERM. */
   private static final Pattern OWN_END =
-      Pattern.compile("exit status (?!143)|signal: (aborted|segmentation)|its folder held more");
+      Pattern.compile(
+          "exit status (?!143)|exited without providing a reason"
+              + "|signal: (aborted|segmentation)|its folder held more");
 
   /** More than a cold start on a busy host loses. */
   private static final long STARVED_MS = 3000;

@@ -10,11 +10,13 @@ import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Task;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,9 @@ public final class Setbacks {
   /** The workers that each task has lost since it last made progress. */
   private final Map<Task, Losses> losses = new HashMap<>();
 
+  /** Those that have lost so many that they may be the cause. */
+  private final Set<Task> suspects = new HashSet<>();
+
   /** When a task last made progress after a loss, which was therefore not its fault. */
   private long recoveredAtMs = LeaderContext.NEVER;
 
@@ -86,9 +91,17 @@ public final class Setbacks {
     Losses before = losses.getOrDefault(lease.task(), new Losses(0, context.nowMs()));
     losses.put(lease.task(), new Losses(before.count() + 1, before.firstAtMs()));
     int beyondFree = before.count() + 1 - FREE_LOSSES;
+    if (beyondFree >= 0) {
+      suspects.add(lease.task());
+    }
     if (beyondFree > 0) {
       hold(lease.task(), lease, failure, Math.min(LONGEST_PAUSE_MS, beyondFree * FIRST_PAUSE_MS));
     }
+  }
+
+  /** Whether a task keeps losing workers, which only the platform's reports could explain. */
+  public boolean hasUnexplainedLosses() {
+    return suspects.stream().anyMatch(task -> !task.finished());
   }
 
   /** Whether another task has got over a loss since the first of this one's. */
@@ -140,6 +153,7 @@ public final class Setbacks {
 
   public void progressed(Task task) {
     latest.remove(task);
+    suspects.remove(task);
     if (losses.remove(task) != null) {
       recoveredAtMs = context.nowMs();
     }
@@ -157,6 +171,7 @@ public final class Setbacks {
   public void jobEnded(Job job) {
     latest.keySet().removeIf(task -> task.job().equals(job));
     losses.keySet().removeIf(task -> task.job().equals(job));
+    suspects.removeIf(task -> task.job().equals(job));
     paused.removeIf(each -> each.task().job().equals(job));
   }
 }

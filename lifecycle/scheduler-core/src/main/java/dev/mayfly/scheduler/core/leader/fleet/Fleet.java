@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Invokes workers for the work at hand, and replaces invocations that never dial in. */
@@ -39,6 +40,7 @@ public final class Fleet {
 
   private final LeaderContext context;
   private final Functions functions;
+  private final BooleanSupplier watchEnds;
 
   // Invocations, in the order in which they entered each set.
   private final SequencedMap<Long, Call> starting = new LinkedHashMap<>();
@@ -57,8 +59,10 @@ public final class Fleet {
   private long throttled;
   private long neverDialled;
 
-  public Fleet(LeaderContext context) {
+  /** While {@code watchEnds} holds, the platform is asked how each new worker ends. */
+  public Fleet(LeaderContext context, BooleanSupplier watchEnds) {
     this.context = context;
+    this.watchEnds = watchEnds;
     functions = new Functions(context);
   }
 
@@ -122,7 +126,7 @@ public final class Fleet {
     function.invoked();
     invoked++;
     context.count(Metric.INVOCATIONS, "sent");
-    context.emit(new Effect.Invoke(invocation, function.name));
+    context.emit(new Effect.Invoke(invocation, function.name, watchEnds.getAsBoolean()));
   }
 
   /** Whether it has given up waiting for an invocation, which may yet dial in. */

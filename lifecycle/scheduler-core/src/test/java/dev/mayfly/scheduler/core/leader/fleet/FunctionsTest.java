@@ -47,7 +47,7 @@ class FunctionsTest {
           },
           Set.of(),
           Instant.EPOCH);
-  private final Fleet fleet = new Fleet(context);
+  private final Fleet fleet = new Fleet(context, () -> false);
   private int alive;
 
   @Test
