@@ -13,7 +13,7 @@ an integer and as a double, and `5` and `5.0` made two groups.
 
 ## Fix
 
-A field or column counts as met only if its statistics allow that it has a value.
+At first, a field counted as met only if its statistics allowed that it had a value. Planning now reads every footer.
 
 ## Test
 
@@ -21,4 +21,4 @@ A field or column counts as met only if its statistics allow that it has a value
 
 ## Cost
 
-A query of a field that is null in every file reads every footer.
+See [the fix that replaced it](struct-field-case-drift.md#cost).

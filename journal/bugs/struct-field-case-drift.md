@@ -16,13 +16,10 @@ columns get both from the table.
 ## Fix
 
 If a plan looks into JSON, the client reads footers and ships a `NestedShape`. Every reader compares its
-file with that, so it is enough that the client has met each field once. `ShapeSurvey` reads 16 footers of
-the table and 16 of the scanned files, and then more of those until each path has ended at a value. A query
-that may reach any field of a struct, as through `json_each`, has them all read. The scans of one table
-share what they met. A column or field that is text ends the search, since JSON that users stored as text
-is read as they spelled it.
+file with that. `ShapeSurvey` reads the footers of all scanned files, and 16 of the rest of the table. The scans of one table
+share what they met.
 
-If some sampled file stores a field as an integer, whole numbers are written without a point in all
+If some file stores a field as an integer, whole numbers are written without a point in all
 files, and fractions stay as they are, so nothing is rounded. If none does, an integer in another file
 gets a point. Dates become timestamps in the same way.
 
@@ -33,7 +30,9 @@ planner can't see, as after `json_each`, would then be null in every file.
 Other ways lost. Writing every whole double without a point needs no sample, but changes answers on
 tables that have no such files. Having tasks report the fields that they meet costs no
 request, but could only fail the job after its work, even where the query casts `5` and `5.0` to one number.
-A fixed sample of 32 footers was my first fix, and left out fields that only other files had.
+A fixed sample of 32 footers was my first fix, and left out fields that only other files had. The second read on until each path had
+ended at a value. That missed a field that was text in the sample, and an integer in one other file and a double in another. A fixed spelling for such
+numbers would part a double from the text `5.0`, in tables that were right. Any two files can be the ones that disagree, so no sample is enough.
 
 My first version refused every read of the whole column once a plan had any JSON function. A tester of
 the fix, also a model, showed that this hit `c IS NOT NULL`, `count(c)` and `SELECT c`. The planner now
@@ -45,14 +44,10 @@ of all later ones. And a scan of one folder gave nulls for a path that was spell
 
 ## Test
 
-`DriftingFilesTest`, with the odd files in the sample and outside it. `ShapeSurveyTest` counts the footers.
+`DriftingFilesTest`, with the odd files in the sample and outside it. `twoOddFilesSpellAValueAlikeWhateverTheUsualOnesHold` failed with the second fix.
 
 ## Cost
 
-A query with a JSON function reads up to 32 footers for each scan of Parquet with a text column while it
-is planned. If a path matches nothing, or the query may reach any field of a struct, it reads the footer of
-every scanned file, 32 at once. That is one request for each file, or two if its footer is over 32 KiB.
-
-**Still open.** If every sampled file holds text in a field, and other files store it as an integer and as a double, `5` and `5.0` are two
-groups. Reading on past text would make every query of a text field read every footer. A fixed spelling for such numbers would instead
-part a double from the text `5.0`, in tables that are right today. `DriftingFilesTest.aFieldThatIsTextInAllSampledFilesIsSpelledAlikeInTheOthers` is marked.
+A query with a JSON function reads the footer of every Parquet file that it scans for text while it is planned, 32 at once. That is one request for each file,
+or two if its footer is over 32 KiB. On 3,000 tiny files with S3's latency, `mayfly sql` took 18.6, 17.8 and 21.6 s, against 7.6, 5.7 and 6.4 s with the second fix.
+They ran alternately on a machine with a load of 90. This is the dearest fix of the release, and it grows with the number of files.

@@ -45,7 +45,7 @@ final class DriftingFilesTest {
     duck.close();
   }
 
-  /** Stores files of one row. Of 40, the second is not among those that planning looks at. */
+  /** Stores files of one row. Of 40, the second is not in a sample of the table. */
   private void put(int files, String usual, String second) throws SQLException, IOException {
     byte[] bytes = file(usual);
     for (int file = 0; file < files; file++) {
@@ -70,21 +70,21 @@ final class DriftingFilesTest {
       quoteCharacter = '`',
       textBlock =
           """
-          2  | 5                 | 5::DOUBLE              | 5                   | 5
-          2  | 5::DOUBLE         | 5                      | 5                   | 5
-          40 | 5                 | 5.00                   | 5                   | 5
-          40 | 5::DOUBLE         | 5                      | 5.0                 | 5
-          2  | DATE '2027-01-04' | TIMESTAMP '2027-01-04' | 2027-01-04 00:00:00 | 2027-01-04 00:00:00
-          40 | DATE '2027-01-04' | TIMESTAMP '2027-01-04' | 2027-01-04          | 2027-01-04 00:00:00
+          2  | 5                 | 5::DOUBLE              | 5
+          2  | 5::DOUBLE         | 5                      | 5
+          40 | 5                 | 5.00                   | 5
+          40 | 5::DOUBLE         | 5                      | 5
+          2  | DATE '2027-01-04' | TIMESTAMP '2027-01-04' | 2027-01-04 00:00:00
+          40 | DATE '2027-01-04' | TIMESTAMP '2027-01-04' | 2027-01-04 00:00:00
           """)
-  void aValueHasOneSpellingInAllFiles(
-      int files, String usual, String second, String bySample, String byAll) throws Exception {
+  void aValueHasOneSpellingInAllFiles(int files, String usual, String second, String spelled)
+      throws Exception {
     String row = "{'store': %1$s, 'items': [{'n': %1$s}]}";
     put(files, row.formatted(usual), row.formatted(second));
-    assertThat(run(TABLE + "SELECT DISTINCT c->>'store' FROM t")).containsExactly(bySample);
-    assertThat(run(TABLE + "SELECT DISTINCT c->>'$.items[0].n' FROM t")).containsExactly(bySample);
+    assertThat(run(TABLE + "SELECT DISTINCT c->>'store' FROM t")).containsExactly(spelled);
+    assertThat(run(TABLE + "SELECT DISTINCT c->>'$.items[0].n' FROM t")).containsExactly(spelled);
     assertThat(run(TABLE + "SELECT DISTINCT e.value->>'n' FROM t, json_each(c, '$.items') AS e"))
-        .containsExactly(byAll);
+        .containsExactly(spelled);
   }
 
   @ParameterizedTest
@@ -120,13 +120,21 @@ final class DriftingFilesTest {
     assertThat(run(TABLE + "SELECT DISTINCT c->>'n' FROM t")).containsExactly("5");
   }
 
-  @Test
-  void aFieldThatIsTextInAllSampledFilesIsSpelledAlikeInTheOthers() throws Exception {
-    put(200, "{'n': '5'}", "{'n': 5::DOUBLE}");
-    tester.put("t/97.parquet", file("{'n': 5}"));
-    List<String> groups = run(TABLE + "SELECT DISTINCT c->>'n' FROM t");
-
-    KnownBug.shows("struct-field-case-drift", "5.0", () -> assertThat(groups).containsExactly("5"));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'n': 'x'}   | {'n': 5::DOUBLE}         | {'n': 5}                      | 5
+          '{"n": "x"}' | {'n': 5::DOUBLE}         | {'n': 5}                      | 5
+          {'n': 'x'}   | {'n': DATE '2027-01-05'} | {'n': TIMESTAMP '2027-01-05'} | 2027-01-05 00:00:00
+          """)
+  void twoOddFilesSpellAValueAlikeWhateverTheUsualOnesHold(
+      String usual, String one, String other, String value) throws Exception {
+    put(200, usual, one);
+    tester.put("t/97.parquet", file(other));
+    assertThat(run(TABLE + "SELECT DISTINCT c->>'n' FROM t")).containsExactly(value, "x");
   }
 
   @ParameterizedTest

@@ -16,7 +16,6 @@ import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
 import dev.mayfly.formats.file.FileKind;
 import dev.mayfly.formats.file.FileKind.Syntax;
-import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.formats.parquet.NestedShape;
 import dev.mayfly.formats.parquet.ShapeSurvey;
 import dev.mayfly.formats.parquet.StoredColumns;
@@ -25,8 +24,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,10 +79,7 @@ final class Previews {
    * @return what to ask once every scan has been surveyed
    */
   Supplier<Map<String, NestedShape>> survey(
-      Plan.Scan scan,
-      Map<String, List<JsonPath>> paths,
-      List<InputFile> scanned,
-      List<InputFile> table) {
+      Plan.Scan scan, List<InputFile> scanned, List<InputFile> table) {
     TableOptions options = TableOptions.parse(scan.options());
     List<InputFile> read = only(Syntax.PARQUET, scanned, options);
     List<InputFile> all = only(Syntax.PARQUET, table, options);
@@ -90,25 +88,25 @@ final class Previews {
     }
     TableFormat format = new TableFormat(scan.location(), scan.table(), new int[0], options);
     FolderColumns folders = FolderColumns.of(read.getFirst(), format);
-    Map<String, List<JsonPath>> columns = new HashMap<>();
+    Set<String> columns = new HashSet<>();
     for (int column : scan.columns()) {
-      String name = scan.table().name(column);
       if (scan.table().type(column).equals(Type.VARCHAR) && !folders.has(column)) {
-        columns.put(name, paths.getOrDefault(name, List.of()));
+        columns.add(scan.table().name(column));
       }
     }
     if (columns.isEmpty()) {
       return Map::of;
     }
     ShapeSurvey own = new ShapeSurvey(columns, source);
-    own.readEnough(read);
+    // No sample will do, since any two files may be the ones that disagree.
+    own.read(read);
     if (read.size() < all.size()) {
       own.read(StoredColumns.sample(all));
     }
     List<ShapeSurvey> ofTable = surveys.computeIfAbsent(scan.location(), _ -> new ArrayList<>());
     ofTable.add(own);
     return () ->
-        columns.keySet().stream()
+        columns.stream()
             .collect(Collectors.toMap(name -> name, name -> joined(name, own, ofTable)));
   }
 

@@ -242,9 +242,7 @@ final class Scans implements Serializable {
         uses.add(
             new Use(
                 tasks(files(scan)),
-                listings
-                    .previews()
-                    .survey(scan, jsonPaths(scan), files(scan).files(), listings.files(scan))));
+                listings.previews().survey(scan, files(scan).files(), listings.files(scan))));
       }
       return new Reading(scan, lenient.othersOf(scan, number), uses.get(number));
     };
