@@ -13,7 +13,7 @@
 | `unread`, in the row that a leading `json_each` joins with | Of an outer query |
 
 **Fix.** `RealNames` collects the columns of every declared table and every alias in the query. A made-up name gets underscores until it is none
-of them. The column beside `json_each` has a name that no query spells, and `NATURAL JOIN` skips unnamed columns.
+of them. The column beside `json_each` has a name that no query spells, and `NATURAL JOIN` [refuses unnamed columns on both sides](natural-join-skips-equal-unnamed-columns.md).
 
 | Option | Why not |
 |---|---|

@@ -80,6 +80,20 @@ def test_the_inner_of_two_folders_counts_in_any_letter_case(cluster: mayfly.Clus
     assert cluster.read("zips").to_pydict() == {"n": [1], "Zip": ["02"]}
 
 
+def test_text_with_a_nul_comes_back_exactly(tmp_path: Path) -> None:
+    # Arrow changes its way of parsing once it has seen many long values.
+    values = ["an ordinary long value"] * 100_000 + ['a\0"b" and more text', "ACME Ltd\0", "\0"]
+    file = tmp_path / "part.csv"
+    file.write_text("".join('"' + each.replace('"', '""') + '"\n' for each in values))
+    output = {
+        "path": "notes",
+        "format": "csv",
+        "columns": [{"name": "s", "type": "VARCHAR"}],
+        "files": [{"file": str(file), "rows": len(values)}],
+    }
+    assert _tables.read_outputs("notes", [output])["s"].to_pylist() == values
+
+
 def test_no_value_changes_at_the_edge_of_a_block(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

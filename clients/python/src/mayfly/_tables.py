@@ -25,6 +25,9 @@ _NULL_FOLDER = "__HIVE_DEFAULT_PARTITION__"
 
 _CSV_BLOCK_BYTES = 32 << 20
 
+# Arrow's CSV parser can miss the quotes after a NUL. It gets this byte instead, which UTF-8 lacks.
+_FOR_NUL = b"\xff"
+
 # The calendar repeats itself after so many years, which have so many days.
 _CYCLE_YEARS, _CYCLE_DAYS = 400, 146_097
 
@@ -129,18 +132,20 @@ def _whole_records(file: str) -> Iterator[bytes]:
 
 def _parse_csv(records: bytes, names: list[str]) -> pa.Table:
     """A row of nulls goes first, since Arrow drops a byte order mark from the first value."""
-    text = b"," * (len(names) - 1) + b"\n" + records
-    return pyarrow.csv.read_csv(
+    text = b"," * (len(names) - 1) + b"\n" + records.replace(b"\0", _FOR_NUL)
+    parsed = pyarrow.csv.read_csv(
         pa.BufferReader(text),
         pyarrow.csv.ReadOptions(column_names=names, block_size=len(text)),
         pyarrow.csv.ParseOptions(newlines_in_values=True, ignore_empty_lines=False),
         pyarrow.csv.ConvertOptions(
-            column_types=dict.fromkeys(names, pa.string()),
+            column_types=dict.fromkeys(names, pa.binary()),
             null_values=[""],
             strings_can_be_null=True,
             quoted_strings_can_be_null=False,
         ),
     ).slice(1)
+    columns = [pc.replace_substring(each, _FOR_NUL, b"\0").cast(pa.string()) for each in parsed]
+    return pa.table(columns, names=names)
 
 
 def _read_json_lines(file: str, names: list[str], rows: int) -> pa.Table:

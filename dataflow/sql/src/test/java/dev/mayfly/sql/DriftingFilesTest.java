@@ -150,6 +150,21 @@ final class DriftingFilesTest {
   }
 
   @Test
+  void fieldsThatOneStructHasSideBySideKeepTheirOwnTypesAndFields() throws Exception {
+    String row =
+        "{'timeA': DATE '2027-01-04', 'timeB': TIMESTAMP '2027-01-04', 'lastA': 5::DOUBLE,"
+            + " 'lastB': 5, 'nestA': {'id': 1}, 'nestB': {'ID': 2}}";
+    byte[] twins =
+        new String(file(row), StandardCharsets.ISO_8859_1)
+            .replaceAll("(time|last|nest)B", "$1a")
+            .getBytes(StandardCharsets.ISO_8859_1);
+    tester.put("t/1.parquet", twins).put("t/2.parquet", twins);
+    assertThat(run(TABLE + "SELECT DISTINCT c->>'timeA', c->>'lastA', c->>'lasta' FROM t"))
+        .containsExactly("2027-01-04,5.0,5");
+    assertThat(run(TABLE + "SELECT DISTINCT c->>'$.nesta.ID' FROM t")).containsExactly("2");
+  }
+
+  @Test
   void scansOfDifferentFoldersAgreeOnAFieldThatOnlyTheyHave() throws Exception {
     byte[] usual = file("{'id': 1}");
     for (int day = 100; day < 300; day++) {

@@ -52,7 +52,7 @@ final class NamesAndLabelsTest {
     SELECT (SELECT "EXPR$0" FROM (VALUES (2))) FROM (SELECT 900 AS "EXPR$0")
     SELECT * FROM (SELECT 2, * FROM (SELECT 900 AS "EXPR$0"))
     SELECT * FROM (SELECT 2, * FROM (SELECT 3))
-    SELECT * FROM (SELECT k, count(*) FROM t GROUP BY k) NATURAL JOIN (SELECT k, max(n) FROM u GROUP BY k)
+    SELECT * FROM (SELECT k, count(*) FROM t GROUP BY k) NATURAL JOIN (SELECT k, max(n) AS m FROM u GROUP BY k)
     SELECT (SELECT count(*) FROM json_each('[1, 2]') WHERE unread = 900) FROM (SELECT 900 AS unread)
     """
         .replace("TWO_IDS", twoIds)

@@ -81,6 +81,8 @@ final class RefusalTest {
     SELECT 1 FROM ^t TABLESAMPLE SYSTEM (10) => TABLESAMPLE
     SELECT 1 FROM t ^SEMI JOIN u ON u.k = 1 => LEFT SEMI JOIN
     SELECT 1 FROM t LEFT SEMI ^JOIN u USING (k) => without ON
+    SELECT 1 FROM (SELECT count(*) FROM t) NATURAL ^JOIN (SELECT count(*) FROM u) => have no names
+    SELECT 1 FROM (SELECT k, k + 1 FROM t) NATURAL ^JOIN (SELECT k + 1, k FROM u) => have no names
     SELECT 1 FROM t, u RIGHT ^JOIN t x ON x.k = u.k => after a comma
     SELECT ^k FROM t, u JOIN t x USING (k) => ambiguous
     SELECT 1 FROM t JOIN u USING (k, ^K) => twice

@@ -48,6 +48,15 @@ final class ScriptTest {
   }
 
   @Test
+  void lineEndsInsideQuotesStayAsTheyAre() throws Exception {
+    assertThat(
+            run("-- a note\rSELECT length('\r\n') AS a, replace('x\r\ny', '\r', '') = 'x\ny' AS b"))
+        .containsExactly("a,b", "2,true");
+    assertThatThrownBy(() -> run("SELECT\r'\r',\r\n'\r\n',  nope"))
+        .hasMessageStartingWith("line 5, column 5: Column 'nope'");
+  }
+
+  @Test
   void aPublishedOutputNeedsNoColumns() throws Exception {
     Schema published = Schema.parse("day DATE, cost DECIMAL(38,4)");
     Plan plan =

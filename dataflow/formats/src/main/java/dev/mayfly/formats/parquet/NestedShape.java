@@ -24,31 +24,39 @@ import org.jspecify.annotations.Nullable;
 public final class NestedShape implements Serializable {
   private static final long serialVersionUID = 1;
 
-  /** The fields by their names in lower case. Lists and maps add no level. */
-  private final TreeMap<String, NestedShape> members = new TreeMap<>();
+  /** The fields of a struct whose names differ only in letter case. */
+  private static final class Spellings implements Serializable {
+    private static final long serialVersionUID = 1;
 
-  /** How the first struct that had this field spelled it, which may be in several ways. */
-  private final String[] names;
+    /** Those of the first struct that had any. */
+    private final String[] usual;
 
-  /** How any struct has spelled it, also in files that the scan does not read. */
-  private final TreeSet<String> spellings = new TreeSet<>();
+    /** Those of any struct, also in files that the scan does not read. */
+    private final TreeMap<String, NestedShape> shapes = new TreeMap<>();
 
-  /** The spellings that some struct has side by side, and that are so known to be other fields. */
-  private final TreeSet<String> distinct = new TreeSet<>();
+    /** Those that some struct has side by side, and that are so known to be other fields. */
+    private final TreeSet<String> distinct = new TreeSet<>();
+
+    Spellings(String... usual) {
+      this.usual = usual;
+    }
+
+    NestedShape own(String name) {
+      return shapes.computeIfAbsent(name, _ -> new NestedShape());
+    }
+
+    boolean areApart(String one, String other) {
+      return !one.equals(other) && distinct.contains(one) && distinct.contains(other);
+    }
+  }
+
+  /** By their names in lower case. Lists and maps add no level. */
+  private final TreeMap<String, Spellings> members = new TreeMap<>();
 
   // What its numbers and its times are read as. A field may be either in some files, and text in
   // others.
   private @Nullable Type number;
   private @Nullable Type time;
-
-  /** A shape that knows no field. */
-  public NestedShape() {
-    this(new String[0]);
-  }
-
-  private NestedShape(String[] names) {
-    this.names = names;
-  }
 
   /** Joins shapes of one column. The first names count. */
   public static NestedShape of(List<NestedShape> shapes) {
@@ -66,11 +74,12 @@ public final class NestedShape implements Serializable {
 
   private void add(NestedShape other) {
     Stream.of(other.number, other.time).filter(Objects::nonNull).forEach(this::add);
-    spellings.addAll(other.spellings);
-    distinct.addAll(other.distinct);
     other.members.forEach(
-        (key, member) ->
-            members.computeIfAbsent(key, _ -> new NestedShape(member.names)).add(member));
+        (key, theirs) -> {
+          Spellings mine = members.computeIfAbsent(key, _ -> new Spellings(theirs.usual));
+          mine.distinct.addAll(theirs.distinct);
+          theirs.shapes.forEach((name, shape) -> mine.own(name).add(shape));
+        });
   }
 
   private void add(Type stored) {
@@ -95,14 +104,13 @@ public final class NestedShape implements Serializable {
           field.children().stream().map(Field::name).collect(groupingBy(NestedShape::key));
       for (Field child : field.children()) {
         List<String> own = alike.getOrDefault(key(child.name()), List.of());
-        NestedShape member =
+        Spellings spellings =
             members.computeIfAbsent(
-                key(child.name()), _ -> new NestedShape(own.toArray(String[]::new)));
-        member.spellings.add(child.name());
+                key(child.name()), _ -> new Spellings(own.toArray(String[]::new)));
         if (own.size() > 1) {
-          member.distinct.add(child.name());
+          spellings.distinct.add(child.name());
         }
-        member.add(child);
+        spellings.own(child.name()).add(child);
       }
     }
   }
@@ -111,9 +119,18 @@ public final class NestedShape implements Serializable {
     return name.toLowerCase(Locale.ROOT);
   }
 
-  /** The shape of a field of this struct. */
+  private Spellings spellingsOf(String name) {
+    return members.getOrDefault(key(name), new Spellings());
+  }
+
+  /** The shape of a field of this struct, with that of each spelling that may mean the same. */
   NestedShape member(String name) {
-    return members.getOrDefault(key(name), new NestedShape());
+    Spellings spellings = spellingsOf(name);
+    return of(
+        spellings.shapes.entrySet().stream()
+            .filter(each -> !spellings.areApart(name, each.getKey()))
+            .map(Map.Entry::getValue)
+            .toList());
   }
 
   /**
@@ -131,19 +148,19 @@ public final class NestedShape implements Serializable {
       return missedBy(bare ? paths : NestedReader.inside(paths, null), inner);
     }
     return field.children().stream()
-        .flatMap(child -> member(child.name()).missedBy(paths, field, child).stream())
+        .flatMap(child -> missedBy(paths, field, child).stream())
         .findFirst();
   }
 
   private Optional<String> missedBy(List<JsonPath> paths, Field struct, Field child) {
     List<JsonPath> rest = NestedReader.inside(paths, child.name());
     boolean whole = paths.stream().anyMatch(path -> path.steps().isEmpty());
-    for (String other : spellings) {
+    Spellings spellings = spellingsOf(child.name());
+    List<String> usual = List.of(spellings.usual);
+    for (String other : spellings.shapes.keySet()) {
       boolean named = !NestedReader.inside(paths, other).isEmpty();
-      boolean unusual = !List.of(names).contains(child.name()) && other.equals(names[0]);
-      boolean apart =
-          struct.child(other) != null
-              || (distinct.contains(other) && distinct.contains(child.name()));
+      boolean unusual = !usual.contains(child.name()) && other.equals(usual.getFirst());
+      boolean apart = struct.child(other) != null || spellings.areApart(other, child.name());
       // The files with the usual spelling can't know of this one, so it answers for them too.
       if (!apart && (rest.isEmpty() ? named : unusual && (whole || !named))) {
         return Optional.of(
@@ -151,7 +168,7 @@ public final class NestedShape implements Serializable {
                 .formatted(ColumnNames.quote(child.name()), ColumnNames.quote(other)));
       }
     }
-    return missedBy(rest, child);
+    return member(child.name()).missedBy(rest, child);
   }
 
   /** The type to read a leaf as, given the one that holds all of its values in one file. */

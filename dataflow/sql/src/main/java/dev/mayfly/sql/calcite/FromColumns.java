@@ -282,8 +282,15 @@ final class FromColumns {
           : List.of();
     }
     Refusals.refuseIf(join.getCondition() != null, join, "A NATURAL JOIN with a condition");
+    // Other engines name such a column by its text, its function or its position.
+    if (Stream.of(left, right)
+        .allMatch(side -> side.stream().map(Column::name).anyMatch(realNames::isUnnamed))) {
+      throw Refusals.at(
+          join.getParserPosition(),
+          "Both sides of this NATURAL JOIN have columns that have no names, so it is unclear which"
+              + " must be equal; name them with AS");
+    }
     return left.stream()
-        .filter(column -> !realNames.isUnnamed(column.name()))
         .filter(column -> !named(right, column.name()).isEmpty())
         .map(column -> new SqlIdentifier(column.name(), join.getParserPosition()))
         .toList();

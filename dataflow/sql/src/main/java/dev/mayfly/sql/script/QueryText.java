@@ -1,5 +1,6 @@
 package dev.mayfly.sql.script;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -139,7 +140,8 @@ public final class QueryText {
 
   private void write(Tokens.Token token, String spelling) {
     for (; copied < token.offset(); copied++) {
-      text.append(file.charAt(copied) == '\n' ? '\n' : ' ');
+      char skipped = file.charAt(copied);
+      text.append(skipped == '\n' || skipped == '\r' ? skipped : ' ');
     }
     origins.put(text.length(), token.offset());
     text.append(spelling);
@@ -152,10 +154,8 @@ public final class QueryText {
 
   /** Moves an error from its place in this text to that in the file, or to the query's start. */
   public SqlException inFile(SqlException error) {
-    int lineStart = 0;
-    for (int line = 1; line < error.line(); line++) {
-      lineStart = text.indexOf("\n", lineStart) + 1;
-    }
+    List<Integer> starts = Tokens.lineStarts(text());
+    int lineStart = starts.get(Math.clamp(error.line(), 1, starts.size()) - 1);
     Map.Entry<Integer, Integer> token = origins.floorEntry(lineStart + error.column() - 1);
     SqlException moved = tokens.error(token == null ? start : token.getValue(), error.problem());
     moved.initCause(error.getCause());

@@ -27,7 +27,7 @@ public record Script(Map<String, Plan.Scan> tables, QueryText query) {
   /** Reads {@code CREATE EXTERNAL TABLE} statements, and then one query. */
   public static Script read(String file, Map<String, String> parameters, StatedColumns stated)
       throws IOException {
-    String text = file.replaceFirst("^\uFEFF", "").replace("\r\n", "\n").replace('\r', '\n');
+    String text = file.replaceFirst("^\uFEFF", "");
     Tokens tokens = new Tokens(text, parameters);
     Map<String, Plan.Scan> tables = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     skipSemicolons(tokens);

@@ -5,18 +5,21 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The words and symbols of a file, with a cursor. Calcite reads the query again by itself. */
 final class Tokens {
   private static final Pattern TOKEN =
       Pattern.compile(
-          "(?<space>\\s++|--[^\\n"
+          "(?<space>\\s++|--[^\\r\\n"
               + "]*+)|[0-9]++(?:\\.[0-9]*+)?+(?:[eE][+-]?[0-9]++)?+(?<glued>[\\p{L}_])?"
               + "|[\\p{L}_][\\p{L}\\p{M}\\p{N}_$]*+|//|::|->>?|[$:](?<parameter>[A-Za-z_]\\w*+)|.",
           Pattern.DOTALL);
+  private static final Pattern LINE_END = Pattern.compile("\r\n?|\n");
 
   /**
    * A token as it is written, quotes included. The one at the end of the file is empty.
@@ -161,7 +164,13 @@ final class Tokens {
   }
 
   SqlException error(int offset, String message) {
-    int line = 1 + (int) text.chars().limit(offset).filter(each -> each == '\n').count();
-    return new SqlException(line, offset - text.lastIndexOf('\n', offset - 1), message);
+    List<Integer> starts = lineStarts(text.substring(0, offset));
+    return new SqlException(starts.size(), offset - starts.getLast() + 1, message);
+  }
+
+  /** Where each line starts, as Calcite and editors count them. */
+  static List<Integer> lineStarts(String text) {
+    return Stream.concat(Stream.of(0), LINE_END.matcher(text).results().map(MatchResult::end))
+        .toList();
   }
 }
