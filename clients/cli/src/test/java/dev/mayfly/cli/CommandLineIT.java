@@ -73,6 +73,18 @@ class CommandLineIT {
   }
 
   @Test
+  void aFileThatHasARemovedOutputsNameIsNotSaidToBeRemoved() throws Exception {
+    Shell.Result reused =
+        inBash(
+            "\"$0\" sql 'SELECT 1' --output reused/b.csv && \"$0\" rm reused/b.csv && echo 2 >b.csv"
+                + " && \"$0\" put b.csv reused");
+    assertThat(reused.status()).as(reused.err()).isZero();
+
+    assertThat(mayfly.refused("rm", "reused/b.csv")).contains("rm removes only outputs");
+    assertThat(mayfly.refused("rm", "--recursive", "reused")).contains("rm removes only outputs");
+  }
+
+  @Test
   void anArgumentIsReadAsUtf8OrRefused() throws Exception {
     String query = "unset LC_ALL; %s \"$0\" sql 'SELECT $city' --no-header --param=city=$'%s'";
     for (String locale : List.of("LANG=en_ZZ.UTF-8", "LANG=C.UTF-8 LC_TIME=en_ZZ.UTF-8")) {

@@ -8,9 +8,12 @@ import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.storage.ObjectInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -69,9 +72,15 @@ public final class RemoveCommand extends ReportingCommand {
 
   /** Inner paths come first. Removed ones are included, since their data may be left. */
   private List<String> paths(MayflyClient client, String path) throws IOException {
+    List<ObjectInfo> listed =
+        new ArrayList<>(client.reading(() -> client.store().list(path + "/")));
+    client.reading(() -> client.store().head(path)).ifPresent(listed::add);
+    Set<String> keys = listed.stream().map(ObjectInfo::key).collect(Collectors.toSet());
     List<String> found =
-        client.reading(() -> client.store().list(path + "/")).stream()
-            .flatMap(object -> ManifestKey.parse(object.key()).stream())
+        keys.stream()
+            .flatMap(key -> ManifestKey.parse(key).stream())
+            // A file may have taken the name of a removed output.
+            .filter(key -> !(key.isTombstone() && keys.contains(key.path())))
             .map(ManifestKey::path)
             .distinct()
             .sorted()
