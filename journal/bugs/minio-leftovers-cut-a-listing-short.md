@@ -12,7 +12,7 @@ page.
 **Fix.** The [walk without a cap](minio-listing-ends-early.md). One node keeps track of it, chosen by a hash of the
 request's prefix, and if that node is down MinIO silently uses the capped walk. That is the third stop of any rolling
 restart, for a quarter of all tables. So while a disk is away, the client works out that hash, and walks the longest
-prefix of the table's whose node is up. If there is none, it waits and then fails.
+prefix of the table's whose node is up. If there is none, it [lists longer ones](ls-fails-with-one-minio-node-down.md).
 
 I first found the node by trial. An id in the marker comes back only from the uncapped walk, but only if there are two keys to
 show, and leftovers can hide those. A table with a short name was then listed as empty. Going on to the folders above would walk the
@@ -27,10 +27,13 @@ before the kill, and gave each page its own while a disk is away. That race is r
 in effect down, and a listing then goes ahead after 10 s so that the store can still be read. Such files can't be read, and fail
 a job. The test now lets each node come back.
 
-Such a key keeps that gap, as do nodes behind a load balancer, and the manual asks for neither. The disks' state can be 10 s old.
+For such a key the client also takes each endpoint for a node, and works out the hash from those. If no shorter prefix will do, it waits and then fails.
+
+**Still open:** that key's listing of the whole bucket, or of the only folder that it may list. MinIO offers it no walk that is sure, and to wait would fail one outage
+in four, so it takes the capped one, as 0.3.0 did. So do nodes behind a load balancer, and the manual asks for neither. The disks' state can be 10 s old.
 
 **Test.** `MinioContractTest.whatDisksKeptOfDeletedFilesDoesNotEndAListing`, and `MinioNodesTest`, which stops each of
-four processes in turn, and also the one that keeps a short name. That test's last part, with a key that may only list, is expected to fail.
+four processes in turn, and also the one that keeps a short name. That test's last part, with a key that may only read, is expected to fail.
 
-**Cost.** While a disk is away, a table is walked twice. With one of four nodes down, the whole bucket can't be listed one time in four, and a table with a
+**Cost.** While a disk is away, a table is walked twice. With one of four nodes down, a key without `admin:InspectData` can't list a table with a
 name of one letter one time in 64.

@@ -131,7 +131,8 @@ public final class Manifests {
    * @return the versions that were deleted, oldest first
    */
   public List<Manifest> pruneBelow(String path, long oldestKept) throws IOException {
-    for (ManifestKey old : keys(path)) {
+    List<ManifestKey> listed = keys(path);
+    for (ManifestKey old : listed) {
       Optional<Manifest> manifest =
           old.version() < oldestKept && !old.isTombstone()
               ? readIfPresent("", old)
@@ -147,17 +148,26 @@ public final class Manifests {
       boolean kept = doomed.version() >= oldestKept && store.head(doomed.toString()).isPresent();
       Optional<Manifest> manifest = kept ? Optional.empty() : readIfPresent(PRUNING, doomed);
       if (manifest.isPresent()) {
-        store.delete(List.of(doomed.toString()));
+        boolean wasBegun = !listed.contains(doomed);
+        delete(List.of(doomed.toString()), wasBegun);
         // A result that was published again after a loss has the same files in both versions.
         if (versions(path).stream()
             .noneMatch(left -> left.version() > doomed.version() && left.isBy(doomed.job()))) {
-          store.delete(manifest.get().objects().stream().map(Manifest.DataFile::key).toList());
+          delete(manifest.get().objects().stream().map(Manifest.DataFile::key).toList(), wasBegun);
         }
         store.delete(List.of(PRUNING + doomed));
         pruned.add(manifest.get());
       }
     }
     return pruned;
+  }
+
+  private void delete(List<String> keys, boolean wasBegun) throws IOException {
+    if (wasBegun) {
+      var _ = store.deleteAgain(keys, ObjectStore.Gate.OPEN);
+    } else {
+      store.delete(keys);
+    }
   }
 
   /** Keeps a manifest that was written or edited by hand from deleting someone else's data. */

@@ -3,31 +3,37 @@ package dev.mayfly.storage;
 import java.io.IOException;
 
 /**
- * Finishes a delete on MinIO whose first try may have reached only some disks. MinIO answers the
- * next try without deleting anything if most disks that answer lack the object. One copy among them
- * and one on a node that is down then bring it back. Only its forced delete skips that look, and
- * that also removes the folder of the same name, and all old versions.
+ * Finishes a delete on MinIO of which an earlier try may have reached only some disks. MinIO
+ * answers the next try without deleting anything if most disks that answer lack the object. One
+ * copy among them and one on a node that is down then bring it back. Its forced delete skips that
+ * look, but is never sent: a late try of it would remove a folder that has since taken the name.
  */
 final class CutOffDelete {
+  private static final int MOST_ROUNDS = 5;
+
   private CutOffDelete() {}
 
-  /** After a later try has succeeded. Throws if the object could still come back. */
-  static void finish(S3Transport transport, ObjectStore store, S3Request delete)
+  /**
+   * Replaces the object by an empty one, which every disk that answers then has, and deletes that.
+   * Returns false if a try failed, and so may yet take effect.
+   */
+  static boolean finish(S3Transport transport, String key, ObjectStore.Gate gate)
       throws IOException {
-    if (store.list(delete.key + "/").isEmpty() && keepsNoVersions(transport)) {
-      transport.call(delete.header("x-minio-force-delete", "true"));
-    } else if (transport.quorum.disksAreAway()) {
-      throw new IOException(
-          "a MinIO node went down while %s was being deleted, and could bring it back; run this again once every node is up"
-              .formatted(delete.key));
+    for (int round = 1; round <= MOST_ROUNDS; round++) {
+      // An upload completes only once, so no late try of it can bring the empty object back.
+      try (S3Upload empty = new S3Upload(transport, key, gate)) {
+        empty.stage();
+        var _ = empty.commit();
+      } catch (LostUploadException tryAgain) {
+        continue;
+      }
+      S3Request delete = S3Request.delete(key, gate);
+      transport.call(delete);
+      if (delete.sends.get() == 1) {
+        return round == 1;
+      }
     }
-  }
-
-  private static boolean keepsNoVersions(S3Transport transport) throws IOException {
-    try {
-      return Xml.text(transport.setting("versioning"), "Status").isEmpty();
-    } catch (S3Exception unknown) {
-      return false;
-    }
+    throw new IOException(
+        "MinIO's nodes kept failing while %s was being deleted; run this again".formatted(key));
   }
 }

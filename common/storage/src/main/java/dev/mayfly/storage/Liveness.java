@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a dead endpoint from a slow one. A request's own silence can't, since a busy store may take
@@ -59,25 +60,38 @@ final class Liveness {
     return false;
   }
 
-  /** Any reply will do, so the request is not signed. */
   private boolean answers(Endpoint endpoint) {
-    Retries once = new Retries(PROBE);
-    String head = "OPTIONS * HTTP/1.1\r\nhost: " + endpoint.uri.getRawAuthority() + "\r\n\r\n";
     try {
-      HttpConnection idle = endpoint.takeIdle();
-      HttpConnection connection = idle == null ? dialer.connect(endpoint, once) : idle;
-      try {
-        connection.setReadTimeout(once.stallMillis());
-        connection.send(head, new byte[0], 0, once.stallMillis(), new AtomicLong());
-        new Reply(endpoint, connection, false).close();
-        return true;
-      } catch (IOException e) {
-        connection.close();
-        throw e;
-      }
+      ask(endpoint, endpoint.takeIdle());
+      return true;
     } catch (IOException e) {
       // Only a machine that is there can refuse or hang up, and it ends its requests itself.
       return !(e instanceof SocketTimeoutException);
+    }
+  }
+
+  /** Whether a server replies there, on a new connection. */
+  boolean serves(Endpoint endpoint) {
+    try {
+      ask(endpoint, null);
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Any reply will do, so the request is not signed. */
+  private void ask(Endpoint endpoint, @Nullable HttpConnection idle) throws IOException {
+    Retries once = new Retries(PROBE);
+    String head = "OPTIONS * HTTP/1.1\r\nhost: " + endpoint.uri.getRawAuthority() + "\r\n\r\n";
+    HttpConnection connection = idle == null ? dialer.connect(endpoint, once) : idle;
+    try {
+      connection.setReadTimeout(once.stallMillis());
+      connection.send(head, new byte[0], 0, once.stallMillis(), new AtomicLong());
+      new Reply(endpoint, connection, false).close();
+    } catch (IOException e) {
+      connection.close();
+      throw e;
     }
   }
 }

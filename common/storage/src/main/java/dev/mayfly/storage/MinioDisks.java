@@ -113,6 +113,10 @@ record MinioDisks(List<ErasureSet> sets, SortedMap<String, Boolean> nodes) {
     return !nodes.isEmpty() && !nodes.containsValue(false);
   }
 
+  int answering() {
+    return sets.stream().mapToInt(ErasureSet::answering).sum();
+  }
+
   boolean allAnswer() {
     return sets.stream().allMatch(set -> set.answering == set.size);
   }

@@ -1,6 +1,7 @@
 package dev.mayfly.storage;
 
 import java.io.IOException;
+import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -8,8 +9,12 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MinioListing {
   private static final String TAG = "[minio_cache:v2,";
+  private static final Pattern DOTS = Pattern.compile("(?U)(^|/)\\s*\\.\\.?\\s*\\z");
 
   /** Each has a chance of one in the number of nodes to belong to a given one. */
   private static final int MOST_PREFIXES = 8;
@@ -128,31 +134,84 @@ final class MinioListing {
 
   /**
    * One node, which the request's prefix picks, keeps track of such a walk. If that is down, MinIO
-   * uses the capped one. A shorter prefix picks anew. If none will do, this waits for the node.
+   * uses the capped one. A shorter prefix picks anew, and so does each longer one. If neither can
+   * be used, this waits for the node.
    */
   private void walkElsewhere(Endpoint source) throws IOException {
     String bucket = transport.settings.bucket();
     for (Retries retries = transport.newRetries(); ; ) {
-      MinioDisks disks = transport.quorum.disks().orElse(null);
-      if (disks == null) {
+      Optional<MinioDisks> counted = transport.quorum.disks();
+      MinioDisks disks = counted.isPresent() ? counted.get() : guessDisks();
+      if (counted.isEmpty()) {
         walkByTrial();
-        return;
-      } else if (disks.nodes().isEmpty()) {
+      }
+      if (disks.nodes().isEmpty()) {
         return;
       }
-      String missing = disks.missingKeeper(bucket, prefix).orElse("");
-      for (String within : shorterPrefixes()) {
-        if (disks.missingKeeper(bucket, within).isEmpty() && walkIfAllowed(within)) {
+      List<String> kept =
+          shorterPrefixes().stream()
+              .filter(within -> disks.missingKeeper(bucket, within).isEmpty())
+              .toList();
+      for (String within : kept) {
+        if (walkIfAllowed(within)) {
           return;
         }
       }
-      retries.afterFailure(
-          source,
-          new IOException(
-              "MinIO can't be sure to list all of '%s' while its node %s is away; bring that back, or name a longer prefix"
-                  .formatted(prefix, missing)));
-      var _ = fetch(request(prefix, ""));
+      if (counted.isEmpty() && (prefix.isEmpty() || !kept.isEmpty())) {
+        // Such a key could otherwise not list the bucket, or its own folder, in one outage of four.
+        return;
+      }
+      Set<String> names;
+      try {
+        names = MinioDiskNames.startingWith(transport, prefix, disks, retries);
+      } catch (IOException e) {
+        retries.afterFailure(
+            source,
+            new IOException(
+                "MinIO can't be sure to list all of '%s' while its node %s is away; bring that back, name a longer prefix, or use a key with admin:InspectData (%s)"
+                    .formatted(
+                        prefix, disks.missingKeeper(bucket, prefix).orElse(""), e.getMessage())));
+        var _ = fetch(request(prefix, ""));
+        continue;
+      }
+      listBranches(names);
+      return;
     }
+  }
+
+  /** For a key that may not ask, each endpoint is taken for a node. */
+  private MinioDisks guessDisks() throws IOException {
+    SortedMap<String, Boolean> nodes = new TreeMap<>();
+    if (transport.nodes() > 1) {
+      List<String> down = transport.downEndpoints();
+      for (URI uri : transport.settings.endpoints()) {
+        nodes.put(uri.getAuthority(), !down.contains(uri.toString()));
+      }
+    }
+    return new MinioDisks(List.of(), nodes);
+  }
+
+  /** Lists each prefix that is a little longer and begins one of the names. */
+  private void listBranches(Set<String> names) throws IOException {
+    Set<String> branches = new TreeSet<>();
+    for (String name : names) {
+      // That is how a disk spells an object whose key ends in a slash.
+      branchTo(name.replaceFirst("__XLDIR__/$", "/")).ifPresent(branches::add);
+    }
+    for (String branch : branches) {
+      new MinioListing(transport, branch, quorumKey, finder)
+          .all()
+          .forEach(object -> found.put(object.key(), object));
+    }
+  }
+
+  /** MinIO refuses a prefix that ends in a name such as ".". */
+  private Optional<String> branchTo(String name) {
+    return IntStream.iterate(
+            prefix.length(), at -> at < name.length(), at -> name.offsetByCodePoints(at, 1))
+        .mapToObj(at -> name.substring(0, name.offsetByCodePoints(at, 1)))
+        .filter(branch -> branch.startsWith(prefix) && !DOTS.matcher(branch).find())
+        .findFirst();
   }
 
   /**

@@ -97,6 +97,15 @@ public interface ObjectStore {
   }
 
   /**
+   * As {@link #deleteCleanly(List, Gate)}, for keys that an interrupted command may have half
+   * written or half deleted. MinIO neither shows nor deletes such an object while a node that has
+   * it is down, so the keys must come from that command's notes, and not from a listing.
+   */
+  default boolean deleteAgain(List<String> keys, Gate gate) throws IOException {
+    return deleteCleanly(keys, gate);
+  }
+
+  /**
    * Is asked when a try has its connection, and ends the request by throwing. A store that restarts
    * after that, perhaps on another disk, never gets the try.
    */

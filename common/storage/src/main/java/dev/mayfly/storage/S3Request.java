@@ -105,6 +105,14 @@ final class S3Request {
     return method.equals("DELETE") || query.equals("delete=");
   }
 
+  /** Deletes one object. */
+  static S3Request delete(String key, ObjectStore.Gate gate) {
+    S3Request request = new S3Request("DELETE", key);
+    request.quorumKeys = List.of(key);
+    request.gate = gate;
+    return request;
+  }
+
   /** Reads one of the bucket's settings, such as {@code lifecycle}. */
   static S3Request setting(String name) {
     S3Request request = new S3Request("GET", "").parameter(name, "");

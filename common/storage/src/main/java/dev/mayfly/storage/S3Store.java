@@ -263,9 +263,20 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   public boolean deleteCleanly(List<String> keys, Gate gate) throws IOException {
     // MinIO sends a batch to its peers over other connections than those that the quorum's check
     // tries, and acknowledges it even if few disks got it. A single delete is refused then.
-    return (transport.kind.isTrusted() || transport.nodes() == 1)
-        ? delete(keys, MAX_DELETE_BATCH, gate)
-        : AtOnce.failing(keys, key -> deleteOne(Keys.check(key), gate)).isEmpty();
+    return mayBeMinioNodes()
+        ? AtOnce.failing(keys, key -> deleteOne(Keys.check(key), gate, false)).isEmpty()
+        : delete(keys, MAX_DELETE_BATCH, gate);
+  }
+
+  @Override
+  public boolean deleteAgain(List<String> keys, Gate gate) throws IOException {
+    return mayBeMinioNodes()
+        ? AtOnce.failing(keys, key -> deleteOne(Keys.check(key), gate, true)).isEmpty()
+        : deleteCleanly(keys, gate);
+  }
+
+  private boolean mayBeMinioNodes() {
+    return !transport.kind.isTrusted() && transport.nodes() > 1;
   }
 
   @Override
@@ -281,7 +292,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
       if (Xml.canHold(Keys.check(key))) {
         batch.add(key);
       } else {
-        clean &= deleteOne(key, gate);
+        clean &= deleteOne(key, gate, false);
       }
     }
     for (int start = 0; start < batch.size(); start += MAX_DELETE_BATCH) {
@@ -333,14 +344,12 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     others.values().forEach(S3Store::close);
   }
 
-  private boolean deleteOne(String key, Gate gate) throws IOException {
-    S3Request request = new S3Request("DELETE", key);
-    request.quorumKeys = List.of(key);
-    request.gate = gate;
+  private boolean deleteOne(String key, Gate gate, boolean wasTried) throws IOException {
+    S3Request request = S3Request.delete(key, gate);
     boolean isMinio = transport.call(request).reply().header("server").startsWith("MinIO");
     boolean clean = request.sends.get() == 1;
-    if (!clean && isMinio && !transport.kind.isTrusted() && transport.nodes() > 1) {
-      CutOffDelete.finish(transport, this, request);
+    if ((wasTried || !clean) && isMinio && mayBeMinioNodes()) {
+      clean &= CutOffDelete.finish(transport, key, gate);
     }
     return clean;
   }
@@ -358,7 +367,7 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     // their own.
     List<String> errors = Xml.all(transport.call(request).text(), "Error");
     for (String error : errors) {
-      var _ = deleteOne(Xml.required(error, "Key"), gate);
+      var _ = deleteOne(Xml.required(error, "Key"), gate, false);
     }
     return request.sends.get() == 1 && errors.isEmpty();
   }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Signs requests and gets them answered by some endpoint, retrying what may pass. Thread-safe. */
@@ -131,11 +132,19 @@ final class S3Transport {
 
   /** Asks every endpoint at once whether it is there. */
   List<String> silentEndpoints() throws IOException {
+    return endpointsThatFail(liveness::answersOneOfTwo);
+  }
+
+  /** Those, and the ones whose machine refuses connections. */
+  List<String> downEndpoints() throws IOException {
+    return endpointsThatFail(liveness::serves);
+  }
+
+  private List<String> endpointsThatFail(Predicate<Endpoint> check) throws IOException {
     Map<String, Endpoint> byName = new TreeMap<>();
     endpoints.forEach(endpoint -> byName.put(endpoint.uri.toString(), endpoint));
     return AtOnce.failing(
-        List.copyOf(byName.keySet()),
-        name -> liveness.answersOneOfTwo(Objects.requireNonNull(byName.get(name))));
+        List.copyOf(byName.keySet()), name -> check.test(Objects.requireNonNull(byName.get(name))));
   }
 
   void close() {

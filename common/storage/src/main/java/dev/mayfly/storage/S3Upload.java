@@ -26,6 +26,7 @@ final class S3Upload extends ObjectStore.Upload {
 
   private final S3Transport transport;
   private final String key;
+  private final ObjectStore.Gate gate;
   private final String mark = S3Put.newMark();
   private final StringBuilder partList = new StringBuilder();
   private byte[] buffer = new byte[8 << 10];
@@ -45,6 +46,12 @@ final class S3Upload extends ObjectStore.Upload {
   private @Nullable BlockChecksums sent;
 
   S3Upload(S3Transport transport, String key) {
+    this(transport, key, ObjectStore.Gate.OPEN);
+  }
+
+  /** Each try of a staged upload's completion has to pass the gate. */
+  S3Upload(S3Transport transport, String key, ObjectStore.Gate gate) {
+    this.gate = gate;
     this.transport = transport;
     this.key = key;
   }
@@ -231,6 +238,7 @@ final class S3Upload extends ObjectStore.Upload {
 
   private String complete(String id) throws IOException {
     S3Request complete = new S3Request("POST", key).parameter("uploadId", id);
+    complete.gate = gate;
     complete.xml("CompleteMultipartUpload", partList).workMillis =
         sentBytes / COMPLETION_BYTES_PER_MILLI;
     if (!transport.kind.isTrusted()) {

@@ -31,16 +31,31 @@ final class Deletions {
   private static final Duration TRIES = Duration.ofMinutes(5);
   private static final int BATCH = 1_000;
 
+  /** One of a store's ways to delete. */
+  private interface Way {
+    boolean delete(List<String> keys, Gate gate) throws IOException;
+  }
+
   private Deletions() {}
 
   /** Sends each try only after the keys are noted, and after it has then passed the gate. */
   static void delete(ObjectStore store, List<String> keys, Gate gate) throws IOException {
+    delete(store, keys, gate, store::deleteCleanly);
+  }
+
+  /** The same, for keys that an interrupted put was changing. */
+  static void deleteAgain(ObjectStore store, List<String> keys, Gate gate) throws IOException {
+    delete(store, keys, gate, store::deleteAgain);
+  }
+
+  private static void delete(ObjectStore store, List<String> keys, Gate gate, Way way)
+      throws IOException {
     for (List<String> batch : keys.stream().gather(Gatherers.windowFixed(BATCH)).toList()) {
-      deleteBatch(store, batch, gate);
+      deleteBatch(store, batch, gate, way);
     }
   }
 
-  private static void deleteBatch(ObjectStore store, List<String> keys, Gate gate)
+  private static void deleteBatch(ObjectStore store, List<String> keys, Gate gate, Way way)
       throws IOException {
     Instant noted = Instant.now();
     String name = FOLDER + noted.plus(IN_DOUBT).getEpochSecond() + "-" + UUID.randomUUID();
@@ -56,7 +71,7 @@ final class Deletions {
           inDoubt.set(true);
         };
     try {
-      inDoubt.set(!store.deleteCleanly(keys, inTime));
+      inDoubt.set(!way.delete(keys, inTime));
     } finally {
       if (!inDoubt.get()) {
         store.delete(List.of(name));
@@ -76,7 +91,7 @@ final class Deletions {
         store.delete(List.of(name));
         continue;
       }
-      // On MinIO, a delete that is sent again takes the folder of its name too.
+      // On MinIO, a delete may first store an empty file, which would hide a folder of its name.
       Optional<String> doomed =
           new KeyList(store, name)
               .read().stream()

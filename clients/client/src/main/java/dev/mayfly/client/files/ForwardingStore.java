@@ -96,6 +96,11 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public boolean deleteAgain(List<String> keys, Gate gate) throws IOException {
+    return behind.deleteAgain(keys, gate);
+  }
+
+  @Override
   public void discard(List<String> keys) throws IOException {
     behind.discard(keys);
   }

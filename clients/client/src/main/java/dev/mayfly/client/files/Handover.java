@@ -1,5 +1,7 @@
 package dev.mayfly.client.files;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.mayfly.client.Parallel;
 import dev.mayfly.scheduler.api.PutStatus;
 import dev.mayfly.storage.ObjectStore;
@@ -13,6 +15,14 @@ import java.util.function.Predicate;
 
 /** Takes keys over from earlier puts that did not finish, and that may still be alive. */
 final class Handover {
+  /**
+   * What a put inherits.
+   *
+   * @param entries the ids of the unended entries that it makes good
+   * @param keys those of its decided keys that any unended entry names
+   */
+  record Legacy(List<String> entries, Set<String> keys) {}
+
   private Handover() {}
 
   /**
@@ -20,9 +30,8 @@ final class Handover {
    * as the journal are named there, since MinIO lists only the uploads that one process began.
    *
    * @param decided the keys that this put leaves as its user wants them, whatever was there
-   * @return the ids of the unended entries that this put makes good
    */
-  static List<String> takeOver(
+  static Legacy takeOver(
       ObjectStore store,
       Turn turn,
       String prefix,
@@ -37,7 +46,7 @@ final class Handover {
     own.forEach(listed::remove);
     listed.removeIf(upload -> !decided.test(upload.key()));
     if (unended.isEmpty() && listed.isEmpty()) {
-      return List.of();
+      return new Legacy(List.of(), Set.of());
     }
     // Asked after the listings, so that nothing in them is a successor's.
     PutStatus status = turn.hold();
@@ -56,9 +65,11 @@ final class Handover {
           store.abort(upload);
           return upload;
         });
-    return unended.stream()
-        .filter(entry -> entry.keys().stream().allMatch(decided))
-        .map(PutJournal.Entry::id)
-        .toList();
+    return new Legacy(
+        unended.stream()
+            .filter(entry -> entry.keys().stream().allMatch(decided))
+            .map(PutJournal.Entry::id)
+            .toList(),
+        unended.stream().flatMap(entry -> entry.keys().stream()).filter(decided).collect(toSet()));
   }
 }

@@ -49,7 +49,7 @@ final class PutCommit implements Replacement.Guard {
    */
   FolderChange.Survey run(List<String> outputs) throws IOException {
     List<Unfinished> uploads = replacement.staged();
-    List<String> repaired =
+    Handover.Legacy legacy =
         Handover.takeOver(store, turn, change.prefix(), change::decides, uploads);
     Deletions.requireNoneUnderWay(store, change.keys());
     FolderChange.Survey survey = change.survey(store, outputs);
@@ -59,13 +59,17 @@ final class PutCommit implements Replacement.Guard {
     Deletions.delete(store, List.copyOf(inTheWay), this::confirm);
     Map<String, String> etags = replacement.commit(this);
     Deletions.delete(
-        store, survey.deleted().stream().filter(not(inTheWay::contains)).toList(), this::confirm);
+        store,
+        survey.deleted().stream().filter(not(union(inTheWay, legacy.keys())::contains)).toList(),
+        this::confirm);
+    Deletions.deleteAgain(
+        store, legacy.keys().stream().filter(not(change.keys()::contains)).toList(), this::confirm);
 
     // A copy that was made during the put has the first marker, so markers alone would miss it.
     stamp.mark();
     requireStored(etags, survey.deleted());
     confirm();
-    for (String entry : Stream.concat(entries.stream(), repaired.stream()).toList()) {
+    for (String entry : Stream.concat(entries.stream(), legacy.entries().stream()).toList()) {
       journal.end(entry);
     }
     record(union(survey.recorded(), change.keys()), change.keys());

@@ -2,6 +2,9 @@ package dev.mayfly.client.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.partitioningBy;
+import static java.util.stream.Collectors.toList;
 
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
@@ -101,7 +104,12 @@ final class PutJournal {
     Map<String, String> old = new HashMap<>(view.ends());
     long now = Instant.now().getEpochSecond();
     old.values().removeIf(end -> Long.parseLong(end.substring(end.indexOf('.') + 1)) > now);
-    store.delete(old.keySet().stream().map(id -> FOLDER + id).toList());
+    Map<Boolean, List<String>> listed =
+        old.keySet().stream()
+            .collect(
+                partitioningBy(view.entries()::contains, mapping(id -> FOLDER + id, toList())));
+    store.delete(listed.getOrDefault(true, List.of()));
+    var _ = store.deleteAgain(listed.getOrDefault(false, List.of()), ObjectStore.Gate.OPEN);
     store.delete(List.copyOf(old.values()));
   }
 

@@ -71,6 +71,16 @@ public final class Stamp {
       public void delete(List<String> keys) throws IOException {
         var _ = behind.deleteCleanly(keys, Stamp.this::require);
       }
+
+      @Override
+      public boolean deleteAgain(List<String> keys, Gate gate) throws IOException {
+        return behind.deleteAgain(
+            keys,
+            () -> {
+              require();
+              gate.pass();
+            });
+      }
     };
   }
 

@@ -1,6 +1,7 @@
 package dev.mayfly.storage.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.storage.Credentials;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One MinIO process with four erasure-coded disks, or several with one each. */
 final class Minio {
@@ -106,12 +108,12 @@ final class Minio {
 
   /** Temporary keys that are allowed these actions and no others. */
   Credentials keysThatMayOnly(String... actions) throws IOException, InterruptedException {
+    String statement =
+        "{\"Effect\":\"Allow\",\"Action\":[\"%s\"],\"Resource\":[\"arn:aws:s3:::*\"]}";
     String policy =
-        """
-        {"Version":"2012-10-17","Statement":[
-        {"Effect":"Allow","Action":["%s"],"Resource":["arn:aws:s3:::*"]}]}\
-        """
-            .formatted(String.join("\",\"", actions));
+        Stream.of(actions)
+            .map(action -> statement.replace("%s", action))
+            .collect(joining(",", "{\"Version\":\"2012-10-17\",\"Statement\":[", "]}"));
     String form = "Action=AssumeRole&Version=2011-06-15&Policy=" + UrlText.encode(policy);
     URI node = endpoints.getFirst();
     var headers =

@@ -10,6 +10,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What survives the loss of one of four MinIO nodes. */
 @Timeout(300)
@@ -22,7 +24,7 @@ class MinioNodeLossTest {
   void start() throws IOException {
     minio = new Minio(folder);
     store = minio.startAll(4);
-    Minio.writeAndCheck(store, "objects/", 0, 8);
+    Minio.writeAndCheck(store, "", 0, 8);
   }
 
   @AfterEach
@@ -30,15 +32,17 @@ class MinioNodeLossTest {
     minio.stopAll();
   }
 
-  @Test
-  void aNodeIsKilledAndComesBackEmpty() throws Exception {
-    minio.killAndEmpty(0);
-    Minio.writeAndCheck(store, "objects/", 8, 16);
-    minio.start(0);
-    try (var emptied = new S3Store(Fixtures.settings(minio.endpoints.getFirst()))) {
+  /** The second node keeps track of the walks of the whole bucket. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aNodeIsKilledAndComesBackEmpty(int node) throws Exception {
+    minio.killAndEmpty(node);
+    Minio.writeAndCheck(store, "", 8, 16);
+    minio.start(node);
+    try (var emptied = new S3Store(Fixtures.settings(minio.endpoints.get(node)))) {
       emptied.ensureBucket();
     }
-    Minio.writeAndCheck(store, "objects/", 16, 24);
+    Minio.writeAndCheck(store, "", 16, 24);
   }
 
   /** One process has no such fault: it takes disks that are reached over the network. */

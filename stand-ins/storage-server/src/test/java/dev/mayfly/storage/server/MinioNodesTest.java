@@ -82,23 +82,62 @@ final class MinioNodesTest {
       store.put(table + "day=9/0", new byte[1]);
       leaveOnThreeDisks(table + "day=9/0", table);
     }
-    var limited =
-        new StorageSettings(
-            minio.endpoints, Fixtures.BUCKET, minio.keysThatMayOnly("s3:ListBucket"));
+    var mayOnlyRead = settingsOfAKeyThatMayOnly("s3:ListBucket", "s3:GetObject");
+    var mayAlsoCount =
+        settingsOfAKeyThatMayOnly("s3:ListBucket", "s3:GetObject", "admin:StorageInfo");
     minio.kill(1);
 
     assertThat(Fixtures.keys(store, NESTED)).containsExactly(NESTED + "day=9/0");
-    try (var brief = new S3Store(store.settings(), Fixtures.BRIEF)) {
-      assertThatThrownBy(() -> brief.list("g/"))
-          .hasMessageContaining(minio.endpoints.get(1).getAuthority() + " is away");
+    assertThat(Fixtures.keys(store, "g/")).containsExactly("g/day=9/0");
+    for (StorageSettings limited : List.of(mayOnlyRead, mayAlsoCount)) {
+      try (var client = new S3Store(limited);
+          var brief = new S3Store(limited, Fixtures.BRIEF)) {
+        assertThat(Fixtures.keys(client, NESTED)).containsExactly(NESTED + "day=9/0");
+        assertThatThrownBy(() -> brief.list("g/"))
+            .hasMessageContainingAll(
+                minio.endpoints.get(1).getAuthority() + " is away", "admin:InspectData");
+      }
     }
-    try (var unableToAsk = new S3Store(limited)) {
-      List<String> listed = Fixtures.keys(unableToAsk, NESTED);
+    try (var unableToAsk = new S3Store(mayOnlyRead)) {
+      List<String> listed = Fixtures.keys(unableToAsk, "");
       KnownBug.shows(
           "minio-leftovers-cut-a-listing-short",
           "without admin:StorageInfo",
-          () -> assertThat(listed).as("without admin:StorageInfo").contains(NESTED + "day=9/0"));
+          () -> assertThat(listed).as("without admin:StorageInfo").contains("g/day=9/0"));
     }
+  }
+
+  private StorageSettings settingsOfAKeyThatMayOnly(String... actions) throws Exception {
+    return new StorageSettings(minio.endpoints, Fixtures.BUCKET, minio.keysThatMayOnly(actions));
+  }
+
+  /** The leftovers lie at the very top, where they also cut a listing of its folders short. */
+  @Test
+  void theBucketIsListedWholeWhileItsKeeperIsDown() throws Exception {
+    start(4);
+    for (String key :
+        List.of(
+            "g",
+            "g9",
+            "g9x/0",
+            "g[*?\\/0",
+            "g[*?\\0",
+            "gé/😀",
+            ".h/..i",
+            "..j",
+            " k",
+            "marker/",
+            "m/",
+            "z/0")) {
+      store.put(key, new byte[0]);
+    }
+    for (int disk = 0; disk < 3; disk++) {
+      minio.leave(disk, "g", "g" + disk + "-", 1_100);
+    }
+    List<String> whole = Fixtures.keys(store, "");
+    minio.kill(1);
+
+    assertThat(Fixtures.keys(store, "")).isEqualTo(whole).contains("g9", "m/", "z/0");
   }
 
   private void leaveOnThreeDisks(String model, String table) throws IOException {
@@ -137,31 +176,62 @@ final class MinioNodesTest {
     start(4);
     store.put("t/a/inside", new byte[1]);
     store.put("t/a", new byte[1]);
-    assertThatThrownBy(() -> deleteAfterHalfATry("t/a")).hasMessageContaining("bring it back");
+    deleteAfterHalfATry("t/a");
 
     assertThat(store.get("t/a/inside")).hasSize(1);
-    KnownBug.shows(
-        "cut-off-delete-comes-back-on-minio",
-        "a second copy",
-        () -> assertThat(minio.stored(2, "t/a/xl.meta")).as("a second copy").doesNotExist());
+    assertThat(minio.stored(2, "t/a/xl.meta")).as("a second copy").doesNotExist();
   }
 
-  /** The first try reaches two disks and is not answered. One of the others stays away. */
+  /** The first command died with the node, and the second runs before that is back. */
+  @Test
+  void aFileThatIsDeletedAgainDoesNotComeBackWithItsNode() throws Exception {
+    start(4);
+    store.put("t/a", new byte[1]);
+    crashHalfwayThroughADelete("t/a");
+    assertThat(store.list("t/")).isEmpty();
+    var _ = store.deleteAgain(List.of("t/a"), ObjectStore.Gate.OPEN);
+    minio.start(1);
+    minio.awaitEveryDisk();
+
+    assertThat(store.list("t/")).isEmpty();
+  }
+
+  /** Each request that finishes a delete arrives again, once the name has become a folder's. */
+  @Test
+  void noLateTryOfADeleteTakesAFolderOfItsName() throws Exception {
+    start(4);
+    store.put("t/a", new byte[1]);
+    try (var relay = new ReplayingRelay(minio.endpoints.getFirst());
+        var client =
+            new S3Store(Fixtures.settings(relay.uri(), relay.uri()).withKind(StoreKind.MINIO))) {
+      var _ = client.deleteAgain(List.of("t/a"), ObjectStore.Gate.OPEN);
+      store.put("t/a/inside", new byte[1]);
+      assertThat(relay.replay()).contains("204 No Content");
+    }
+
+    assertThat(Fixtures.keys(store, "t/")).containsExactly("t/a/inside");
+  }
+
   private void deleteAfterHalfATry(String key) throws IOException {
     AtomicBoolean first = new AtomicBoolean(true);
     ObjectStore.Gate crash =
         () -> {
           if (first.getAndSet(false)) {
-            minio.processes.values().forEach(node -> node.destroyForcibly().onExit().join());
-            Files.delete(minio.stored(0, key + "/xl.meta"));
-            Files.delete(minio.stored(3, key + "/xl.meta"));
-            for (int node : List.of(0, 2, 3)) {
-              minio.start(node);
-            }
+            crashHalfwayThroughADelete(key);
           }
         };
     assertThat(store.deleteCleanly(List.of(key), crash)).isFalse();
     assertThat(minio.stored(1, key + "/xl.meta")).exists();
+  }
+
+  /** It has reached two disks, and one of the others stays away. */
+  private void crashHalfwayThroughADelete(String key) throws IOException {
+    minio.processes.values().forEach(node -> node.destroyForcibly().onExit().join());
+    Files.delete(minio.stored(0, key + "/xl.meta"));
+    Files.delete(minio.stored(3, key + "/xl.meta"));
+    for (int node : List.of(0, 2, 3)) {
+      minio.start(node);
+    }
   }
 
   /** Only two of the disks that answer then know the uploads. */
