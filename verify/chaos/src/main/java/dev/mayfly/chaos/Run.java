@@ -86,15 +86,17 @@ final class Run {
       throws IOException, InterruptedException {
     // The faults share this client, which waits out an outage only once it has had an answer.
     var _ = cluster.client().api().cluster();
-    Crew crew = new Crew(history);
     Random seeds = new Random(seed);
     long end = history.now() + scenario.duration.toMillis();
-    for (List<Rig.Fault> faults : scenario.series) {
-      Rig rig = rig(cluster, load, history, seeds.nextLong());
-      crew.once("a fault", () -> deal(new ArrayList<>(faults), rig, end));
-    }
-    if (!crew.stop(scenario.duration.plus(LONGEST_PASS))) {
-      throw new IOException("a fault did not end");
+    for (List<List<Rig.Fault>> together : List.of(scenario.series, scenario.laterSeries)) {
+      Crew crew = new Crew(history);
+      for (List<Rig.Fault> faults : together) {
+        Rig rig = rig(cluster, load, history, seeds.nextLong());
+        crew.once("a fault", () -> deal(new ArrayList<>(faults), rig, end));
+      }
+      if (!crew.stop(scenario.duration.plus(LONGEST_PASS))) {
+        throw new IOException("a fault did not end");
+      }
     }
   }
 

@@ -49,6 +49,9 @@ final class Scenario {
   /** Each series runs on its own thread, in a shuffled order, through at least once. */
   final List<List<Fault>> series = new ArrayList<>();
 
+  /** These run in the same way once those have ended, and so left slots free. */
+  final List<List<Fault>> laterSeries = new ArrayList<>();
+
   /** The counts that must be above zero. */
   final Set<String> expected =
       new LinkedHashSet<>(
@@ -163,9 +166,13 @@ final class Scenario {
         .forEach(race -> need(race, RareEvents.job(Work.Kind.MERGE)));
   }
 
-  /** Adds a series that repeats a fault until the checker counts something. */
+  /**
+   * Deals a fault beside all the others, and then until the checker counts something. Together
+   * their jobs fill every slot for minutes, so no task is split and one try outlasts the patience.
+   */
   private void need(String count, Fault fault) {
-    series.add(List.of(RareEvents.until(count, fault)));
+    series.add(List.of(fault));
+    laterSeries.add(List.of(RareEvents.until(count, fault)));
     expect(count);
   }
 
