@@ -14,7 +14,6 @@ has all of `/tmp` emptied.
 | Other way | Why not |
 |---|---|
 | An empty `/tmp` | It hides an installation, a trust store or a job's lookup file that lies there |
-| A read-only view of the machine | It refuses what Lambda allows, and cuts jobs off from folders that an operator shares with them |
 | Covering the host's own folder in `/tmp` too | The sandbox's folder lies in it, and so do the files through which tests and scripts talk to jobs. An overlay also remembers that a file was missing, so a job that polls for one never sees it |
 
 **Tests.** `InvokeTest.aFileAtARelativePathEndsWithItsSandbox`, `aSandboxReadsTheHostsTmpAndWhatItWritesThereEndsWithIt` and
@@ -28,3 +27,8 @@ that place to stay, and nothing tells the two apart. `InvokeTest.aFileInAnotherF
 
 Binding back only the sandbox's own folder was tried. It makes that test pass, because the test's host lies in `/tmp`, but closes nothing outside `/tmp`, so it
 was dropped. Covering every folder would also cut the system tests off from their jobs, which report through files under `target`.
+
+**A read-only machine was built and not kept.** Each sandbox remounted every other file system read-only, as on Lambda, and a new option of the host named folders that stay
+writable. The tester's script then passed, since all three of its jobs were refused with "Read-only file system". But so is every job that runs on 0.3.0 and writes to a folder of its host. The scripts for
+[K25](k25-twenty-lost-workers-fail-a-sound-job.md) and for [background programs](background-child-outlives-its-worker.md) both broke in that way, and would need the option.
+It would also put a mount command for each file system into every cold start, where a hung network volume could stop them all.
