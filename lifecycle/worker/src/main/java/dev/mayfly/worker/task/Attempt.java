@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Attempt implements AutoCloseable {
   private static final int STATE_BUFFER = 64 << 10;
+  private static final Duration LONGEST_LOSS_CHECK = Duration.ofSeconds(30);
 
   private final Sandbox sandbox;
   private final Grant grant;
@@ -260,9 +262,16 @@ public final class Attempt implements AutoCloseable {
     return writes.uncommittedBytes() > Limits.CHECKPOINT_BYTES / 4;
   }
 
-  /** Describes why the attempt failed. This may read storage, to rule out a corrupt object. */
+  /** Describes why the attempt failed. This may read storage, to see whether it is to blame. */
   public Failure explain(Throwable thrown) {
     Failure.Builder failure = Failures.describe(thrown);
+    if (failure.getCause() == Failure.Cause.LOST_OBJECT
+        && reads.deliveredSoundly(failure.getLostKey(), timeToCheckALoss())) {
+      failure
+          .setCause(Failure.Cause.JOB_CODE)
+          .clearLostKey()
+          .setMessage(failure.getMessage() + ", says the task, but it read just what was written");
+    }
     if (failure.getCause() != Failure.Cause.LOST_OBJECT
         && failure.getCause() != Failure.Cause.STORAGE) {
       try {
@@ -275,6 +284,11 @@ public final class Attempt implements AutoCloseable {
       }
     }
     return failure.setPosition(position).setUsage(activity.takeUsage()).build();
+  }
+
+  /** A true loss must still be reported within this worker's life. */
+  private Duration timeToCheckALoss() {
+    return Collections.min(List.of(sandbox.lifetime().dividedBy(8), LONGEST_LOSS_CHECK));
   }
 
   /** What the attempt is doing. */

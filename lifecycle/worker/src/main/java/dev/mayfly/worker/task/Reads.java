@@ -14,9 +14,11 @@ import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.ReadDeniedException;
+import dev.mayfly.worker.task.Deliveries.Delivery;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +60,7 @@ final class Reads {
   private final String jobFolder;
   final Activity activity;
   private final CheckedInput inputs = new CheckedInput(this::openUnchecked);
+  private final Deliveries deliveries = new Deliveries();
   private final Set<Stream> open = ConcurrentHashMap.newKeySet();
 
   /**
@@ -100,8 +103,17 @@ final class Reads {
 
   InputStream open(StoredObject object, long offset, long length) throws IOException {
     Objects.checkFromIndexSize(offset, length, object.size());
+    return open(range(object, offset, length), deliveries.begin(object, offset));
+  }
+
+  private static Range range(StoredObject object, long offset, long length) {
     Checksum checksum = length == object.size() ? Checksum.crc32c(object.crc32c()) : Checksum.NONE;
-    return open(new Range(object.key(), offset, length, checksum));
+    return new Range(object.key(), offset, length, checksum);
+  }
+
+  /** Whether an object that the task calls lost proves, within a time, to have reached it whole. */
+  boolean deliveredSoundly(String key, Duration limit) {
+    return deliveries.wereSound(key, object -> open(range(object, 0, object.size())), limit);
   }
 
   InputStream open(Blob blob) throws IOException {
@@ -115,6 +127,10 @@ final class Reads {
   }
 
   private InputStream open(Range range) throws IOException {
+    return open(range, null);
+  }
+
+  private InputStream open(Range range, @Nullable Delivery delivery) throws IOException {
     activity.checkLive();
     // Checked here, since the store's refusal of a name that no store holds would count against it.
     BucketKey other = BucketKey.parse(range.key());
@@ -126,9 +142,9 @@ final class Reads {
     Stream stream;
     activity.awaits(range.key());
     try {
-      stream = new Stream(range, range.readFrom(store));
+      stream = new Stream(range, range.readFrom(store), delivery);
     } catch (IOException e) {
-      throw blame(range, e);
+      throw blame(range, delivery, e);
     } finally {
       activity.answered();
     }
@@ -180,8 +196,7 @@ final class Reads {
     }
   }
 
-  private static IOException blame(Range range, IOException e) {
-
+  private static IOException blame(Range range, @Nullable Delivery delivery, IOException e) {
     boolean missing = e instanceof NoSuchObjectException;
     if (!missing && !(e instanceof ObjectChangedException)) {
       if (Thread.currentThread().isInterrupted()) {
@@ -198,6 +213,9 @@ final class Reads {
       String change = missing ? " was deleted" : " has changed";
       throw new BadInputException(range.key() + change + " since the job was planned", e);
     }
+    if (delivery != null) {
+      delivery.fail();
+    }
     return new LostObjectException(
         range.key(), missing ? "is missing" : damaged ? "is damaged" : "is cut short");
   }
@@ -206,10 +224,12 @@ final class Reads {
     private final Range range;
     private final InputStream in;
     private final Checksum.Check check;
+    private final @Nullable Delivery delivery;
     private long remaining;
     private boolean verified;
 
-    Stream(Range range, InputStream in) {
+    Stream(Range range, InputStream in, @Nullable Delivery delivery) {
+      this.delivery = delivery;
       this.range = range;
       this.in = in;
       check = range.checksum().start();
@@ -230,6 +250,9 @@ final class Reads {
       }
       int count = remaining == 0 ? 0 : fill(buffer, offset, (int) Math.min(length, remaining));
       check.update(buffer, offset, count);
+      if (delivery != null) {
+        delivery.add(buffer, offset, count);
+      }
       activity.received(count);
       if (range.etag() != null) {
         activity.receivedInput(count);
@@ -266,7 +289,7 @@ final class Reads {
       } catch (IOException e) {
         // Another of the task's threads may have closed it meanwhile.
         requireOpen();
-        throw blame(range, e);
+        throw blame(range, delivery, e);
       } finally {
         activity.answered();
       }
