@@ -12,5 +12,4 @@ The filter is asked about the folder, not its files, so that an output with no r
 
 **Test.** `KeyedSubmitTest.aCopyThatPicksItsDayByAFolderFilterReadsOnlyThatDay`.
 
-**What is open.** A copy that reads all days' paths and picks one by a stored column, or by a subquery, does read them all. No version shows which rows it kept. It
-shares its mark and its known issue with [late-copy-that-checks-the-total-drops-a-day](late-copy-that-checks-the-total-drops-a-day.md).
+A copy that picks its day by a stored column has [its own entry](copy-that-filters-a-stored-column-drops-a-day.md).

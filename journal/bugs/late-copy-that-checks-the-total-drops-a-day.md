@@ -7,9 +7,7 @@
 **Cause.** A job that read the version that it replaces was taken to keep its rows, and its other inputs were not looked at.
 
 **Fix.** The versions alone are the same as for a sound late merge, such as `total UNION ALL delta`, so refusing both would have ended an ordinary use. The plan can tell them
-apart. `TableUses` finds the tables from which no row can reach the result, and the reservation then leaves its own output out of `reads`. Such a job is checked as any copy is.
+apart. A step is now exempt only if its plan [keeps every row](../what-a-step-takes.md) of the total. The first fix exempted every plan but those that it
+recognised as consulting the total, and missed a join, `IN` under an `OR`, and a middle step.
 
-**Test.** `KeyedSubmitTest.aLateCopyThatOnlyConsultsTheTotalIsRefusedAndAMergeIsNot`.
-
-**What is open.** A copy that joins the total, or a middle step that reads it, may or may not keep its rows. That depends on the data, and a join is also how
-a total is updated. Comparing counts of rows was weighed, but a total of sums keeps its count. `aLateCopyThatJoinsTheTotalDropsNoDay` is marked as expected to fail.
+**Test.** `KeyedSubmitTest.aLateCopyThatOnlyConsultsTheTotalIsRefusedAndAMergeIsNot` and `aLateCopyThatJoinsTheTotalDropsNoDay`.

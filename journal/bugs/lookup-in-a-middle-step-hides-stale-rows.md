@@ -6,8 +6,8 @@
 
 **Cause.** The check for a stale input beside a fresh one looked only at the last job's own sources.
 
-**Fix.** `AppendRules.hiddenBase` checks every step since the newest version. A step that reads that version itself is passed over, since the first step of a sound append may use an old lookup.
+**Fix.** `StaleInputs` [checks every step](../what-a-step-takes.md) since the newest version.
 
 **Test.** `RetriedAppendTest.aFreshLookupInAMiddleStepDoesNotHideStaleStagedRows`, with `aFirstStepMayReadTheTotalAndAnOldLookup` for the other side.
 
-**Cost.** A middle step that is the first to use a lookup from an older total is refused, as a last step already was.
+**Cost.** A step that is the first to take columns from a lookup of an older total is refused, unless it keeps all of the total's rows.

@@ -18,6 +18,17 @@ public interface Catalog {
     DATA
   }
 
+  /** Which rows of a table reach a plan's result. A table that is read twice has the later one. */
+  enum RowsTaken {
+    /** The plan only tests other rows against it. */
+    NO_ROWS,
+    UNKNOWN_ROWS,
+    /** They are filtered or reshaped, and take no column from another table. */
+    SOME_ROWS,
+    /** Every row, with every column. */
+    ALL_ROWS
+  }
+
   /**
    * Pins the files at a location, in key order: one key, a key prefix or a glob. For a published
    * output, they are the data files of its newest manifest. Markers, such as {@code _SUCCESS}, are
@@ -34,12 +45,11 @@ public interface Catalog {
 
   /**
    * Hears of each scan in a finished plan of SQL or a dataflow. A location that is resolved and has
-   * no such scan counts as read whole.
+   * no such scan counts as read in every folder, with {@link RowsTaken#UNKNOWN_ROWS}.
    *
    * @param inFolder whether the scan reads the files of a file's folder
-   * @param onlyConsulted whether the plan only tests its other rows against this table
    */
-  default void willScan(String location, Predicate<InputFile> inFolder, boolean onlyConsulted) {}
+  default void willScan(String location, Predicate<InputFile> inFolder, RowsTaken rows) {}
 
   /** Streams a range of a pinned file. */
   InputStream read(InputFile file, long offset, long length) throws IOException;

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
@@ -173,18 +174,14 @@ public final class StoreCatalog implements Catalog {
     return versionsRead.stream().findFirst();
   }
 
-  /**
-   * The keys of the manifests that the plan reads, as a reservation names them. Its own output's is
-   * left out if the plan only consults that.
-   */
-  public List<String> outputsRead() {
+  /** The keys of the manifests that the plan reads, as a reservation names them. */
+  public SequencedMap<String, RowsTaken> outputsRead() {
     return outputsRead.keys();
   }
 
   @Override
-  public void willScan(String location, Predicate<InputFile> inFolder, boolean onlyConsulted) {
-    outputsRead.scanned(
-        location, inFolder, path -> !onlyConsulted || !output.equals(Optional.of(path)));
+  public void willScan(String location, Predicate<InputFile> inFolder, RowsTaken rows) {
+    outputsRead.scanned(location, inFolder, rows);
   }
 
   /** Equal for two plannings only if they found the same files, unchanged. */

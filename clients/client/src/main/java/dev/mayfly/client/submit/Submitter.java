@@ -13,6 +13,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.RowsTaken;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -162,6 +163,7 @@ public final class Submitter {
       Consumer<String> reserved)
       throws IOException, ReservationEnded {
     String tryId = UUID.randomUUID().toString();
+    Map<String, Catalog.RowsTaken> reads = catalog.outputsRead();
     ReserveRequest reservation =
         new ReserveRequest(
             key,
@@ -175,8 +177,9 @@ public final class Submitter {
             catalog.inputHash(),
             false,
             encoded.workersToStart(),
-            catalog.outputsRead(),
-            submission.key() == null ? null : known.stamp());
+            List.copyOf(reads.keySet()),
+            submission.key() == null ? null : known.stamp(),
+            reads.values().stream().map(rows -> RowsTaken.valueOf(rows.name())).toList());
     // The leader may reserve the path although its answer never comes.
     openTries.put(tryId, key);
     try {

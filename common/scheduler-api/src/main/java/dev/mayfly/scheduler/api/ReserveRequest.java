@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     from
  * @param plannedAfter the {@link KeyStatus#stamp} of the key before planning began. The plan is
  *     refused as outdated if another try has come since, whose input may be newer
+ * @param rowsTaken for each of {@code reads}, which of its rows reach the result. Without it, all
+ *     are unknown
  */
 public record ReserveRequest(
     String key,
@@ -37,7 +39,8 @@ public record ReserveRequest(
     boolean remove,
     int workers,
     @Nullable List<String> reads,
-    @Nullable String plannedAfter) {
+    @Nullable String plannedAfter,
+    @Nullable List<RowsTaken> rowsTaken) {
   public static final int MOST_READS = 4096;
 
   /** The most bytes of a request's JSON. */
@@ -70,6 +73,7 @@ public record ReserveRequest(
         remove,
         workers,
         reads,
+        null,
         null);
   }
 

@@ -4,6 +4,7 @@ import static dev.mayfly.scheduler.core.Workflow.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.LogEntry;
+import dev.mayfly.scheduler.api.RowsTaken;
 import dev.mayfly.testports.KnownBug;
 import java.util.HashSet;
 import java.util.Random;
@@ -264,6 +265,7 @@ class RetriedAppendTest {
     flow.run("lookup/0", "total", "lookup");
     append(1);
     flow.alsoReads = "lookup";
+    flow.ofTheOther = RowsTaken.NO_ROWS;
     add(2);
     flow.alsoReads = null;
 

@@ -132,7 +132,8 @@ class RetriedKeyTest {
     String tryId = "try" + rig.nextNumber();
     long now = rig.now.toEpochMilli();
     return new ReserveRequest(
-        "night", "query", now, "daily", true, null, tryId, true, input, false, 0, null, stamp);
+        "night", "query", now, "daily", true, null, tryId, true, input, false, 0, null, stamp,
+        null);
   }
 
   @Test

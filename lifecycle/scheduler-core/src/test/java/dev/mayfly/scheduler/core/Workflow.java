@@ -10,6 +10,7 @@ import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.RowsTaken;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,31 +32,63 @@ final class Workflow {
   boolean retry = true;
   boolean nextJobFails;
   @Nullable String alsoReads;
+  RowsTaken ofTheOther = RowsTaken.UNKNOWN_ROWS;
   private final Map<String, Output> outputs = new HashMap<>();
 
   List<Integer> days(String path) {
     return at(path).days();
   }
 
-  /** Publishes the days of {@code from} and some more. Returns {@link #DONE}, or why it failed. */
+  /**
+   * Publishes the days of {@code from} and some more, and does not say what it takes from its
+   * inputs. Returns {@link #DONE}, or why it failed.
+   */
   String run(String key, @Nullable String from, String to, Integer... more) {
     Output source = from == null ? Output.NONE : at(from);
     List<Integer> days = new ArrayList<>(source.days());
     days.addAll(List.of(more));
-    var request =
-        new ReserveRequest(
-            key,
-            "query",
-            rig.now.toEpochMilli(),
-            to,
-            true,
-            to.equals(from) ? Long.valueOf(source.version()) : null,
-            "try" + rig.nextNumber(),
-            retry,
-            source.version() + " " + List.of(more),
-            false,
-            0,
-            Stream.of(from, alsoReads).filter(Objects::nonNull).toList());
+    List<String> reads = Stream.of(from, alsoReads).filter(Objects::nonNull).toList();
+    List<RowsTaken> taken = alsoReads == null ? null : List.of(RowsTaken.UNKNOWN_ROWS, ofTheOther);
+    return run(
+        request(key, "query", source.version() + " " + List.of(more), to, reads, taken), days);
+  }
+
+  /** Runs a query of its own that takes so much from each of some outputs. */
+  String plan(String key, Map<String, RowsTaken> reads, String to, List<Integer> days) {
+    List<String> paths = reads.keySet().stream().sorted().toList();
+    String input = paths.stream().map(path -> at(path).version()).toList().toString();
+    return run(request(key, key, input, to, paths, paths.stream().map(reads::get).toList()), days);
+  }
+
+  String plan(String key, Map<String, RowsTaken> reads, String to) {
+    return plan(key, reads, to, List.of());
+  }
+
+  private ReserveRequest request(
+      String key,
+      String query,
+      String input,
+      String to,
+      List<String> reads,
+      @Nullable List<RowsTaken> taken) {
+    return new ReserveRequest(
+        key,
+        query,
+        rig.now.toEpochMilli(),
+        to,
+        true,
+        reads.contains(to) ? Long.valueOf(at(to).version()) : null,
+        "try" + rig.nextNumber(),
+        retry,
+        input,
+        false,
+        0,
+        reads,
+        null,
+        taken);
+  }
+
+  private String run(ReserveRequest request, List<Integer> days) {
     Effect answer = reserve(request);
     if (answer instanceof Effect.Refuse refuse) {
       return refuse.refusal().message();
@@ -72,7 +105,7 @@ final class Workflow {
       if (rig.status(job).state() == JobState.PUBLISHING) {
         return "publishing";
       }
-      outputs.put(to, new Output(versionOf(job), false, days));
+      outputs.put(request.output(), new Output(versionOf(job), false, days));
     }
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
     return DONE;

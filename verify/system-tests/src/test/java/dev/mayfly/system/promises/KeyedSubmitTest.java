@@ -15,7 +15,6 @@ import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.HttpProxy;
 import dev.mayfly.system.fixture.TestCluster;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -184,13 +183,26 @@ class KeyedSubmitTest {
         "CREATE EXTERNAL TABLE t LOCATION 'joined'; CREATE EXTERNAL TABLE s LOCATION 'to-join/%d';"
             + " SELECT s.n FROM s LEFT JOIN t ON s.n = t.n";
     task(copy.formatted(2), "joined", 2).assertSucceeded();
-    var _ = task(copy.formatted(1), "joined", 1);
-    List<String> days = cluster.lines("joined");
 
-    KnownBug.shows(
-        "late-copy-that-checks-the-total-drops-a-day",
-        "day 2",
-        () -> assertThat(days).as("day 2").contains("2"));
+    task(copy.formatted(1), "joined", 1).assertFailedWith("would lose rows");
+    assertThat(cluster.lines("joined")).contains("2");
+  }
+
+  @Test
+  void aLateCopyThatPicksItsDayByAStoredColumnDropsNoDay() throws Exception {
+    mayfly("sql", "SELECT CAST(0 AS BIGINT) AS n", "--output=batches").assertSucceeded();
+    String stage =
+        "CREATE EXTERNAL TABLE t LOCATION 'batches'; SELECT n, %1$d AS batch FROM t"
+            + " UNION ALL SELECT %1$d, %1$d";
+    task(stage.formatted(1), "to-pick/1", 1).assertSucceeded();
+    task(stage.formatted(2), "to-pick/2", 2).assertSucceeded();
+    String copy =
+        "CREATE EXTERNAL TABLE s (n BIGINT, batch INT) LOCATION 'to-pick';"
+            + " SELECT n FROM s WHERE batch = ";
+    task(copy + 2, "batches", 2).assertSucceeded();
+
+    task(copy + 1, "batches", 1).assertFailedWith("picks rows among");
+    assertThat(cluster.lines("batches")).contains("2");
   }
 
   private static Command stage(String total, String folder, int day) throws Exception {

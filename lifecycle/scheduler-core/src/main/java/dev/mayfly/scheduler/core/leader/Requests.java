@@ -5,6 +5,7 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.MarkPruned;
 import dev.mayfly.proto.ReleaseReservation;
 import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.proto.RowsTaken;
 import dev.mayfly.proto.SubmitJob;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -93,9 +94,21 @@ final class Requests {
     memory.shortage().ifPresent(reservation::setNoRoom);
     Optional.ofNullable(body.readVersion()).ifPresent(reservation::setReadVersion);
     Optional.ofNullable(body.plannedAfter()).ifPresent(reservation::setPlannedAfter);
+    if (body.rowsTaken() != null) {
+      body.rowsTaken().forEach(rows -> reservation.addRowsTaken(logged(rows)));
+    }
     propose(
         new Client(request.request(), body.workers()),
         LogRecord.newBuilder().setReserve(reservation));
+  }
+
+  private static RowsTaken logged(dev.mayfly.scheduler.api.RowsTaken rows) {
+    return switch (rows) {
+      case NO_ROWS -> RowsTaken.NO_ROWS;
+      case UNKNOWN_ROWS -> RowsTaken.UNKNOWN_ROWS;
+      case SOME_ROWS -> RowsTaken.SOME_ROWS;
+      case ALL_ROWS -> RowsTaken.ALL_ROWS;
+    };
   }
 
   void submit(Event.Submit request) {

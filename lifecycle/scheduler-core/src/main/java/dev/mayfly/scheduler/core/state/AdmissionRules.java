@@ -78,7 +78,7 @@ final class AdmissionRules {
     Job job = new Job(request, at);
     if (!state.earlierRules) {
       job.sources = state.lineage.note(state.lineage.readBy(request));
-      job.reservation = request.toBuilder().clearReads().build();
+      job.reservation = request.toBuilder().clearReads().clearRowsTaken().build();
     }
     state.add(job);
     share(job, request);

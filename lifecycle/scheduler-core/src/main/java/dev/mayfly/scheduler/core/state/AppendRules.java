@@ -1,18 +1,15 @@
 package dev.mayfly.scheduler.core.state;
 
 import static dev.mayfly.protocol.OutputSites.readable;
-import static java.util.function.Predicate.not;
 
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.ReserveJob;
-import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.core.state.Lineage.Result;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Keeps the steps of appends that overtake each other from losing rows. It concerns a retried job
@@ -28,86 +25,77 @@ final class AppendRules {
   }
 
   /** Why a job may not replace the newest version, if its input was made from an older one. */
-  Optional<Refusal> problem(ReserveJob job, long[] sources, PublishedVersion seen) {
-    if (!job.getRetry() || keepsItsRows(job) || readable(seen) == 0) {
+  Optional<Refusal> problem(ReserveJob job, Sources sources, PublishedVersion seen) {
+    // PathRules refuses a plan that read an older version itself.
+    if (!job.getRetry()
+        || readable(seen) == 0
+        || (job.hasReadVersion() && job.getReadVersion() != seen.getVersion())) {
       return Optional.empty();
     }
-    Optional<Result> newest = lineage.at(job.getOutput(), seen.getVersion());
     return lineage
-        .base(sources, job.getOutput())
-        .filter(base -> base.version < seen.getVersion())
-        // A version of unknown number is the newest until a job that the log knows replaces it.
-        .filter(
-            base -> base.version > 0 || newest.filter(now -> !now.key.key().isEmpty()).isPresent())
-        .filter(base -> newest.filter(now -> mayReplace(job, sources, base, now)).isEmpty())
-        .or(() -> newest.flatMap(now -> hiddenBase(sources, now)))
-        .map(
-            base ->
-                new Refusal(
-                    Refusal.Reason.OUTDATED,
-                    "the job's input was made from %s of '%s', which now holds version %s, so replacing it would lose rows; finish the append that published that version, and then run this one again from its first task. If this is no append, run it once without --retry"
-                        .formatted(
-                            base.version > 0 ? "version " + base.version : "an earlier version",
-                            job.getOutput(),
-                            seen.getVersion())));
+        .base(sources.numbers, job.getOutput())
+        .flatMap(base -> problem(job, sources, base, seen.getVersion()));
   }
 
-  /**
-   * Whether the plan takes the rows of the version that it replaces, and does not only consult it.
-   * A reservation that was granted names no reads, and that version has stayed the newest.
-   */
-  private static boolean keepsItsRows(ReserveJob job) {
-    return job.hasReadVersion()
-        && (job.getReadsCount() == 0
-            || job.getReadsList().stream()
-                .map(read -> ManifestKey.parse(read).map(ManifestKey::path).orElse(read))
-                .anyMatch(job.getOutput()::equals));
-  }
-
-  /**
-   * One input of any step may be made from the newest version, as a lookup is, and hide that
-   * another was staged from an older one. A step that reads the newest version itself has its rows.
-   */
-  private Optional<Result> hiddenBase(long[] sources, Result newest) {
-    Set<Result> current = lineage.offspring(List.of(newest));
-    Set<Result> fromThePath = lineage.offspring(lineage.at(newest.path));
-    Stream<long[]> earlierSteps =
-        lineage.ancestry(sources, newest.number + 1).stream()
-            .filter(step -> !lineage.numbered(step.sources).contains(newest))
-            .map(step -> step.sources);
-    return Stream.concat(Stream.of(sources), earlierSteps)
-        .flatMap(read -> staleAmong(lineage.numbered(read), current, fromThePath).stream())
-        .findFirst()
-        .flatMap(stale -> lineage.base(new long[] {stale.number}, newest.path));
-  }
-
-  /** An old input is harmless only if the newest version, or a current input, was made from it. */
-  private Optional<Result> staleAmong(
-      List<Result> read, Set<Result> current, Set<Result> fromThePath) {
-    long[] fresh = read.stream().filter(current::contains).mapToLong(each -> each.number).toArray();
-    List<Result> old =
-        read.stream().filter(fromThePath::contains).filter(not(current::contains)).toList();
-    if (fresh.length == 0 || old.isEmpty()) {
-      return Optional.empty();
+  private Optional<Refusal> problem(ReserveJob job, Sources sources, Result base, long version) {
+    Result newest = lineage.at(base.path, version).orElse(null);
+    // A version of unknown number is the newest until a job that the log knows replaces it.
+    boolean isOld =
+        base.version < version
+            && (base.version > 0 || (newest != null && !newest.key.key().isEmpty()));
+    Optional<Refusal> refusal = Optional.of(overtaken("the job's input", base, version));
+    if (newest == null) {
+      return refusal.filter(_ -> isOld);
     }
-    return old.stream().filter(not(lineage.ancestry(fresh, 0)::contains)).findFirst();
+    StaleInputs inputs = new StaleInputs(lineage, newest, sources);
+    if (isOld && !mayReplace(job, inputs, sources.numbers, base, newest)) {
+      return refusal;
+    }
+    return inputs
+        .besideACurrentOne()
+        .flatMap(
+            stale ->
+                lineage
+                    .base(new long[] {stale.number}, newest.path)
+                    .map(its -> overtaken("'" + stale.path + "'", its, version)))
+        .or(
+            () ->
+                hasSameQuery(job, newest) ? Optional.empty() : ambiguous(inputs.rivals(), newest));
   }
 
-  private boolean mayReplace(ReserveJob job, long[] sources, Result base, Result newest) {
-    Set<Result> fromThePath = lineage.offspring(lineage.at(newest.path));
-    List<Result> fedBack =
-        lineage.numbered(newest.sources).stream().filter(fromThePath::contains).toList();
-    boolean readsAllThat = lineage.ancestry(sources, 0).containsAll(fedBack);
+  private boolean hasSameQuery(ReserveJob job, Result result) {
+    Job other = state.job(result.job);
+    return other != null && other.reservation.getRequestHash().equals(job.getRequestHash());
+  }
+
+  private static Refusal overtaken(String input, Result base, long newest) {
+    return new Refusal(
+        Refusal.Reason.OUTDATED,
+        "%s was made from %s of '%s', which now holds version %s, so replacing it would lose rows; finish the append that published that version, and then run this one again from its first task. If this is no append, run it once without --retry"
+            .formatted(
+                input,
+                base.version > 0 ? "version " + base.version : "an earlier version",
+                base.path,
+                newest));
+  }
+
+  private static Optional<Refusal> ambiguous(List<Result> rivals, Result newest) {
+    return rivals.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Refusal(
+                Refusal.Reason.CONFLICT,
+                "the job picks rows among '%s' and '%s', which were made from the same earlier version of '%s', so replacing it could lose rows; remove those two, and add any day that it lacks under new keys. A copy that names its day's path, or filters by a folder's name, avoids this. If this is no append, run it without --retry"
+                    .formatted(rivals.getFirst().path, rivals.getLast().path, newest.path)));
+  }
+
+  private boolean mayReplace(
+      ReserveJob job, StaleInputs inputs, long[] sources, Result base, Result newest) {
     if (newest.key.equals(SubmitKey.of(job))) {
-      return readsAllThat;
+      return lineage.ancestry(sources, 0).containsAll(inputs.fedBack());
     }
-    // The newest version then got nothing from the path that this job does not get too.
-    boolean isSibling =
-        readsAllThat
-            && !fedBack.isEmpty()
-            && fedBack.stream().noneMatch(source -> source.path.equals(newest.path));
-    return isSibling
-        ? !awaitsItsCopy(newest) && !copiesAgain(job, newest, fedBack)
+    return inputs.lacksNothing(sources)
+        ? !awaitsItsCopy(newest) && !copiesAgain(job, newest, inputs.fedBack())
         : passedThrough(base, newest);
   }
 
@@ -117,7 +105,7 @@ final class AppendRules {
    */
   boolean mayBeStaged(Result result) {
     return lineage.isStaging(result.path)
-        || lineage.numbered(result.sources).stream()
+        || lineage.numbered(result.sources.numbers).stream()
             .anyMatch(
                 source -> lineage.isStaging(source.path) && lineage.at(source.path).size() > 1);
   }
@@ -147,7 +135,7 @@ final class AppendRules {
 
   /** Whether the newest version is a step of another table's append, at a shared staging path. */
   private boolean passedThrough(Result base, Result newest) {
-    Set<Result> before = lineage.ancestry(newest.sources, 0);
+    Set<Result> before = lineage.ancestry(newest.sources.numbers, 0);
     Set<String> tables = before.stream().map(result -> result.path).collect(Collectors.toSet());
     return lineage.isStaging(newest.path)
         && !before.contains(base)
@@ -161,7 +149,7 @@ final class AppendRules {
    */
   Optional<Result> stagedAgain(Result own, long[] sources) {
     Set<Long> passedOn = lineage.passedOn();
-    List<Result> taken = lineage.numbered(own.sources);
+    List<Result> taken = lineage.numbered(own.sources.numbers);
     return lineage.numbered(sources).stream()
         .filter(waiting -> waiting.number > own.number && !passedOn.contains(waiting.number))
         .filter(

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.proto.RowsTaken;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.state.Lineage.Version;
 import java.util.ArrayDeque;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,18 +53,20 @@ final class EarlierKeys {
             .sorted(Comparator.comparingLong(job -> job.seal.getAtMs()))
             .toList();
     for (Job job : sealed) {
-      List<Version> read =
-          new ArrayList<>(state.lineage.readBy(job.reservation.toBuilder().clearReads().build()));
+      Map<Version, RowsTaken> read =
+          new LinkedHashMap<>(
+              state.lineage.readBy(job.reservation.toBuilder().clearReads().build()));
       for (String path : job.reservation.getReadsList()) {
         sealedAt.getOrDefault(path, List.of()).reversed().stream()
             .filter(source -> !source.removes() && source.seal.getAtMs() <= job.reservedAtMs)
             .findFirst()
             .ifPresentOrElse(
-                source -> read.add(Version.of(source)), () -> read.add(new Version(path, 0, "")));
+                source -> read.put(Version.of(source), RowsTaken.UNKNOWN_ROWS),
+                () -> read.put(new Version(path, 0, ""), RowsTaken.UNKNOWN_ROWS));
       }
       job.sources = state.lineage.note(read);
       state.lineage.sealed(job);
-      job.sources = new long[0];
+      job.sources = Sources.NONE;
       sealedAt.computeIfAbsent(job.output(), _ -> new ArrayList<>()).add(job);
     }
   }

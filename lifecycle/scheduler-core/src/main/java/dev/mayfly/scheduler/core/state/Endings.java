@@ -75,7 +75,7 @@ final class Endings {
     job.state = how;
     job.endedAtMs = at;
     job.findings = new JobFindings();
-    job.sources = new long[0];
+    job.sources = Sources.NONE;
     if (how != JobState.SUCCEEDED) {
       state.lineage.of(job).ifPresent(result -> result.gone = true);
     }

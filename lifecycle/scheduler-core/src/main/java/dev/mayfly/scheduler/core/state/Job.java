@@ -45,8 +45,8 @@ public final class Job {
   long badRecords;
   String cancelledBy = "";
 
-  /** The numbers in the {@link Lineage} of the results that its plan reads, until it ends. */
-  long[] sources = new long[0];
+  /** What its plan reads, until it ends. */
+  Sources sources = Sources.NONE;
 
   /** The tries that share the reservation, oldest first, and whether each has released it. */
   final SequencedMap<String, Boolean> tries = new LinkedHashMap<>(0);

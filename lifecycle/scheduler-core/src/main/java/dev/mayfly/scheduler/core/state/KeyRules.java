@@ -63,8 +63,7 @@ final class KeyRules {
     if (own.isEmpty()) {
       return Optional.empty();
     }
-    Set<Result> read =
-        lineage.ancestry(lineage.known(lineage.readBy(request)), own.getFirst().number);
+    Set<Result> read = lineage.ancestry(sourcesOf(request).numbers, own.getFirst().number);
     return own.reversed().stream().filter(read::contains).findFirst();
   }
 
@@ -94,7 +93,7 @@ final class KeyRules {
     return lineage
         .of(job)
         .filter(result -> result.appends && !wentNowhere(result, request))
-        .filter(result -> Arrays.equals(result.sources, lineage.known(lineage.readBy(request))))
+        .filter(result -> Arrays.equals(result.sources.numbers, sourcesOf(request).numbers))
         .isPresent();
   }
 
@@ -127,16 +126,16 @@ final class KeyRules {
               .formatted(key.key()));
     }
     PublishedVersion newest = PathRules.newestAt(state, request);
-    List<Version> reads = lineage.readBy(request);
+    Set<Version> reads = lineage.readBy(request).keySet();
     return lineage.of(key).stream()
         .flatMap(result -> rerunProblem(result, reads, newest, request).stream())
         .findFirst()
-        .or(() -> appends.problem(request, lineage.known(reads), newest));
+        .or(() -> appends.problem(request, sourcesOf(request), newest));
   }
 
   private Optional<Refusal> restagedProblem(ReserveJob request) {
     return alreadyInInput(request)
-        .flatMap(own -> appends.stagedAgain(own, lineage.known(lineage.readBy(request))))
+        .flatMap(own -> appends.stagedAgain(own, sourcesOf(request).numbers))
         .flatMap(
             waiting ->
                 refusal(
@@ -170,7 +169,7 @@ final class KeyRules {
 
   /** A result that the plan does not read back may still have gone into something that stands. */
   private Optional<Refusal> rerunProblem(
-      Result own, List<Version> reads, PublishedVersion newest, ReserveJob request) {
+      Result own, Set<Version> reads, PublishedVersion newest, ReserveJob request) {
     Map<String, Long> versionRead = new HashMap<>();
     reads.forEach(read -> versionRead.merge(read.path(), read.version(), Math::max));
     if (request.hasReadVersion()) {
@@ -197,6 +196,10 @@ final class KeyRules {
       }
     }
     return Optional.empty();
+  }
+
+  private Sources sourcesOf(ReserveJob request) {
+    return lineage.known(lineage.readBy(request));
   }
 
   private static Optional<Refusal> refusal(Reason reason, String message) {

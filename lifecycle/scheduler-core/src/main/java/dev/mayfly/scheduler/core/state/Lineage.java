@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.KeepOutput;
 import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.proto.RowsTaken;
 import dev.mayfly.proto.SavedResult;
 import dev.mayfly.protocol.ManifestKey;
 import java.util.ArrayDeque;
@@ -20,7 +21,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +54,7 @@ final class Lineage {
     /** Empty for a result that is known only from a job that read it. */
     final SubmitKey key;
 
-    final long[] sources;
+    final Sources sources;
 
     /** It is a step on the way from one version of a path to a later one, or is the later one. */
     boolean appends;
@@ -64,7 +69,7 @@ final class Lineage {
     boolean lost;
 
     private Result(
-        long number, String job, String path, long version, SubmitKey key, long[] sources) {
+        long number, String job, String path, long version, SubmitKey key, Sources sources) {
       this.number = number;
       this.job = job;
       this.path = path;
@@ -92,7 +97,7 @@ final class Lineage {
     private long bytes() {
       long names =
           (long) job.length() + path.length() + key.analyst().length() + key.key().length();
-      return names + (long) Long.BYTES * sources.length;
+      return names + (Long.BYTES + 1L) * sources.numbers.length;
     }
   }
 
@@ -105,8 +110,14 @@ final class Lineage {
     static Version of(Job job) {
       return new Version(job.output(), job.seal.getVersion(), job.id());
     }
+
+    boolean isNumberedAs(Version other) {
+      return path.equals(other.path) && version == other.version;
+    }
   }
 
+  private static final BinaryOperator<RowsTaken> MOST =
+      BinaryOperator.maxBy(Comparator.<RowsTaken>naturalOrder());
   private static final SubmitKey NO_KEY = new SubmitKey("", "");
 
   private final SequencedMap<Long, Result> results = new LinkedHashMap<>();
@@ -156,18 +167,21 @@ final class Lineage {
   }
 
   /** The versions that a plan reads. A path stands for its newest. */
-  List<Version> readBy(ReserveJob request) {
-    Stream<Version> own =
-        request.getReadVersion() > 0
-            ? Stream.of(new Version(request.getOutput(), request.getReadVersion(), ""))
-            : Stream.empty();
-    return Stream.concat(
-            request.getReadsList().stream()
-                .flatMap(
-                    read ->
-                        ManifestKey.parse(read).map(Version::of).or(() -> newestAt(read)).stream()),
-            own)
-        .toList();
+  Map<Version, RowsTaken> readBy(ReserveJob request) {
+    Map<Version, RowsTaken> versions = new LinkedHashMap<>();
+    for (int index = 0; index < request.getReadsCount(); index++) {
+      String read = request.getReads(index);
+      RowsTaken rows = Sources.at(request.getRowsTakenList(), index);
+      ManifestKey.parse(read)
+          .map(Version::of)
+          .or(() -> newestAt(read))
+          .ifPresent(version -> versions.merge(version, rows, MOST));
+    }
+    Version own = new Version(request.getOutput(), request.getReadVersion(), "");
+    if (own.version() > 0 && versions.keySet().stream().noneMatch(own::isNumberedAs)) {
+      versions.put(own, RowsTaken.UNKNOWN_ROWS);
+    }
+    return versions;
   }
 
   private Optional<Version> newestAt(String path) {
@@ -177,20 +191,29 @@ final class Lineage {
         .map(result -> new Version(path, result.version, result.job));
   }
 
-  /** The numbers of those versions that are known. */
-  long[] known(List<Version> versions) {
-    return numbers(versions.stream().flatMap(version -> find(version).stream()).toList());
+  /** Those of these versions that are known. */
+  Sources known(Map<Version, RowsTaken> versions) {
+    return sources(versions, this::find);
   }
 
-  /** The numbers of these versions, which all become known. */
-  long[] note(List<Version> versions) {
-    List<Result> noted = new ArrayList<>();
-    for (Version read : versions) {
-      noted.add(
-          find(read)
-              .orElseGet(() -> add(read.job(), read.path(), read.version(), NO_KEY, new long[0])));
-    }
-    return numbers(noted);
+  /** These versions, which all become known. */
+  Sources note(Map<Version, RowsTaken> versions) {
+    return sources(
+        versions,
+        read ->
+            find(read)
+                .or(
+                    () ->
+                        Optional.of(
+                            add(read.job(), read.path(), read.version(), NO_KEY, Sources.NONE))));
+  }
+
+  private static Sources sources(
+      Map<Version, RowsTaken> versions, Function<Version, Optional<Result>> find) {
+    SortedMap<Long, RowsTaken> byNumber = new TreeMap<>();
+    versions.forEach(
+        (read, rows) -> find.apply(read).ifPresent(its -> byNumber.merge(its.number, rows, MOST)));
+    return Sources.of(byNumber);
   }
 
   private static long[] numbers(List<Result> some) {
@@ -204,7 +227,7 @@ final class Lineage {
       for (long number : next.pop()) {
         Result result = number < lowest ? null : results.get(number);
         if (result != null && found.add(result)) {
-          next.push(result.sources);
+          next.push(result.sources.numbers);
         }
       }
     }
@@ -221,7 +244,7 @@ final class Lineage {
     Set<Long> numbers = new HashSet<>();
     results.values().stream()
         .filter(result -> result.appends)
-        .forEach(step -> Arrays.stream(step.sources).forEach(numbers::add));
+        .forEach(step -> Arrays.stream(step.sources.numbers).forEach(numbers::add));
     return numbers;
   }
 
@@ -241,11 +264,16 @@ final class Lineage {
 
   /** Some results, oldest first, and all that have been made from them. */
   Set<Result> offspring(List<Result> firsts) {
+    return offspring(firsts, RowsTaken.NO_ROWS);
+  }
+
+  /** The same, through steps that each took at least so much. */
+  Set<Result> offspring(List<Result> firsts, RowsTaken least) {
     Map<Long, Result> found = new LinkedHashMap<>();
     firsts.forEach(first -> found.put(first.number, first));
     for (long number = firsts.getFirst().number + 1; results.containsKey(number); number++) {
       Result result = Objects.requireNonNull(results.get(number));
-      if (Arrays.stream(result.sources).anyMatch(found::containsKey)) {
+      if (Arrays.stream(result.sources.giving(least)).anyMatch(found::containsKey)) {
         found.put(number, result);
       }
     }
@@ -258,7 +286,7 @@ final class Lineage {
       at(job.output()).forEach(removed -> removed.remove(job.seal.getVersion()));
       return;
     }
-    Optional<Result> base = base(job.sources, job.output());
+    Optional<Result> base = base(job.sources.numbers, job.output());
     Result result =
         add(
             job.id(),
@@ -270,7 +298,7 @@ final class Lineage {
     base.ifPresent(
         first -> {
           Set<Result> steps = offspring(List.of(first));
-          steps.retainAll(ancestry(job.sources, first.number + 1));
+          steps.retainAll(ancestry(job.sources.numbers, first.number + 1));
           steps.forEach(step -> step.appends = true);
         });
   }
@@ -327,7 +355,7 @@ final class Lineage {
     }
   }
 
-  private Result add(String job, String path, long version, SubmitKey key, long[] sources) {
+  private Result add(String job, String path, long version, SubmitKey key, Sources sources) {
     long number = results.isEmpty() ? 1 : results.lastEntry().getKey() + 1;
     Result result = add(new Result(number, job, path, version, key, sources));
     while (results.size() > MOST_RESULTS || bytes > MOST_BYTES) {
@@ -367,7 +395,10 @@ final class Lineage {
                     .setAnalyst(result.key.analyst())
                     .setKey(result.key.key())
                     .addAllSourcesBack(
-                        Arrays.stream(result.sources).mapToObj(n -> result.number - n).toList())
+                        Arrays.stream(result.sources.numbers)
+                            .mapToObj(n -> result.number - n)
+                            .toList())
+                    .addAllRowsTaken(result.sources.taken())
                     .setAppends(result.appends)
                     .setGone(result.gone)
                     .setRemovedBy(result.removedBy)
@@ -389,7 +420,11 @@ final class Lineage {
                   saved.getPath(),
                   saved.getVersion(),
                   new SubmitKey(saved.getAnalyst(), saved.getKey()),
-                  saved.getSourcesBackList().stream().mapToLong(back -> number - back).toArray()));
+                  new Sources(
+                      saved.getSourcesBackList().stream()
+                          .mapToLong(back -> number - back)
+                          .toArray(),
+                      saved.getRowsTakenList())));
       result.appends = saved.getAppends();
       result.gone = saved.getGone();
       result.removedBy = saved.getRemovedBy();

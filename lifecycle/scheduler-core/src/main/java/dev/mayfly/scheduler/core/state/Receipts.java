@@ -22,7 +22,7 @@ public final class Receipts {
   /** Only a retried job, or one that reads an output, can be a step of an append. */
   static boolean isDue(Job job) {
     ReserveJob request = job.reservation;
-    return (request.getRetry() || request.hasReadVersion() || job.sources.length > 0)
+    return (request.getRetry() || request.hasReadVersion() || job.sources.numbers.length > 0)
         && !job.removes()
         && !job.output().startsWith(Layout.PRINTED);
   }
@@ -38,10 +38,13 @@ public final class Receipts {
   public static Receipt of(State state, Job job) {
     ReserveJob.Builder request =
         job.reservation.toBuilder().clearFirstTriedAtMs().clearSeen().clearTryId();
-    state.lineage.numbered(job.sources).stream()
+    state.lineage.numbered(job.sources.numbers).stream()
         .filter(source -> !source.job.isEmpty())
-        .map(source -> new ManifestKey(source.path, source.version, source.job))
-        .forEach(source -> request.addReads(source.toString()));
+        .forEach(
+            source ->
+                request
+                    .addReads(new ManifestKey(source.path, source.version, source.job).toString())
+                    .addRowsTaken(job.sources.takenFrom(source.number)));
     return Receipt.newBuilder()
         .setReservation(request)
         .setSeal(job.seal)

@@ -117,7 +117,8 @@ public final class Snapshots {
     job.tries.forEach(
         (id, released) -> saved.addTries(SubmitTry.newBuilder().setId(id).setReleased(released)));
     Arrays.stream(job.tallies).forEach(saved::addTallies);
-    Arrays.stream(job.sources).forEach(saved::addSources);
+    Arrays.stream(job.sources.numbers).forEach(saved::addSources);
+    saved.addAllRowsTaken(job.sources.taken());
     if (!job.findings.isEmpty()) {
       saved.setFindings(job.findings.toMessage());
     }
@@ -156,7 +157,10 @@ public final class Snapshots {
     job.findings.load(saved.getFindings());
     job.badRecords = saved.getBadRecords();
     job.cancelledBy = saved.getCancelledBy();
-    job.sources = saved.getSourcesList().stream().mapToLong(Long::longValue).toArray();
+    job.sources =
+        new Sources(
+            saved.getSourcesList().stream().mapToLong(Long::longValue).toArray(),
+            saved.getRowsTakenList());
     saved.getTriesList().forEach(each -> job.tries.put(each.getId(), each.getReleased()));
     job.failure = saved.hasFailure() ? saved.getFailure() : null;
     load(saved.getTalliesList(), job.tallies);

@@ -97,7 +97,7 @@ final class VouchingRules {
     if (job != null && job.state == JobState.SUCCEEDED) {
       return Verdict.REFUSED;
     }
-    long[] sources = state.lineage.note(state.lineage.readBy(receipt.getReservation()));
+    Sources sources = state.lineage.note(state.lineage.readBy(receipt.getReservation()));
     if (job == null) {
       job = remade(recall, sources, Math.min(at, receipt.getSeal().getAtMs()));
     } else {
@@ -110,11 +110,15 @@ final class VouchingRules {
   }
 
   /** Nothing shows which of its objects are dead, so it counts as swept. */
-  private Job remade(RecallJob recall, long[] sources, long sealedAt) {
+  private Job remade(RecallJob recall, Sources sources, long sealedAt) {
     Receipt receipt = recall.getReceipt();
     Job job =
         new Job(
-            receipt.getReservation().toBuilder().clearReads().setFirstTriedAtMs(sealedAt).build(),
+            receipt.getReservation().toBuilder()
+                .clearReads()
+                .clearRowsTaken()
+                .setFirstTriedAtMs(sealedAt)
+                .build(),
             sealedAt);
     job.state = JobState.SUCCEEDED;
     job.spec = JobSpec.newBuilder().setName(receipt.getName()).build();
@@ -124,7 +128,7 @@ final class VouchingRules {
     job.swept = true;
     job.sources = sources;
     noteResult(job);
-    job.sources = new long[0];
+    job.sources = Sources.NONE;
     state.add(job);
     if (recall.getForgotten()) {
       state.forget(job);

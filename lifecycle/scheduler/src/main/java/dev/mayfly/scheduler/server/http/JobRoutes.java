@@ -19,6 +19,7 @@ import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReleaseRequest;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.api.RowsTaken;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.Totals;
 import dev.mayfly.scheduler.api.WorkerStatus;
@@ -117,6 +118,10 @@ final class JobRoutes {
     Json.check(
         reads.size() <= ReserveRequest.MOST_READS,
         "reads may have " + ReserveRequest.MOST_READS + " outputs at most");
+    List<RowsTaken> rows = Objects.requireNonNullElse(body.rowsTaken(), List.of());
+    Json.check(
+        rows.isEmpty() || rows.size() == reads.size(),
+        "rowsTaken needs one entry for each of reads");
     return new ReserveRequest(
         body.key(),
         Json.text(body.requestHash(), "requestHash", KEY_CHARACTERS),
@@ -132,7 +137,8 @@ final class JobRoutes {
         reads.stream().map(JobRoutes::outputRead).toList(),
         body.plannedAfter() == null
             ? null
-            : Json.text(body.plannedAfter(), "plannedAfter", 2 * KEY_CHARACTERS));
+            : Json.text(body.plannedAfter(), "plannedAfter", 2 * KEY_CHARACTERS),
+        rows.stream().map(taken -> Json.required(taken, "an entry of rowsTaken")).toList());
   }
 
   private static String outputRead(String read) {

@@ -1,0 +1,18 @@
+# A copy that picked its day by a stored column dropped a later day
+
+**Found by** a tester of the fixes, a model.
+
+**How it showed.** Days 1 and 2 were staged in `staged/DAY`. The copy read all of `staged`, with `WHERE batch = DAY`. Day 2 was copied and then day 1, which exited 0 and dropped day 2.
+
+**Cause.** Both copies had the same sources, so the second seemed to lack nothing that the first had.
+
+**Fix.** A step is refused if it picks rows among two copies of one older version, unless its query is the one that made the newest version. Refusing any other query with the same
+sources was weighed. That would stop a daily report with a date in its query, and would miss the late copy once day 3 is staged, when its sources are no longer the same.
+
+**Test.** `StaleInputsTest.aCopyThatPicksAmongTwoCopiesOfAnOldTotalIsRefused` and `aCopyMayPickAmongDaysThatWereStagedInTurn`; `KeyedSubmitTest.aLateCopyThatPicksItsDayByAStoredColumnDropsNoDay`.
+
+**Cost.** Day 3's sound copy reads just what day 1's late one does, so it is refused too until the two are removed.
+
+**What is open.** Two results count as copies only if the plans show it. They do not if the staging step is a `TaskJob` or joins the total without keeping all its rows, nor if it filters the total and the
+copy joins what it picks. Those are also the plans of daily outputs that look something up in a table which is rebuilt from them, and of a job with two lookups. Both would be refused for good.
+`StaleInputsTest.aCopyThatJoinsAndPicksAmongFilteredCopiesIsRefused` is marked as expected to fail.

@@ -1,0 +1,181 @@
+package dev.mayfly.scheduler.core.state;
+
+import static dev.mayfly.proto.RowsTaken.ALL_ROWS;
+import static dev.mayfly.proto.RowsTaken.NO_ROWS;
+import static dev.mayfly.proto.RowsTaken.SOME_ROWS;
+import static dev.mayfly.proto.RowsTaken.UNKNOWN_ROWS;
+import static java.util.function.Predicate.not;
+
+import dev.mayfly.proto.RowsTaken;
+import dev.mayfly.scheduler.core.state.Lineage.Result;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds the inputs through which a job could put an older version of a path over the newest.
+ *
+ * <p>Every step on the way to the job is asked the same question, and an input that was made from
+ * an older version is stale unless something proves it harmless. So a plan of which nothing is
+ * known is guarded: to have read the newest version proves nothing.
+ */
+final class StaleInputs {
+  private final Lineage lineage;
+  private final Result newest;
+  private final Set<Result> current;
+  private final Set<Result> withItsRows;
+  private final Set<Result> withAllItsRows;
+  private final Set<Result> withThePathsRows;
+  private final Set<Result> behindIt;
+  private final List<Result> fedBack;
+  private final boolean readsTheSamePaths;
+  private final List<Sources> steps = new ArrayList<>();
+
+  StaleInputs(Lineage lineage, Result newest, Sources job) {
+    this.lineage = lineage;
+    this.newest = newest;
+    current = lineage.offspring(List.of(newest));
+    withItsRows = lineage.offspring(List.of(newest), UNKNOWN_ROWS);
+    withAllItsRows = lineage.offspring(List.of(newest), ALL_ROWS);
+    withThePathsRows = lineage.offspring(lineage.at(newest.path), UNKNOWN_ROWS);
+    behindIt = lineage.ancestry(newest.sources.numbers, 0);
+    Set<Result> fromThePath = lineage.offspring(lineage.at(newest.path));
+    fedBack =
+        lineage.numbered(newest.sources.numbers).stream().filter(fromThePath::contains).toList();
+    readsTheSamePaths = paths(job).equals(paths(newest.sources));
+    // A step that keeps every row of the newest version loses none, whatever else went into it.
+    Set<Result> met = new HashSet<>(List.of(newest));
+    for (Deque<Sources> next = new ArrayDeque<>(List.of(job)); !next.isEmpty(); ) {
+      Sources step = next.pop();
+      if (!takes(step, ALL_ROWS, withAllItsRows)) {
+        steps.add(step);
+        RowsTaken matters = takes(step, UNKNOWN_ROWS, withItsRows) ? UNKNOWN_ROWS : NO_ROWS;
+        lineage.numbered(step.giving(matters)).stream()
+            .filter(input -> current.contains(input) && met.add(input))
+            .forEach(input -> next.push(input.sources));
+      }
+    }
+  }
+
+  private Set<String> paths(Sources read) {
+    return lineage.numbered(read.numbers).stream()
+        .map(input -> input.path)
+        .collect(Collectors.toSet());
+  }
+
+  /** The newest version's inputs that were made from its own path. */
+  List<Result> fedBack() {
+    return fedBack;
+  }
+
+  /**
+   * Whether the newest version got nothing from the path that these results did not get too. If it
+   * got nothing at all, it may be a rebuild, unless the job makes it anew from the same tables.
+   */
+  boolean lacksNothing(long[] results) {
+    List<Result> needed =
+        fedBack.isEmpty() && readsTheSamePaths ? lineage.numbered(newest.sources.numbers) : fedBack;
+    return !needed.isEmpty()
+        && needed.stream().noneMatch(source -> source.path.equals(newest.path))
+        && lineage.ancestry(results, needed.getFirst().number).containsAll(needed);
+  }
+
+  /** An old input that a step reads beside one that was made from the newest version. */
+  Optional<Result> besideACurrentOne() {
+    return steps.stream()
+        .filter(step -> lineage.numbered(step.numbers).stream().anyMatch(current::contains))
+        .flatMap(this::suspectsIn)
+        .filter(input -> !lacksNothing(new long[] {input.number}))
+        .findFirst();
+  }
+
+  private Stream<Result> suspectsIn(Sources step) {
+    if (!takes(step, UNKNOWN_ROWS, withItsRows)) {
+      // It only consults the newest version, so it must read what that was made from itself.
+      Set<Result> lastRound = lastRound();
+      return old(step.numbers).stream().filter(not(lastRound::contains));
+    }
+    return old(step.giving(UNKNOWN_ROWS)).stream()
+        .filter(input -> !behindIt.contains(input) && !isRefreshedLookup(step, input));
+  }
+
+  /** The inputs of the steps that led from the version before to the newest. */
+  private Set<Result> lastRound() {
+    return lineage.base(newest.sources.numbers, newest.path).map(this::readSince).orElse(Set.of());
+  }
+
+  /** Whether an input is joined, and the rows that it missed were made with its earlier edition. */
+  private boolean isRefreshedLookup(Sources step, Result input) {
+    return step.takenFrom(input.number) == UNKNOWN_ROWS
+        && !input.path.equals(newest.path)
+        && lineage.base(new long[] {input.number}, newest.path).stream()
+            .flatMap(base -> readSince(base).stream())
+            .anyMatch(read -> read.path.equals(input.path) && read.number < input.number);
+  }
+
+  private Set<Result> readSince(Result base) {
+    Set<Result> read = new HashSet<>(lineage.numbered(newest.sources.numbers));
+    lineage.offspring(List.of(base)).stream()
+        .filter(step -> !step.equals(base) && behindIt.contains(step))
+        .forEach(step -> read.addAll(lineage.numbered(step.sources.numbers)));
+    return read;
+  }
+
+  /**
+   * Two copies of one old version among which a step picks rows. That both were read before does
+   * not show that the rows of both arrived, nor which of them this step takes.
+   */
+  List<Result> rivals() {
+    Map<Result, Result> originals = originals();
+    Set<Result> whole = lineage.offspring(lineage.at(newest.path), ALL_ROWS);
+    for (Sources step : steps) {
+      Map<Result, Result> copies = new HashMap<>();
+      for (Result copy : old(step.giving(UNKNOWN_ROWS))) {
+        Result original = originals.get(copy);
+        RowsTaken taken = step.takenFrom(copy.number);
+        // Two parts of one version that a step joins are lookups.
+        if (original != null && taken != ALL_ROWS && (taken == SOME_ROWS || whole.contains(copy))) {
+          Result rival = copies.put(original, copy);
+          if (rival != null) {
+            return List.of(rival, copy);
+          }
+        }
+      }
+    }
+    return List.of();
+  }
+
+  /** For each result whose rows are those of a version at the path, the newest such version. */
+  private Map<Result, Result> originals() {
+    Map<Result, Result> originals = new HashMap<>();
+    List<Result> versions = lineage.at(newest.path);
+    versions.forEach(version -> originals.put(version, version));
+    for (Result copy : lineage.offspring(versions, SOME_ROWS)) {
+      lineage.numbered(copy.sources.giving(SOME_ROWS)).stream()
+          .flatMap(source -> Optional.ofNullable(originals.get(source)).stream())
+          .max(Comparator.comparingLong(version -> version.number))
+          .ifPresent(version -> originals.putIfAbsent(copy, version));
+    }
+    return originals;
+  }
+
+  /** Those that may hold rows of an older version, and nothing of the newest. */
+  private List<Result> old(long[] numbers) {
+    return lineage.numbered(numbers).stream()
+        .filter(input -> withThePathsRows.contains(input) && !current.contains(input))
+        .toList();
+  }
+
+  private boolean takes(Sources step, RowsTaken least, Set<Result> from) {
+    return lineage.numbered(step.giving(least)).stream().anyMatch(from::contains);
+  }
+}
