@@ -206,6 +206,33 @@ class DedicatedWorkerTest {
     assertThat(rig.invocations).hasSize(3);
   }
 
+  /** A platform with room for two workers queues asynchronous invocations, and refuses none. */
+  @Test
+  void anotherAnalystGetsATurnWhenThePlatformQueuesWhatItHasNoRoomFor() {
+    submitWithJar(ANA, 500);
+    runWithRoomForTwo(30);
+    String small = submitWithJar(BO, 1);
+
+    runWithRoomForTwo(30);
+
+    assertThat(rig.status(small).stages().getFirst().finished()).isOne();
+  }
+
+  private void runWithRoomForTwo(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      for (ScriptedWorker worker : List.copyOf(rig.workers)) {
+        if (worker.working) {
+          worker.finish();
+        } else if (worker.connection != 0 && worker.got(ToWorker.MessageCase.DISMISS)) {
+          worker.reset();
+        }
+      }
+      long running = rig.workers.stream().filter(worker -> worker.connection != 0).count();
+      dial((int) Math.min(2 - running, rig.invocations.size()));
+      rig.passSeconds(1);
+    }
+  }
+
   @Test
   void withMoreAnalystsThanSlotsEachGetsATurn() {
     List<String> jobs =

@@ -75,6 +75,10 @@ public final class Fleet {
   /** How many workers can be had now, given how many are alive. */
   public int capacity(int alive) {
     int slots = context.settings.slots();
+    if (functions.allBroken()) {
+      // Those on their way may wait in the platform's queue, which never says that it is full.
+      return Math.min(slots, alive + leaving.size());
+    }
     return functions.saturated()
         ? Math.min(slots, alive + starting.size() + leaving.size())
         : slots;

@@ -21,7 +21,11 @@ final class Functions {
   }
 
   private boolean passedOver(WorkerFunction function) {
-    return function.broken() && !all.stream().allMatch(WorkerFunction::broken);
+    return function.broken() && !allBroken();
+  }
+
+  boolean allBroken() {
+    return all.stream().allMatch(WorkerFunction::broken);
   }
 
   /** The next one that may be invoked now, if any may. */
