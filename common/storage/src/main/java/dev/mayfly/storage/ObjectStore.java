@@ -149,6 +149,11 @@ public interface ObjectStore {
     return 0;
   }
 
+  /** Whether a request about this key has failed, and is still being tried. */
+  default boolean isRetrying(String key) {
+    return false;
+  }
+
   /** How many reads have been sent to any bucket, with those that were refused or sent again. */
   default long sentReads() {
     return 0;

@@ -116,6 +116,11 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public boolean isRetrying(String key) {
+    return transport.isRetrying(key);
+  }
+
+  @Override
   public String put(String key, byte[] bytes) throws IOException {
     return S3Put.send(transport, Keys.check(key), bytes, bytes.length);
   }

@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -40,6 +42,7 @@ final class S3Transport {
   private final AtomicLong reads = new AtomicLong();
   private final AtomicLong writes = new AtomicLong();
   private final AtomicLong sentBytes = new AtomicLong();
+  private final Set<S3Request> retrying = ConcurrentHashMap.newKeySet();
   private final Lateness lateReads = new Lateness();
   private final Lateness lateWrites = new Lateness();
 
@@ -73,6 +76,10 @@ final class S3Transport {
 
   long sentBytes() {
     return sentBytes.get();
+  }
+
+  boolean isRetrying(String key) {
+    return retrying.stream().anyMatch(request -> request.key.equals(key));
   }
 
   /** Sends a request and reads its whole answer. */
@@ -152,6 +159,15 @@ final class S3Transport {
   }
 
   private Answer send(S3Request request, Retries retries, boolean streamed) throws IOException {
+    try {
+      return sendUntilAnswered(request, retries, streamed);
+    } finally {
+      retrying.remove(request);
+    }
+  }
+
+  private Answer sendUntilAnswered(S3Request request, Retries retries, boolean streamed)
+      throws IOException {
     Endpoint refuser = null;
     while (true) {
       Endpoint endpoint = choose(refuser);
@@ -170,6 +186,7 @@ final class S3Transport {
       } catch (S3Exception e) {
         if (e.isPassing()) {
           request.wasPutOff = true;
+          retrying.add(request);
           retries.afterFailure(endpoint, e);
         } else if (e.status() == 404 && refuser == null && endpoints.size() > 1) {
           // "Missing" makes the scheduler redo committed work, so one node's word is not enough.
@@ -181,6 +198,7 @@ final class S3Transport {
           throw e;
         }
       } catch (IOException e) {
+        retrying.add(request);
         retries.afterFailure(endpoint, e);
       }
     }

@@ -1,6 +1,7 @@
 package dev.mayfly.worker.task;
 
 import dev.mayfly.proto.Usage;
+import dev.mayfly.storage.ObjectStore;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Map;
@@ -54,6 +55,16 @@ final class Activity {
     if (awaited.remove(Thread.currentThread()) != null) {
       delay.waitEnded(System.nanoTime());
     }
+  }
+
+  /** The key of a large write that storage has turned away or cut off, and has yet to take. */
+  @Nullable String refusedKey(ObjectStore store) {
+    for (Wait wait : awaited.values()) {
+      if (wait.sending() && store.isRetrying(wait.key())) {
+        return wait.key();
+      }
+    }
+    return null;
   }
 
   /** Takes the count of all bytes that have been sent to storage. */

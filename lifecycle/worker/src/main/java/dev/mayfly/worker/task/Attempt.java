@@ -313,7 +313,8 @@ public final class Attempt implements AutoCloseable {
 
   /** The key of an object for which storage is keeping it waiting, if any. */
   public @Nullable String stalledKey() {
-    return activity.stalledKey(sandbox.store().sentBytes());
+    String stalled = activity.stalledKey(sandbox.store().sentBytes());
+    return stalled == null ? activity.refusedKey(sandbox.store()) : stalled;
   }
 
   /** The name of its input file, if it has opened only one. */
@@ -323,7 +324,11 @@ public final class Attempt implements AutoCloseable {
 
   /** The time that it has lost so far to storage that was slower than it can be. */
   public Duration storageDelay() {
-    return delay.until(System.nanoTime(), sandbox.store().sentBytes());
+    long sentBytes = sandbox.store().sentBytes();
+    if (activity.refusedKey(sandbox.store()) != null) {
+      delay.wasted(sentBytes);
+    }
+    return delay.until(System.nanoTime(), sentBytes);
   }
 
   /** Makes every later step, read and write fail. */

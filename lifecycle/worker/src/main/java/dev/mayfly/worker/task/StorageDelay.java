@@ -62,6 +62,11 @@ final class StorageDelay {
     creditNanos += (long) (nanosForAByte * (double) bytes);
   }
 
+  /** Gives no credit for what has been sent since the last count, since it must be sent again. */
+  synchronized void wasted(long allSentBytes) {
+    sentBytes = allSentBytes;
+  }
+
   /** Takes the count of all bytes that have been sent to storage, and returns the delay so far. */
   synchronized Duration until(long nowNanos, long allSentBytes) {
     count(nowNanos);
