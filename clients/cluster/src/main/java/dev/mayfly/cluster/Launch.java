@@ -1,7 +1,5 @@
 package dev.mayfly.cluster;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.mayfly.client.Profile;
 import dev.mayfly.storage.Patience;
@@ -11,8 +9,6 @@ import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import java.io.IOException;
 import java.net.URI;
-import java.nio.channels.FileChannel;
-import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -35,8 +31,7 @@ record Launch(Path folder, ClusterSpec spec) {
       Files.createDirectories(folder);
       Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
     }
-    try (FileChannel file = FileChannel.open(folder.resolve(LOCK), CREATE, WRITE);
-        FileLock _ = file.lock()) {
+    try (CommandLock _ = CommandLock.take(folder.resolve(LOCK), "the cluster")) {
       Optional<Topology> earlier = Topology.read(folder);
       if (earlier.isPresent() && Secrets.existIn(folder)) {
         requireCompatible(earlier.get());

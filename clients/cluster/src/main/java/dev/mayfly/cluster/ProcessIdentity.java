@@ -35,6 +35,11 @@ record ProcessIdentity(long pid, String start) {
     return start.map(time -> new ProcessIdentity(pid, time));
   }
 
+  /** Whether a signal has stopped the process that has a pid now, as Ctrl-Z does. */
+  static boolean isSuspended(long pid) {
+    return stat(pid).filter(fields -> fields.get(STATE).equals("T")).isPresent();
+  }
+
   boolean isRunning() {
     return of(pid).filter(this::equals).isPresent();
   }
