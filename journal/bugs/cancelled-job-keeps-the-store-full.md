@@ -7,6 +7,6 @@
 **Cause.** The parts of unfinished uploads were aborted only in a job's last sweep, after its last possible zombie.
 
 **Fix.** Every sweep aborts the uploads of ended attempts, by the same test that finds their dead objects. That costs one more listing for each sweep.
-The parts of a killed `put` still stay until its names are put again.
+The parts of a killed `put` are [the store's to free](killed-put-keeps-its-parts.md).
 
 **Test.** `UnfinishedUploadsTest`.

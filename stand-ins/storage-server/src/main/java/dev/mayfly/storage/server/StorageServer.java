@@ -12,11 +12,18 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A running store. */
 public final class StorageServer implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(StorageServer.class);
+  private static final int SWEEP_SECONDS = 5;
+
   /** Many syncs at once let the file system serve them with one journal commit. */
   private static final int DISK_THREADS = 32;
 
@@ -29,6 +36,9 @@ public final class StorageServer implements Closeable {
   private final ThreadPoolExecutor diskThreads;
   private final S3Handler handler;
   private final HttpServer http;
+  private final ScheduledExecutorService sweeper =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("storage-sweep").daemon().factory());
 
   private StorageServer(
       DataFolder data, Credentials credentials, HttpServer.Options options, FaultInjector faults)
@@ -45,6 +55,15 @@ public final class StorageServer implements Closeable {
     diskThreads.allowCoreThreadTimeOut(true);
     handler = new S3Handler(data, credentials, faults, diskThreads);
     http = HttpServer.start(options, handler);
+    var _ = sweeper.scheduleWithFixedDelay(this::sweep, 0, SWEEP_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void sweep() {
+    try {
+      data.endAbandonedUploads();
+    } catch (IOException e) {
+      LOG.warn("An abandoned upload stays until the next start: {}", e.toString());
+    }
   }
 
   /** Listening options with as many network threads as this machine warrants. */
@@ -97,6 +116,7 @@ public final class StorageServer implements Closeable {
   public void close() throws IOException {
     http.close();
     diskThreads.close();
+    sweeper.close();
     data.close();
   }
 }

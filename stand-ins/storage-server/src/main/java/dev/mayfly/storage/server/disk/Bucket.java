@@ -44,9 +44,9 @@ public final class Bucket {
         index.put(description.key(), description);
       }
     }
-    uploads = new MultipartUploads(Folders.create(folder.resolve("uploads")));
-    stamp = new ChangeStamp(folder.resolve("changed"));
     reserve = new Reserve(folder);
+    uploads = new MultipartUploads(Folders.create(folder.resolve("uploads")), reserve);
+    stamp = new ChangeStamp(folder.resolve("changed"));
   }
 
   public MultipartUploads uploads() {
@@ -82,7 +82,7 @@ public final class Bucket {
   public StagedFile stage(String key) {
     reserve.makeRoomFor(key);
     String name = fileName(key);
-    return new StagedFile(shard(name), name);
+    return new StagedFile(shard(name), name, () -> requireRoomFor(key));
   }
 
   /**

@@ -54,6 +54,13 @@ public final class DataFolder implements Closeable {
     return buckets.get(name);
   }
 
+  /** Frees the parts of uploads that nobody will finish. */
+  public void endAbandonedUploads() throws IOException {
+    for (Bucket bucket : buckets.values()) {
+      bucket.uploads().endAbandoned();
+    }
+  }
+
   /** Durably creates a bucket, unless it exists. */
   public synchronized void createBucket(String name) throws IOException {
     if (!isBucketName(name)) {

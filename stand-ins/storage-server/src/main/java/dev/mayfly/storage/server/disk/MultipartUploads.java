@@ -4,6 +4,7 @@ import dev.mayfly.storage.Keys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +17,17 @@ import org.jspecify.annotations.Nullable;
 public final class MultipartUploads {
   private static final String DESCRIPTION = "upload";
 
+  /** As in MinIO. Nobody else ends the uploads of a client that was killed. */
+  private static final Duration ABANDONED_AFTER = Duration.ofDays(1);
+
+  /** While writes are refused, a put that has been under way for so long is failing anyway. */
+  private static final Duration IN_THE_WAY_AFTER = Duration.ofMinutes(10);
+
+  /** The scheduler knows when these are dead, and ends them. */
+  private static final String OF_JOBS = "_mayfly/jobs/";
+
   private final Path folder;
+  private final Reserve reserve;
   private final Map<String, Upload> byId = new ConcurrentHashMap<>();
 
   /** A change to an upload, made while no other can be. */
@@ -24,12 +35,15 @@ public final class MultipartUploads {
     T apply() throws IOException;
   }
 
-  MultipartUploads(Path folder) throws IOException {
+  MultipartUploads(Path folder, Reserve reserve) throws IOException {
+    this.reserve = reserve;
     this.folder = folder;
     for (Path path : Folders.recover(folder)) {
       if (Folders.recover(path).contains(path.resolve(DESCRIPTION))) {
         String id = path.getFileName().toString();
-        byId.put(id, new Upload(id, Description.read(path.resolve(DESCRIPTION))));
+        Upload upload = new Upload(id, Description.read(path.resolve(DESCRIPTION)));
+        upload.lastUsed = Files.getLastModifiedTime(path).toInstant();
+        byId.put(id, upload);
       } else {
         Folders.remove(path);
       }
@@ -40,7 +54,7 @@ public final class MultipartUploads {
     Upload upload =
         new Upload(
             UUID.randomUUID().toString(), new Description(key, 0, "", Instant.now(), headers));
-    try (StagedFile staged = new StagedFile(Folders.create(upload.path), DESCRIPTION)) {
+    try (StagedFile staged = new StagedFile(Folders.create(upload.path), DESCRIPTION, () -> {})) {
       staged.seal(upload.description);
       staged.publish();
     }
@@ -62,11 +76,24 @@ public final class MultipartUploads {
         .toList();
   }
 
+  /** Ends the uploads that have had no part for long. */
+  public void endAbandoned() throws IOException {
+    boolean isFull = reserve.hasRefused();
+    for (Upload upload : byId.values()) {
+      boolean isInTheWay = isFull && !upload.description.key().startsWith(OF_JOBS);
+      Instant end = upload.lastUsed.plus(isInTheWay ? IN_THE_WAY_AFTER : ABANDONED_AFTER);
+      if (Instant.now().isAfter(end)) {
+        upload.end();
+      }
+    }
+  }
+
   /** One upload. */
   public final class Upload {
     private final String id;
     private final Description description;
     private final Path path;
+    private volatile Instant lastUsed = Instant.now();
 
     private Upload(String id, Description description) {
       this.id = id;
@@ -89,7 +116,9 @@ public final class MultipartUploads {
     }
 
     public StagedFile stagePart(int number) {
-      return new StagedFile(path, Integer.toString(number));
+      lastUsed = Instant.now();
+      return new StagedFile(
+          path, Integer.toString(number), () -> reserve.requireRoomFor(description.key()));
     }
 
     /** Durably stores a staged part. Returns false if the upload has ended. */

@@ -3,16 +3,22 @@ package dev.mayfly.storage.server.disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 
 /**
- * A file that only takes up room. Mayfly writes a few small objects before any delete, so a full
- * disk could never be freed. The file is given up for those, and all other writes are refused until
- * it is back. Thread-safe.
+ * The room that data may not take. Thread-safe.
+ *
+ * <p>A margin stays free, since a scheduler whose log shares the disk stops if that fills. Other
+ * programs can take it, so there is also a file that only takes up room. Mayfly writes a few small
+ * objects before any delete, so a full disk could never be freed. The file is given up for those,
+ * and all other writes are refused until it is back.
  */
 final class Reserve {
   private static final int MOST_BYTES = 4 << 20;
   private static final int SHARE_OF_THE_DISK = 64;
+  private static final long WIDEST_MARGIN = 256 << 20;
+  private static final int MARGINS_SHARE = 8;
 
   /** Markers, notes of puts and prunes, manifests and tombstones. */
   private static final Pattern BOOKKEEPING =
@@ -25,6 +31,8 @@ final class Reserve {
   private final Path file;
   private final FreeSpace disk;
   private final int bytes;
+  private final long margin;
+  private final AtomicBoolean refused = new AtomicBoolean();
   private volatile boolean held;
 
   Reserve(Path folder) throws IOException {
@@ -38,6 +46,7 @@ final class Reserve {
     file = folder.resolve("reserve");
     this.disk = disk;
     bytes = (int) Math.min(MOST_BYTES, diskBytes / SHARE_OF_THE_DISK);
+    margin = Math.min(WIDEST_MARGIN, diskBytes / MARGINS_SHARE);
     held = Files.exists(file);
   }
 
@@ -52,9 +61,15 @@ final class Reserve {
     }
   }
 
-  /** Before a write is kept. */
+  /** Returns whether a write has been refused since the last call. */
+  boolean hasRefused() {
+    return refused.getAndSet(false);
+  }
+
+  /** As a write goes on, and before it is kept. */
   void requireRoomFor(String key) throws IOException {
-    if (!held && !BOOKKEEPING.matcher(key).find() && !take()) {
+    if (!BOOKKEEPING.matcher(key).find() && (disk.bytes() < margin || !(held || take()))) {
+      refused.set(true);
       throw new IOException("No space left on device; prune or remove outputs, or delete inputs");
     }
   }

@@ -20,14 +20,25 @@ public final class StagedFile implements Closeable {
   /** Smaller bodies wait in memory, so that network threads don't create files for them. */
   private static final int MAX_HELD_BYTES = 128 << 10;
 
+  /** So each write under way can pass the disk's margin by about this much. */
+  private static final int BYTES_BETWEEN_CHECKS = 512 << 10;
+
+  /** Throws if the disk has no room for more. */
+  interface Room {
+    void require() throws IOException;
+  }
+
+  private final Room room;
   private final Path folder;
   private final Path target;
   private final Path temporary;
   private ByteBuffer held = ByteBuffer.allocate(0);
   private @Nullable FileChannel file;
   private long size;
+  private long checkedAt;
 
-  StagedFile(Path folder, String name) {
+  StagedFile(Path folder, String name, Room room) {
+    this.room = room;
     this.folder = folder;
     this.target = folder.resolve(name);
     this.temporary = Folders.temporaryIn(folder);
@@ -38,7 +49,7 @@ public final class StagedFile implements Closeable {
   }
 
   public void write(ByteBuffer bytes) throws IOException {
-    size += bytes.remaining();
+    grow(bytes.remaining());
     if (file != null || size > MAX_HELD_BYTES) {
       writeFully(open(), bytes);
       return;
@@ -52,12 +63,20 @@ public final class StagedFile implements Closeable {
   /** Appends the start of another file, which the kernel copies by itself. */
   void append(FileChannel source, long length) throws IOException {
     for (long done = 0, count; done < length; done += count) {
-      count = source.transferTo(done, length - done, open());
+      count = source.transferTo(done, Math.min(length - done, BYTES_BETWEEN_CHECKS), open());
       if (count == 0) {
         throw new EOFException("a part is shorter than its description says");
       }
+      grow(count);
     }
-    size += length;
+  }
+
+  private void grow(long bytes) throws IOException {
+    size += bytes;
+    if (size - checkedAt >= BYTES_BETWEEN_CHECKS) {
+      checkedAt = size;
+      room.require();
+    }
   }
 
   /** Ends the file and makes its contents durable. */
