@@ -7,14 +7,15 @@ table of 70 files counted 48 or 85, and the deleted files spread to the other di
 
 **Cause.** The old disk and the one that missed the change are a read quorum. MinIO rebuilds an empty disk, but has no way to know an old one.
 
-**Fix.** `up` and `start` count each disk's starts on all disks, with the time at which that disk's own count was written. `MinioFolders` takes a
+**Fix.** `up`, `start`, `stop` and `down` count each disk's starts and stops on all disks, with the time at which that disk's own count was written. `MinioFolders` takes a
 disk for old if it knows of fewer starts than the others do, or if it is a copy and they are not. One such disk among sound ones is moved aside and starts
 empty. Otherwise the start is refused, since emptying it could lose the last copies.
 
 The cluster's markers were the other option. A disk that lacks the newest one may just have been down, so they can't tell the two apart.
 
-**Still open:** a file system's snapshot from since the node's last start, and nodes that Mayfly does not start. No request shows which disks acknowledged a write.
+**Still open:** a file system's snapshot from since the node's last start, if the node then crashed, and nodes that Mayfly does not start. Such a disk is byte for byte that of a node which
+crashed at the time of the snapshot, and which must keep its data. No request shows which disks acknowledged a write.
 
-**Test.** `MinioFoldersTest`. Its test of a snapshot is expected to fail.
+**Test.** `MinioFoldersTest`. Its test of a snapshot and a crash is expected to fail.
 
 **Cost.** A folder that is moved to another drive by itself is rebuilt, and the copy takes room until it is deleted.

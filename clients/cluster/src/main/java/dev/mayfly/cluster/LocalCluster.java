@@ -233,7 +233,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Ends a node in an orderly way. */
   public void stop(String name) throws IOException {
-    NodeLocks.holding(folder, List.of(topology.node(name)), process(name)::stop);
+    List<Node> one = List.of(topology.node(name));
+    NodeLocks.holding(folder, one, () -> nodes.stop(one));
   }
 
   /** Ends a node with SIGKILL, and returns once it is gone. A host's workers are left running. */

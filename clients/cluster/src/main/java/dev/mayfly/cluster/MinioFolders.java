@@ -14,18 +14,26 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Keeps MinIO from starting on a disk that has gone back in time. It rebuilds an empty disk, but
  * believes an old one, which can then outvote what the store has acknowledged. So each disk's
- * starts are counted on all disks, and one that knows of fewer than another does is old. So may a
- * copy be, which shows in the time at which its count's file last changed, unless all are copies.
+ * starts and stops are counted on all disks, and one that knows of fewer than another does is old.
+ * So may a copy be, which shows in the time at which its count's file last changed, unless all are
+ * copies.
  */
 record MinioFolders(List<Path> disks) {
   private static final String STARTS = "mayfly-starts-of-";
   private static final Pattern START = Pattern.compile("(\\d{1,18}) (.*)");
-  private static final String FORMAT = ".minio.sys/format.json";
-  private static final String HEALING = ".minio.sys/buckets/.healing.bin";
+  private static final String SYSTEM = ".minio.sys";
+  private static final String FORMAT = SYSTEM + "/format.json";
+  private static final String HEALING = SYSTEM + "/buckets/.healing.bin";
+
+  /** MinIO ignores any other folder, such as {@link #ASIDE} or {@code lost+found}. */
+  private static final Pattern BUCKET = Pattern.compile("[a-z0-9][a-z0-9.-]*");
+
+  private static final String ASIDE = ".mayfly-old-";
 
   /** MinIO keeps that file afterwards, with this flag in MessagePack. */
   private static final String HEALED = "\250Finished\303";
@@ -87,6 +95,17 @@ record MinioFolders(List<Path> disks) {
     }
   }
 
+  /** After MinIO has stopped on some of the disks, so that a snapshot of its run is old. */
+  void stopped(List<Path> stopped) throws IOException {
+    for (Path disk : stopped) {
+      // One that was replaced under the running node must go on looking old.
+      if (works(() -> changeTime(disk))
+          && latestStart(disk).equals(new Start(startOf(disk, disk).number(), changeTime(disk)))) {
+        countStart(disk);
+      }
+    }
+  }
+
   private void requireOthersSound(Path disk, Set<Path> old) throws IOException {
     if (old.size() > 1
         || disks.stream()
@@ -108,11 +127,23 @@ record MinioFolders(List<Path> disks) {
     }
   }
 
+  /** Within the folder, since that may be a mount point. */
   private void setAside(Path disk) throws IOException {
-    Path real = disk.toRealPath();
-    Path aside = real.resolveSibling(real.getFileName() + ".old-" + latestStart(disk).number());
-    Files.move(real, aside);
-    Files.createDirectory(real);
+    Path aside = Files.createDirectories(disk.resolve(ASIDE + latestStart(disk).number()));
+    List<String> buckets;
+    try (Stream<Path> entries = Files.list(disk)) {
+      buckets =
+          entries
+              .filter(Files::isDirectory)
+              .map(entry -> String.valueOf(entry.getFileName()))
+              .filter(BUCKET.asMatchPredicate())
+              .toList();
+    }
+    for (String bucket : buckets) {
+      Files.move(disk.resolve(bucket), aside.resolve(bucket));
+    }
+    // Last, so that a disk which is half moved is still known to be old.
+    Files.move(disk.resolve(SYSTEM), aside.resolve(SYSTEM));
     System.err.printf(
         "mayfly: %s was a copy or was older than the other storage folders, so it starts empty and"
             + " MinIO rebuilds it; what it held is in %s%n",

@@ -95,7 +95,7 @@ final class Nodes {
   private void start(List<Node> nodes, Map<String, String> variables, Check afterwards)
       throws IOException {
     requireFreePorts(nodes);
-    new MinioFolders(minioDisks(lines.topology().nodes())).prepare(minioDisks(nodes));
+    minioFolders().prepare(minioDisks(nodes));
     try {
       Parallel.map(nodes, Math.max(1, nodes.size()), node -> launch(node, variables));
       afterwards.run();
@@ -111,6 +111,10 @@ final class Nodes {
       }
       throw e;
     }
+  }
+
+  private MinioFolders minioFolders() {
+    return new MinioFolders(minioDisks(lines.topology().nodes()));
   }
 
   private List<Path> minioDisks(List<Node> nodes) {
@@ -131,7 +135,11 @@ final class Nodes {
         nodes,
         Math.max(1, nodes.size()),
         node -> {
+          boolean ran = process(node).running().isPresent();
           process(node).stop();
+          if (ran) {
+            minioFolders().stopped(minioDisks(List.of(node)));
+          }
           return node;
         });
   }

@@ -43,7 +43,23 @@ class MinioFoldersTest {
     folders.prepare(disks.subList(0, 1));
 
     assertThat(disks.getFirst().resolve(FORMAT)).doesNotExist();
-    assertThat(folder.resolve("a.old-2").resolve(FORMAT)).exists();
+    assertThat(folder.resolve("a/.mayfly-old-2").resolve(FORMAT)).exists();
+  }
+
+  /** It may be a mount point, which can't be moved. */
+  @Test
+  void theFolderOfAnOldDiskStaysInPlace() throws IOException {
+    restore(0);
+    Path disk = disks.getFirst();
+    create(disk.resolve("mayfly/t/a.csv/xl.meta"));
+    create(disk.resolve("lost+found/1"));
+    Object inode = Files.getAttribute(disk, "unix:ino");
+    folders.prepare(disks);
+
+    assertThat(Files.getAttribute(disk, "unix:ino")).isEqualTo(inode);
+    assertThat(disk.resolve("mayfly")).doesNotExist();
+    assertThat(disk.resolve(".mayfly-old-2/mayfly/t/a.csv/xl.meta")).exists();
+    assertThat(disk.resolve("lost+found/1")).exists();
   }
 
   @Test
@@ -112,7 +128,7 @@ class MinioFoldersTest {
     Files.writeString(tracker, "\250Finished\303", ISO_8859_1);
     folders.prepare(disks);
 
-    assertThat(folder.resolve("a.old-2").resolve(FORMAT)).exists();
+    assertThat(folder.resolve("a/.mayfly-old-2").resolve(FORMAT)).exists();
   }
 
   @Test
@@ -129,16 +145,38 @@ class MinioFoldersTest {
   @Test
   void restartsLeaveTheDisksAlone() throws IOException {
     for (Path disk : disks) {
+      folders.stopped(List.of(disk));
       folders.prepare(List.of(disk));
     }
+    folders.stopped(disks);
     folders.prepare(disks);
 
     assertThat(disks).allMatch(disk -> Files.exists(disk.resolve(FORMAT)));
   }
 
+  @Test
+  void aStopCountsAsAStartDoes() throws IOException {
+    Path disk = disks.getFirst();
+    folders.stopped(List.of(disk));
+
+    assertThat(disks.getLast().resolve("mayfly-starts-of-1")).content().startsWith("3 ");
+    Files.writeString(disk.resolve("mayfly-starts-of-1"), "2 ");
+    folders.prepare(List.of(disk));
+    assertThat(disk.resolve(FORMAT)).doesNotExist();
+  }
+
+  @Test
+  void aDiskThatWasRestoredUnderItsNodeIsOldAfterAStop() throws IOException {
+    restore(0);
+    folders.stopped(disks);
+    folders.prepare(disks);
+
+    assertThat(disks.getFirst().resolve(FORMAT)).doesNotExist();
+  }
+
   /** A file system's snapshot takes away what came later, and changes no other file. */
   @Test
-  void aSnapshotFromSinceTheLastStartIsOldToo() throws IOException {
+  void aSnapshotFromSinceTheLastStartIsOldAfterACrashToo() throws IOException {
     Path disk = disks.getFirst();
     for (Path each : disks) {
       create(each.resolve("stored-later"));
