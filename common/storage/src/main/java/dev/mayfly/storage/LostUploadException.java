@@ -10,6 +10,6 @@ public final class LostUploadException extends IOException {
   private static final long serialVersionUID = 1;
 
   public LostUploadException(String key, Throwable cause) {
-    super("storage lost a part of the upload of " + key, cause);
+    super("storage lost a part of the upload of " + key + ": " + cause.getMessage(), cause);
   }
 }

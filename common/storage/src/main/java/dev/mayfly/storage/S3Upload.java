@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Buffers one part at a time. An object that fits in one is a single PUT. Used by one thread. */
 final class S3Upload extends ObjectStore.Upload {
   private static final int MAX_PARTS = 10_000;
+  private static final int NO_ROOM = 507;
 
   /** Parts grow by {@link #PART_BYTES} this often, so an object may have 468 GiB. */
   private static final int PARTS_PER_SIZE = 2_000;
@@ -261,7 +262,8 @@ final class S3Upload extends ObjectStore.Upload {
    * one node was down if another is now. The last try may have gone to that node.
    */
   private IOException afterAllTries(S3Request request, IOException failure) {
-    return request.wasPutOff && !Thread.currentThread().isInterrupted()
+    boolean isFull = failure.getCause() instanceof S3Exception last && last.status() == NO_ROOM;
+    return request.wasPutOff && !isFull && !Thread.currentThread().isInterrupted()
         ? new LostUploadException(key, failure)
         : failure;
   }

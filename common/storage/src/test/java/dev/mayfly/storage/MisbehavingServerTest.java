@@ -106,6 +106,21 @@ class MisbehavingServerTest {
     assertThat(seen).containsExactly("POST", "PUT", "POST");
   }
 
+  @ParameterizedTest
+  @CsvSource({"507, XMinioStorageFull, false", "503, SlowDownWrite, true"})
+  void aPartThatIsNeverTakenFailsWithTheStoresAnswer(int status, String code, boolean isLost)
+      throws IOException {
+    ok(BEGUN);
+    script.addAll(
+        Collections.nCopies(4, new Scripted(status, "<Error><Code>" + code + "</Code></Error>")));
+    var settings = store.settings().withKind(StoreKind.MINIO);
+    try (var brief = new S3Store(settings, new Patience(Duration.ofSeconds(10), Duration.ZERO))) {
+      assertThatThrownBy(brief.upload("k")::stage)
+          .hasMessageContaining(code)
+          .matches(failure -> failure instanceof LostUploadException == isLost);
+    }
+  }
+
   private void completeOnAnUnansweredTry() throws IOException {
     ok(BEGUN, "", "");
     ok("<Error><Code>InternalError</Code></Error>", "   ");
