@@ -13,7 +13,8 @@ leaves manifests, which any leader may write. With several endpoints, `S3Put` fi
 waits, a read of a listed object waits for its quorum, and the same bytes are not written again. I tried a HEAD first, but MinIO answers it with 404.
 
 **Still open:** a request that is already on its way, from a paused leader or as a late copy, while all those faults happen. Only
-the store can refuse that one, and it checks no other condition either in that state.
+the store can refuse that one, and it checks no other condition either in that state. A multipart upload would make a late copy harmless, but not a paused
+leader's own completion: by MinIO's source it skips the condition and is undone in the same way. So that was not built.
 
 **Test.** `MinioNodesTest.aRepeatedWriteDoesNotDestroyAnObjectThatLacksAReadQuorum`. Its last part is expected to fail.
 

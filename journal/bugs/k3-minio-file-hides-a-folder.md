@@ -19,7 +19,7 @@ exists: the walk ends at once if its own folder is an object, and returns only t
 | Also considered | Why not |
 |---|---|
 | A prefix that reaches below the hidden folder | It needs the name of a folder inside, and shows no file that lies directly there |
-| MinIO's `inspect-data`, which takes a glob of paths on its disks | It is an administrator's call for support, and sends every disk's metadata as an encrypted archive. Not tried |
+| MinIO's `inspect-data`, which takes a glob of paths on its disks | Tried, and it does reach every path. But it needs MinIO's root key, and sends small files whole: 103 MB in 6 s for a table of 1,000 files and 50 MB, which lists in 0.4 s. For names alone it takes a call for each folder |
 | `put` stores an empty `NAME/` for each folder, which MinIO keeps beside a file `NAME` | It covers no other tool's folders, and every reader of the bucket would see those objects. Not tried |
 
 **Test.** `LocationsTest.aMarkerThatMayHideAFolderIsRefused`.

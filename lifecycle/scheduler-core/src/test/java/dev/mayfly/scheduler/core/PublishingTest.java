@@ -12,6 +12,7 @@ import dev.mayfly.proto.Slice;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,22 @@ class PublishingTest {
     rig.passSeconds(1);
     assertThat(rig.manifests).hasSize(1);
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
+  }
+
+  @Test
+  void aJobWhoseFileIsDeletedAfterTheSealDoesNotSucceed() {
+    String job = rig.submit(ANA, stage(1));
+    rig.storageFails = work -> work instanceof Effect.WriteManifest;
+    String file = rig.dial().finish();
+    assertThat(rig.status(job).state()).isEqualTo(JobState.PUBLISHING);
+    assertThat(rig.objects.remove(file)).isTrue();
+    rig.storageFails = _ -> false;
+    rig.passSeconds(10);
+
+    KnownBug.shows(
+        "file-deleted-after-the-seal",
+        "the job",
+        () -> assertThat(rig.status(job).state()).as("the job").isNotEqualTo(JobState.SUCCEEDED));
   }
 
   @Test
