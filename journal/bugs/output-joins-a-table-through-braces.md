@@ -10,13 +10,14 @@ with no notice. `logs/{d,s}*` did the same.
 **Fix.** In a location that has plain files, a name that matches a manifest only by its `.json` leaves that output out, with the usual notice.
 
 `logs/{d,s}*` can mean either. Braces are the documented way to read files and outputs together, so leaving the output out would drop rows for one user,
-as reading it adds them for another. It is refused if two wildcards in one folder find one kind each, and the message says how to spell either meaning.
+as reading it adds them for another. It is refused if two wildcards find one kind each, and the message says how to spell either meaning.
 
-A tester of that fix, also a model, then read `logs/{2026,2027}/*` while `2027` had no files but an output. So one pattern that finds one kind in each of two
-folders is refused too. Wildcards that differ in both, as in `{logs/*.csv,daily/*}`, were written apart on purpose, and read both kinds.
+The first rule refused that only within one folder. A tester of it, also a model, read `logs/{2026,2027}/*` while `2027` had no files but an output, so one pattern in two
+folders was added. The next tester used `logs/{2026,2027}/{app,web}*`, which shares neither. Wildcards that were written apart can't be told from such a product,
+so the rule now has no exception.
 
 **Test.** `LocationsTest.aManifestIsNotTakenForOneOfATablesJsonFiles`, `anOutputThatOnlyAWildcardFindsBesideATablesFilesIsRefused`,
-`anOutputInAFolderThatHasNoFilesYetIsRefused` and `outputsElsewhereAreReadWithFiles`.
+`anOutputInAFolderThatHasNoFilesYetIsRefused` and `outputsElsewhereAreReadWithFiles`, two of whose locations now name their outputs.
 
-**Cost.** A location of 0.3.0 that meant such outputs, as `{logs,daily}/2027-*` does, must name them, or end in `/manifest-*`. Publishing beside a table such as `logs/{d,s}*` makes
+**Cost.** A location of 0.3.0 that meant such outputs, as `{logs/*.csv,daily/*}` does, must name them, or end in `/manifest-*`. Publishing beside a table such as `logs/{d,s}*` makes
 its queries fail until it is spelled more narrowly.

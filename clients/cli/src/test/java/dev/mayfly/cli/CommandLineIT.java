@@ -85,6 +85,16 @@ class CommandLineIT {
   }
 
   @Test
+  void aFolderOfOutputsThatWasOnceAnOutputIsNotSaidToBeRemoved() throws Exception {
+    mayfly.ok("sql", "SELECT 1", "--output", "once");
+    mayfly.ok("rm", "once");
+    mayfly.ok("rm", "once");
+    mayfly.ok("sql", "SELECT 1", "--output", "once/day=1");
+
+    assertThat(mayfly.refused("rm", "once")).contains("once/day=1", "--recursive");
+  }
+
+  @Test
   void anArgumentIsReadAsUtf8OrRefused() throws Exception {
     String query = "unset LC_ALL; %s \"$0\" sql 'SELECT $city' --no-header --param=city=$'%s'";
     for (String locale : List.of("LANG=en_ZZ.UTF-8", "LANG=C.UTF-8 LC_TIME=en_ZZ.UTF-8")) {

@@ -36,7 +36,9 @@ public final class RemoveCommand extends ReportingCommand {
   @Override
   protected boolean run() throws IOException {
     try (MayflyClient client = connect()) {
-      List<String> paths = paths(client, OutputPaths.normalise(output));
+      String named = OutputPaths.normalise(output);
+      List<ManifestKey> found = manifestsAt(client, named);
+      List<String> paths = paths(named, found);
       List<String> removed = new ArrayList<>();
       List<Manifest> deleted = new ArrayList<>();
       boolean refused = false;
@@ -55,6 +57,10 @@ public final class RemoveCommand extends ReportingCommand {
           refused = true;
         }
       }
+      if (!recursive && deleted.isEmpty()) {
+        // It was removed before, and may have become a folder since.
+        requireNoFolder(named, ManifestKey.withoutRemoved(found, ManifestKey::toString));
+      }
       String line =
           Amounts.format(
               "removed %s, and deleted %s (%s)",
@@ -70,29 +76,37 @@ public final class RemoveCommand extends ReportingCommand {
     }
   }
 
-  /** Inner paths come first. Removed ones are included, since their data may be left. */
-  private List<String> paths(MayflyClient client, String path) throws IOException {
+  /** Those at or under a path. Tombstones are included, since their data may be left. */
+  private static List<ManifestKey> manifestsAt(MayflyClient client, String path)
+      throws IOException {
     List<ObjectInfo> listed =
         new ArrayList<>(client.reading(() -> client.store().list(path + "/")));
     client.reading(() -> client.store().head(path)).ifPresent(listed::add);
     Set<String> keys = listed.stream().map(ObjectInfo::key).collect(Collectors.toSet());
-    List<String> found =
-        keys.stream()
-            .flatMap(key -> ManifestKey.parse(key).stream())
-            // A file may have taken the name of a removed output.
-            .filter(key -> !(key.isTombstone() && keys.contains(key.path())))
-            .map(ManifestKey::path)
-            .distinct()
-            .sorted()
-            .toList();
+    return listed.stream()
+        .flatMap(object -> ManifestKey.parse(object.key()).stream())
+        // A file may have taken the name of a removed output.
+        .filter(key -> !(key.isTombstone() && keys.contains(key.path())))
+        .toList();
+  }
+
+  /** Inner paths come first. */
+  private List<String> paths(String path, List<ManifestKey> found) throws IOException {
     if (found.isEmpty()) {
       throw new IOException("nothing is published at '" + path + "', and rm removes only outputs");
     }
-    if (!recursive && !found.contains(path)) {
+    if (recursive) {
+      return found.stream().map(ManifestKey::path).distinct().sorted().toList().reversed();
+    }
+    requireNoFolder(path, found);
+    return List.of(path);
+  }
+
+  private static void requireNoFolder(String path, List<ManifestKey> found) throws IOException {
+    if (!found.isEmpty() && found.stream().noneMatch(key -> key.path().equals(path))) {
       throw new IOException(
           "'%s' is a folder of outputs, such as '%s'; add --recursive to remove them all"
-              .formatted(path, found.getFirst()));
+              .formatted(path, found.getFirst().path()));
     }
-    return recursive ? found.reversed() : List.of(path);
   }
 }

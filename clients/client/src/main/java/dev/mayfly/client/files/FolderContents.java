@@ -61,12 +61,17 @@ public record FolderContents(List<Input> inputs, List<Output> outputs) {
             (a, b) -> new Input(path, a.files + b.files, a.bytes + b.bytes));
       }
     }
-    return new FolderContents(
-        List.copyOf(inputs.values()),
+    // An output may have been removed since the listing.
+    List<Optional<Output>> outputs =
         Parallel.map(
             List.copyOf(versions.entrySet()),
             Parallel.TRANSFERS,
-            path -> describe(Downloads.newest(store, path.getKey()), path.getValue())));
+            path ->
+                new Manifests(store)
+                    .newest(path.getKey())
+                    .map(newest -> describe(newest, path.getValue())));
+    return new FolderContents(
+        List.copyOf(inputs.values()), outputs.stream().flatMap(Optional::stream).toList());
   }
 
   /** The output at a path, or else every output under it. There must be one. */

@@ -1,6 +1,8 @@
 package dev.mayfly.client.files;
 
 import dev.mayfly.protocol.OutputSites;
+import java.util.Locale;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -35,10 +37,20 @@ final class HiddenNames {
         || (from < key.length() && key.endsWith(COPYING));
   }
 
-  /** Whether a hidden key could be meant as part of a table. */
-  static boolean mayHoldRows(String key, int from) {
+  /** What follows the last dot of a file's name, in lower case. It is empty if there is no dot. */
+  static String ending(String key) {
+    int dot = key.lastIndexOf('.');
+    return dot > key.lastIndexOf('/') ? key.substring(dot).toLowerCase(Locale.ROOT) : "";
+  }
+
+  /**
+   * Whether a hidden key could be meant as part of a table.
+   *
+   * @param endings those of the table's other files, since with a format any name may be data
+   */
+  static boolean mayHoldRows(String key, int from, Set<String> endings) {
     return !key.endsWith(COPYING)
         && !MARKER.matcher(key).find(from)
-        && LIKE_DATA.matcher(key).find(from);
+        && (LIKE_DATA.matcher(key).find(from) || endings.contains(ending(key)));
   }
 }

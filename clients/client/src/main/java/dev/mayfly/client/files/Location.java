@@ -6,7 +6,9 @@ import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.storage.ObjectInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * One reading of a location without braces: which keys it matches, and which of those are data.
@@ -78,12 +80,21 @@ record Location(String spelled, Predicate<String> matches, Predicate<String> rea
     return matches.test(key) && !HiddenNames.isHidden(key, spelled.length());
   }
 
-  /** Whether it matches a file that is hidden, but is no marker and may be meant as data. */
-  boolean doubts(ObjectInfo file) {
-    return matches.test(file.key())
-        && !takes(file.key())
-        && file.size() > 0
-        && HiddenNames.mayHoldRows(file.key(), spelled.length())
-        && ManifestKey.parse(file.key()).isEmpty();
+  /** Those of its matches that are hidden, but are no markers and may be meant as data. */
+  List<ObjectInfo> doubtful(List<ObjectInfo> matched) {
+    Set<String> endings =
+        matched.stream()
+            .map(ObjectInfo::key)
+            .filter(this::shows)
+            .map(HiddenNames::ending)
+            .collect(Collectors.toSet());
+    return matched.stream()
+        .filter(
+            file ->
+                !takes(file.key())
+                    && file.size() > 0
+                    && HiddenNames.mayHoldRows(file.key(), spelled.length(), endings)
+                    && ManifestKey.parse(file.key()).isEmpty())
+        .toList();
   }
 }

@@ -21,7 +21,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /**
  * Finds what a location stands for. Each name in its braces is the location that it would be alone,
@@ -53,26 +52,15 @@ record Resolver(
       return found.stream().anyMatch(object -> !isManifest(object));
     }
 
-    /** Whether a wildcard, and not the user, chose the outputs that it takes. */
-    boolean guessesOutputs() {
+    /** Whether a wildcard, and not the user, chose the outputs or files that it takes. */
+    boolean guesses() {
       return !place.spelled().equals(name)
           && !name.startsWith("manifest", name.lastIndexOf('/') + 1);
     }
 
     /** Whether it takes a manifest only for a JSON file, as {@code *.json} does. */
     boolean takesForJson(ManifestKey manifest) {
-      return guessesOutputs()
-          && !place.matches().test(manifest.toString().replaceFirst("\\.json$", ""));
-    }
-
-    /** The folder in which its first wildcard chooses. */
-    String folder() {
-      return place.spelled().substring(0, place.spelled().lastIndexOf('/') + 1);
-    }
-
-    /** What it asks for in that folder. */
-    String pattern() {
-      return name.substring(folder().length());
+      return guesses() && !place.matches().test(manifest.toString().replaceFirst("\\.json$", ""));
     }
   }
 
@@ -120,12 +108,11 @@ record Resolver(
                 .filter(object -> place.matches().test(object.key()))
                 .toList()
             : literal;
+    Set<ObjectInfo> chosen =
+        Set.copyOf(hidden == HiddenFiles.DATA ? place.doubtful(listed) : List.of());
     List<ObjectInfo> found =
         listed.stream()
-            .filter(
-                object ->
-                    takes(place, object.key())
-                        || (hidden == HiddenFiles.DATA && place.doubts(object)))
+            .filter(object -> takes(place, object.key()) || chosen.contains(object))
             .toList();
     return new Part(name, place, listed, found);
   }
@@ -135,7 +122,7 @@ record Resolver(
   }
 
   private void requireNoDoubt(Part part) {
-    Optional<ObjectInfo> doubtful = part.listed().stream().filter(part.place()::doubts).findFirst();
+    Optional<ObjectInfo> doubtful = part.place().doubtful(part.listed()).stream().findFirst();
     if (hidden == HiddenFiles.AUTO && doubtful.isPresent()) {
       throw new BadInputException(
           "%s may hold rows, but a name that starts with _ or . is hidden; set the table option hidden_files = 'data' to read such files, or 'skip' to leave them out"
@@ -192,10 +179,7 @@ record Resolver(
     Set<Manifest> versions =
         new TreeSet<>(Comparator.comparing(Manifest::path).thenComparingLong(Manifest::version));
     boolean hasFiles = parts.stream().anyMatch(Part::hasFiles);
-    List<Part> globsOfFiles =
-        parts.stream().filter(part -> part.hasFiles() && part.guessesOutputs()).toList();
-    Set<String> folders = globsOfFiles.stream().map(Part::folder).collect(Collectors.toSet());
-    Set<String> patterns = globsOfFiles.stream().map(Part::pattern).collect(Collectors.toSet());
+    boolean guessesFiles = parts.stream().anyMatch(part -> part.hasFiles() && part.guesses());
     Set<String> passedOver = new TreeSet<>();
     Set<String> doubtful = new TreeSet<>();
     for (Part part : parts) {
@@ -208,8 +192,7 @@ record Resolver(
       for (ManifestKey matched : outputsAmong(data)) {
         if (!plain.isEmpty() || (hasFiles && part.takesForJson(matched))) {
           passedOver.add(matched.path());
-        } else if (part.guessesOutputs()
-            && (folders.contains(part.folder()) || patterns.contains(part.pattern()))) {
+        } else if (guessesFiles && part.guesses()) {
           doubtful.add(matched.path());
         } else {
           versions.add(read(part, matched));
@@ -258,8 +241,8 @@ record Resolver(
   /**
    * Says which outputs a location does not read.
    *
-   * @param doubtful those that a wildcard found where another finds files, in the same folder or by
-   *     the same pattern. They may be meant, or anyone may have published them there.
+   * @param doubtful those that a wildcard found where another finds files. They may be meant, or
+   *     anyone may have published them there.
    */
   private void tellOf(String name, Set<String> passedOver, Set<String> doubtful) {
     if (!doubtful.isEmpty()) {

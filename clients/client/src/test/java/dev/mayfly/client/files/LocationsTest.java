@@ -10,12 +10,14 @@ import dev.mayfly.client.Referee;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,8 +123,8 @@ class LocationsTest {
   @ValueSource(
       strings = {
         "{logs/2027-*,daily/2027-*/manifest-*}",
-        "{logs/2027-*,daily/*}",
-        "{logs/*/*.csv,dai*}",
+        "{logs/2027-*,daily}",
+        "{logs/*/*.csv,daily/2027-02}",
         "{logs,daily/*/*}",
         "{logs,daily/*/manifest-*.json}"
       })
@@ -167,7 +169,15 @@ class LocationsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"logs/{2026,2027}/*", "logs/{2026,2027}/**", "{logs/2026/*,logs/2027/*}"})
+  @ValueSource(
+      strings = {
+        "logs/{2026,2027}/*",
+        "logs/{2026,2027}/**",
+        "{logs/2026/*,logs/2027/*}",
+        "logs/{2026,2027}/{a,s}*",
+        "logs/{2026/*,2027/**}",
+        "{logs/2026/a*,logs/2027/s*}"
+      })
   void anOutputInAFolderThatHasNoFilesYetIsRefused(String location) throws IOException {
     put("logs/2026/a.csv");
     assertThat(resolve(location)).hasSize(1);
@@ -176,6 +186,35 @@ class LocationsTest {
     assertThatThrownBy(() -> resolve(location)).hasMessageContaining("'logs/2027/summary'");
     assertThat(resolve("logs/{2026,2027}/*.csv")).hasSize(1);
     assertThat(resolve("logs/{2026,2027}")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".txt", ".LOG", ""})
+  void aHiddenFileThatEndsAsItsTablesOthersDoNeedsAChoice(String ending) throws IOException {
+    put("in/acme" + ending, "in/_other" + ending, "in/_SUCCESS", "in/.acme.crc", "in/_notes.md");
+
+    assertThatThrownBy(() -> resolve("in")).hasMessageContainingAll("in/_other", "hidden_files");
+    assertThat(new StoreCatalog(store, 1).resolve("in", HiddenFiles.DATA))
+        .map(InputFile::key)
+        .containsExactly("in/_other" + ending, "in/acme" + ending);
+  }
+
+  @Test
+  void anOutputThatIsRemovedDuringAListingIsLeftOut() throws IOException {
+    publish("daily/1", 1);
+    Manifest going = publish("daily/2", 1);
+    ObjectStore racing =
+        new ForwardingStore(store) {
+          @Override
+          public Optional<ObjectInfo> head(String key) throws IOException {
+            store.delete(List.of(going.key().toString()));
+            return super.head(key);
+          }
+        };
+
+    assertThat(FolderContents.of(racing, "daily").outputs())
+        .map(FolderContents.Output::path)
+        .containsExactly("daily/1");
   }
 
   @Test
