@@ -60,6 +60,8 @@ public sealed interface Action {
     UNREACHABLE,
     /** Too little of the lifetime is left to work in. */
     LIFETIME,
+    /** The scheduler granted it a token that it had passed, so their histories differ. */
+    OUT_OF_STEP,
     /** The heap ran out, so the process must exit. */
     OUT_OF_MEMORY,
     /** A job's own code was stopped in mid-attempt, so the process must exit. */

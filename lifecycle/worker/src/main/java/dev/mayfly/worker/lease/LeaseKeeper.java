@@ -315,6 +315,9 @@ public final class LeaseKeeper {
       } else if (OwnCode.isIn(grant.getJar())) {
         dedicatedTo = job;
       }
+    } else if (lease == null && running == NOBODY) {
+      // The leader is deposed, or its log has gone back. In that case it would wait for this task.
+      end(Reason.OUT_OF_STEP, "it was granted a token that is not above " + highestToken);
     }
   }
 

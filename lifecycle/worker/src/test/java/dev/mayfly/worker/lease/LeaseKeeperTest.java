@@ -38,6 +38,22 @@ class LeaseKeeperTest {
   private static final ToWorker.Builder YIELD =
       ToWorker.newBuilder().setYield(Yield.newBuilder().setToken(1));
 
+  /** Tokens start again with a log that was lost or went back. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 5})
+  void anIdleWorkerThatIsGrantedAnOldTokenLeavesAndSaysSo(long token) {
+    Rig rig = new Rig(Duration.ofMinutes(10), 1).welcome();
+    rig.grant(Grant.newBuilder(), 5);
+    rig.loseLease(5);
+    rig.keeper.stopped(5, rig.now);
+
+    rig.grant(Grant.newBuilder(), token);
+
+    assertThat(rig.all(Action.Start.class)).hasSize(1);
+    assertThat(rig.sent(FromWorker::hasGoodbye)).hasSize(1);
+    assertThat(rig.all(End.class)).extracting(End::reason).containsExactly(Reason.OUT_OF_STEP);
+  }
+
   @Test
   void sendsOneCommitAtATimeAndRepeatsItAfterARedial() {
     Rig rig = Rig.working(LIFE, 1);
