@@ -70,6 +70,7 @@ record FolderChange(Path local, boolean isFolder, String prefix, Set<String> key
       rest.add(key);
     }
     List<String> deleted = replaces() ? rest : List.of();
+    OutputTables.requireFilesRemain(store, prefix, keys, Set.copyOf(deleted));
     Set<String> inTheWay = NameClashes.check(store, prefix, keys, Set.copyOf(deleted));
     if (!outputs.isEmpty()) {
       requireRoomBeside(new AsIfPublished(store, outputs), Set.copyOf(deleted));
@@ -81,6 +82,7 @@ record FolderChange(Path local, boolean isFolder, String prefix, Set<String> key
   private void requireRoomBeside(ObjectStore future, Set<String> deleted) throws IOException {
     try {
       OutputTables.requireUnchanged(future, prefix, keys);
+      OutputTables.requireFilesRemain(future, prefix, keys, deleted);
       var _ = NameClashes.check(future, prefix, keys, deleted);
     } catch (IllegalArgumentException | NameClashes.Clash e) {
       throw new IOException("a job is about to publish there, and then " + e.getMessage(), e);

@@ -14,7 +14,8 @@ import java.util.stream.Stream;
 
 /**
  * Keeps files out of folders that hold only outputs. A table with any plain file, at any depth,
- * leaves out its outputs, so one stray file would hide them all.
+ * leaves out its outputs, so one stray file would hide them all, and the loss of its last would
+ * bring them in.
  */
 final class OutputTables {
   private OutputTables() {}
@@ -39,12 +40,50 @@ final class OutputTables {
     inner.forEach(folder -> check(folder, stored, added));
   }
 
+  /** Refuses deletes under a prefix that would turn a table of files into one of outputs. */
+  static void requireFilesRemain(
+      ObjectStore store, String prefix, Set<String> keys, Set<String> deleted) throws IOException {
+    if (deleted.isEmpty()) {
+      return;
+    }
+    NavigableSet<String> gone = new TreeSet<>(deleted);
+    NavigableSet<String> left = after(store.list(prefix), keys, deleted);
+    for (String folder : gone.stream().flatMap(OutputTables::foldersOf).distinct().toList()) {
+      if (takenBy(folder, gone).findAny().isEmpty()
+          || !takenBy(folder, left).allMatch(OutputTables::isManifest)) {
+        continue;
+      }
+      Optional<ManifestKey> output =
+          firstIfOnlyOutputs(
+              folder, folder.startsWith(prefix) ? left : after(store.list(folder), keys, deleted));
+      if (output.isPresent()) {
+        throw new IllegalArgumentException(
+            "'%s' would lose its last file, and the outputs in it, such as '%s', would become that table; remove them first, or publish them elsewhere"
+                .formatted(folder, output.get().path()));
+      }
+    }
+  }
+
+  private static NavigableSet<String> after(
+      List<ObjectInfo> stored, Set<String> added, Set<String> deleted) {
+    NavigableSet<String> keys = sorted(stored);
+    keys.removeAll(deleted);
+    keys.addAll(added);
+    return keys;
+  }
+
+  private static Optional<ManifestKey> firstIfOnlyOutputs(
+      String folder, NavigableSet<String> keys) {
+    return takenBy(folder, keys)
+        .findFirst()
+        .flatMap(ManifestKey::parse)
+        .filter(_ -> takenBy(folder, keys).allMatch(OutputTables::isManifest));
+  }
+
   private static void check(
       String folder, NavigableSet<String> stored, NavigableSet<String> added) {
-    Optional<ManifestKey> output = takenBy(folder, stored).findFirst().flatMap(ManifestKey::parse);
-    if (output.isPresent()
-        && takenBy(folder, stored).allMatch(OutputTables::isManifest)
-        && takenBy(folder, added).findAny().isPresent()) {
+    Optional<ManifestKey> output = firstIfOnlyOutputs(folder, stored);
+    if (output.isPresent() && takenBy(folder, added).findAny().isPresent()) {
       throw new IllegalArgumentException(
           "'%s' is a table of published outputs, such as '%s', and files anywhere in it would take their place; choose a prefix outside it"
               .formatted(folder, output.get().path()));

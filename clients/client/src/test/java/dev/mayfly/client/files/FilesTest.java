@@ -148,6 +148,24 @@ class FilesTest {
     assertThat(Uploads.put(store, file, "logs")).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "orders, orders/a.csv, orders/scratch, _SUCCESS",
+    "orders/new, orders/new/a.csv, orders/scratch, _SUCCESS",
+    "orders, orders/day=1/a.csv, orders/day=1/scratch, b.csv"
+  })
+  void theLastFilesOfATableAreNotDeletedIfOutputsWouldTakeTheirPlace(
+      String prefix, String old, String output, String exported) throws IOException {
+    put(old, "others/a.csv");
+    publishAt(output, 2, "b");
+    Files.writeString(scratch.resolve(exported), "x");
+
+    assertThatThrownBy(() -> Uploads.put(store, scratch, prefix, Uploads.Others.DELETE))
+        .hasMessageContaining("'" + output + "'");
+    assertThat(resolve("orders")).containsExactly(old);
+    assertThat(Uploads.put(store, scratch, "others", Uploads.Others.DELETE).deleted()).hasSize(1);
+  }
+
   @Test
   void planningNotesTheVersionOfItsOwnOutputThatItRead() throws IOException {
     StoreCatalog early = new StoreCatalog(store, 1).publishingAt("results/daily");
