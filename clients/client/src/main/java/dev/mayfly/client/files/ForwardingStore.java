@@ -137,6 +137,11 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public boolean isRetrying(String key) {
+    return behind.isRetrying(key);
+  }
+
+  @Override
   public long sentReads() {
     return behind.sentReads();
   }
