@@ -30,15 +30,19 @@ So its filters keep the rows on which they fail, and a guarded check applies the
 | Carry each failure with its row | Adds no stage. But a failed key of a join or a grouping has no row to go with, a batch that fails is computed row by row, and the error names no line |
 | Guard only the first few | Brings the bug back for all the others |
 
-It uses the last two. The first four subqueries get a guard. After them, `Deferral` rewrites one that only filters, projects and aggregates, so that it yields its
-failure as one more value, which the branch raises. Others get a guard until there are 24.
+It uses the last two. The first four subqueries get a guard. After them, `Deferred` rewrites a subquery so that each value has a note of its failure
+beside it, and each row a note if a failure left its existence in doubt. The branch raises the note. That passes filters, projections, groupings, unions,
+inner and left joins, and a join key that reads only the outer row. Others get a guard, for [as long as the job has stages left](guards-still-pass-the-limit-on-stages.md).
 
-**Still open.** Past those 24, a subquery that `Deferral` can't take is not guarded, as in 0.3.0. It can fail a sound job, and never gives a wrong answer.
-`GuardsTest.caseGuardsAnyNumberOfSubqueries` shows it, marked as expected to fail. By reading, two more failures are not guarded: the overflow of a `sum`, and that of
+Writing its tests showed a hole in `Guard`: the inner side of a correlated equality, as in `20 / v = id`, was computed before the join with the
+outer values, and so also when there were none. The inputs of such a subquery now get no rows unless some outer row reaches it.
+
+**Still open.** A subquery that `Deferred` can't take loses its guard if the job would otherwise pass 256 stages, and is then as in 0.3.0. It can fail a sound job,
+and never gives a wrong answer. `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` shows it with 70 subqueries, marked as expected to fail.
+A row whose join key failed could match in any partition, so its note needs a broadcast, which is a stage. By reading, two more failures are not guarded: the overflow of a `sum`, and that of
 a projection below a limit with no order, if it is too large to move above the limit.
 
 **Test.** `GuardsTest.caseGuardsASubquery` runs each query in both ways, and `aSubqueryStillFailsWhereItsBranchIsPicked` shows that no failure is lost.
-`LargePlansTest.aCaseOfManyGuardedSubqueriesStaysWithinTheLimitOnStages` runs 110 subqueries.
+`caseGuardsAnyNumberOfSubqueries` runs up to 80, and `aDeferredFailureReachesOnlyTheOuterRowsThatDependOnIt` follows a note through each kind of step.
 
-**Cost.** A guarded subquery reads the outer query up to twice more. Guards add up to about 100 stages to a query, and about 16 if its subqueries are simple,
-so one that was that near the limit in 0.3.0 is refused.
+**Cost.** A guarded subquery reads the outer query up to twice more. A deferred one computes what can fail twice, and row by row in a batch where it does fail.

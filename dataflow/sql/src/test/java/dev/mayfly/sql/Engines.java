@@ -3,6 +3,7 @@ package dev.mayfly.sql;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.sql.reference.Answers;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Mayfly in one process, with seeded restores and splits, and DuckDB, over the same tables. */
@@ -49,7 +51,20 @@ final class Engines implements AutoCloseable {
 
   /** Mayfly's lines. */
   List<String> lines(String query) throws IOException {
-    return run(compile(query), Tuning.AUTOMATIC, 1).lines();
+    return tester.withFaults(1).run(plan(query, Tuning.AUTOMATIC, costs())).lines();
+  }
+
+  private Costs costs() {
+    return Costs.of(tester.catalog().speeds());
+  }
+
+  /** Plans as the command does. */
+  TaskGraph plan(String query, Tuning tuning, Costs costs) throws IOException {
+    return Planner.planFirstThatFits(
+        Sql.plans(declarations + query, Map.of(), (_, _) -> Optional.empty())
+            .map(plan -> asCsv(plan, tuning)),
+        tester.catalog(),
+        costs);
   }
 
   JobOutput assertAgree(String query, boolean ordered, Tuning tuning, long seed)
@@ -60,8 +75,7 @@ final class Engines implements AutoCloseable {
   JobOutput assertAnswer(
       String query, List<List<Object>> expected, boolean ordered, Tuning tuning, long seed)
       throws IOException {
-    return assertAnswer(
-        query, expected, ordered, tuning, Costs.of(tester.catalog().speeds()), seed);
+    return assertAnswer(query, expected, ordered, tuning, costs(), seed);
   }
 
   JobOutput assertAnswer(
@@ -73,8 +87,7 @@ final class Engines implements AutoCloseable {
       long seed)
       throws IOException {
     Plan plan = compile(query);
-    JobOutput output =
-        tester.withFaults(seed).run(Planner.plan(asCsv(plan, tuning), tester.catalog(), costs));
+    JobOutput output = tester.withFaults(seed).run(plan(query, tuning, costs));
     String csv =
         output.files().stream().map(JobOutput.DataFile::text).collect(Collectors.joining());
     Answers.assertSame(query, plan.schema(), csv, expected, ordered);

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -56,6 +57,11 @@ final class GuardsTest {
     CASE WHEN n > 2 THEN (SELECT max(r) FROM (SELECT sum(v * 2) / count(*) AS r FROM sales)) ELSE 0 END => 0 0 17
     CASE WHEN n > 9 THEN (SELECT count(*) FROM sales WHERE v > (SELECT 10 * count_if(v * 2 > 5) / count(*) FROM sales)) ELSE 0 END => 0 0 0
     CASE WHEN n > 9 THEN (SELECT count(*) FROM (SELECT count(v * 2) AS c FROM sales) WHERE 8 / c > 1) ELSE 0 END => 0 0 0
+    if(n > 9, (SELECT count(*) FROM sales WHERE 20 / v = id), 0) => 0 0 0
+    if(n > 9, (SELECT count(*) FROM sales a JOIN sales b ON 20 / a.v = b.shop WHERE a.shop = id), 0) => 0 0 0
+    if(n > 9, (SELECT count(*) FROM (SELECT 20 / v AS q FROM sales WHERE shop = id) WHERE q = n), 0) => 0 0 0
+    if(n > 2, (SELECT count(*) FROM sales WHERE shop = id AND 20 / (v + 1) = n - 1), 0) => 0 0 1
+    if(n > 2, (SELECT max(c) FROM (SELECT count(*) AS c, max(1 / v) AS unread FROM sales GROUP BY shop)), 0) => 0 0 2
     coalesce(CASE WHEN n = 0 THEN -1 END, (SELECT sum(v / n) FROM sales)) => 17 -1 6
     coalesce(NULL, nullif(n, 2), (SELECT sum(v / n) FROM sales), (SELECT sum(v / (n - 5)) FROM sales)) => 17 0 5
     ifnull(n, (SELECT sum(1 / v) FROM sales)) => 2 0 5
@@ -80,6 +86,19 @@ final class GuardsTest {
         .lines();
   }
 
+  /** Each fails on the second shop's sale, below a step that the failure must pass with its row. */
+  static Stream<String> deferredFailures() {
+    return """
+    if(n <> 0, (SELECT count(*) FROM sales a JOIN sales b ON a.shop = b.shop AND 20 / b.v > 1 WHERE a.shop = id), -1) => 2 -1 1
+    if(n <> 0, (SELECT max(m) FROM (SELECT shop, max(20 / v) AS m FROM sales GROUP BY shop) WHERE shop = id), -1) => 2 -1 5
+    if(n <> 0, (SELECT count(*) FROM (SELECT DISTINCT shop, 20 / v FROM sales) WHERE shop = id), -1) => 2 -1 1
+    if(n <> 0, (SELECT count(DISTINCT 20 / v) FROM sales WHERE shop = id), -1) => 2 -1 1
+    if(n <> 0, (SELECT sum(q) FROM (SELECT shop, 20 / v AS q FROM sales UNION ALL SELECT id, n FROM shops WHERE 10 / n > 2) WHERE shop = id), -1) => 5 -1 5
+    if(n <> 0, (SELECT count(*) FROM shops a LEFT JOIN (SELECT * FROM sales WHERE 20 / v < 5) b ON a.id = shop WHERE a.id = shops.id AND v IS NULL), -1) => 0 -1 1
+    """
+        .lines();
+  }
+
   /** A query's first few subqueries are guarded in another way than the rest. */
   private static Stream<String> starts() {
     String guarded = "if(n > 9, (SELECT max(v * 2) FROM sales), 0)";
@@ -90,12 +109,24 @@ final class GuardsTest {
   @ParameterizedTest
   @MethodSource("guardedSubqueries")
   void caseGuardsASubquery(String line) throws Exception {
-    String[] parts = line.split(" => ", 2);
     for (String start : starts().toList()) {
-      List<String> rows = engines.lines(start + parts[0] + " FROM shops ORDER BY id");
-      assertThat(rows.stream().map(row -> row.substring(2)))
-          .containsExactly(parts[1].split(" ", -1));
+      assertValues(start, line);
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource("deferredFailures")
+  void aDeferredFailureReachesOnlyTheOuterRowsThatDependOnIt(String line) throws Exception {
+    String start = starts().toList().getLast();
+    assertValues(start, line);
+    assertThatThrownBy(() -> assertValues(start, line.replace("n <> 0", "n = 0")))
+        .hasMessageContaining("Division by zero");
+  }
+
+  private static void assertValues(String start, String line) throws Exception {
+    String[] parts = line.split(" => ", 2);
+    List<String> rows = engines.lines(start + parts[0] + " FROM shops ORDER BY id");
+    assertThat(rows.stream().map(row -> row.substring(2))).containsExactly(parts[1].split(" ", -1));
   }
 
   @ParameterizedTest
@@ -105,6 +136,17 @@ final class GuardsTest {
         "SELECT sum(1 / v) FROM sales WHERE shop = id - 1",
         "SELECT count(*) FROM sales WHERE 1 / v > 5",
         "SELECT count(*) FROM sales WHERE v / (n - 5) > 1",
+        "SELECT count(*) FROM sales WHERE v = 20 / (n - 5)",
+        "SELECT count(*) FROM sales WHERE 20 / v = id",
+        "SELECT count(*) FROM sales a JOIN sales b ON 20 / a.v = b.shop",
+        "SELECT count(*) FROM sales a JOIN sales b ON a.shop = b.shop AND 20 / b.v > 50",
+        "SELECT min(m) FROM (SELECT max(1 / v) AS m FROM sales GROUP BY shop) WHERE m > 50",
+        "SELECT count(*) FROM (SELECT 1 FROM sales GROUP BY 20 / v HAVING count(*) > 5)",
+        "SELECT count(*) FROM (SELECT 20 / v AS k FROM sales GROUP BY 1) WHERE k = 77",
+        "SELECT count(*) FROM (SELECT v FROM sales UNION ALL SELECT v FROM sales WHERE 1 / v > 5)",
+        "SELECT count(*) FROM shops a LEFT JOIN (SELECT * FROM sales WHERE 1 / v > 5) b ON a.id ="
+            + " shop WHERE v IS NULL AND a.id = 2",
+        "SELECT count(*) FROM shops a WHERE a.id NOT IN (SELECT shop FROM sales WHERE 1 / v > 5)",
         "SELECT max(r) FROM (SELECT rank() OVER (ORDER BY 1 / v) AS r FROM sales)",
         "SELECT v FROM sales WHERE 20 / v > 2 LIMIT 1",
         "SELECT v FROM sales WHERE 20 / v > 0 LIMIT 1 OFFSET 3",
@@ -176,18 +218,34 @@ final class GuardsTest {
         .containsExactly("-4,6,2,6");
   }
 
-  @Test
-  void caseGuardsAnyNumberOfSubqueries() {
-    String nested = " / v) AS m FROM sales GROUP BY shop))";
+  private static List<String> unpickedBranches(int count, String subquery) throws Exception {
     String branches =
-        IntStream.range(0, 25)
-            .mapToObj(at -> "WHEN n > 9 THEN (SELECT max(m) FROM (SELECT max(" + at + nested)
+        IntStream.range(0, count)
+            .mapToObj(at -> "WHEN n > 9 THEN (" + subquery.formatted(at) + ")")
             .collect(Collectors.joining(" "));
+    return engines.lines("SELECT CASE " + branches + " ELSE 0 END FROM shops");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "80 | SELECT max(m) FROM (SELECT max(%d / v) AS m FROM sales GROUP BY shop)",
+        "80 | SELECT max(v) FROM sales WHERE shop = %d / n",
+        "70 | SELECT max(%d / a.v) FROM sales a JOIN sales b USING (shop)",
+        "30 | SELECT max(r) FROM (SELECT rank() OVER (ORDER BY %d / v) AS r FROM sales)"
+      })
+  void caseGuardsAnyNumberOfSubqueries(int count, String subquery) throws Exception {
+    assertThat(unpickedBranches(count, subquery)).containsOnly("0");
+  }
+
+  @Test
+  void caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages() {
     KnownBug.shows(
         "case-does-not-guard-a-subquery",
         "Division by zero",
         () ->
-            assertThat(engines.lines("SELECT CASE " + branches + " ELSE 0 END FROM shops"))
+            assertThat(unpickedBranches(70, "SELECT count(*) FROM sales WHERE %d / v = id"))
                 .containsOnly("0"));
   }
 

@@ -218,6 +218,37 @@ final class LargePlansTest {
     assertThat(output.stages()).hasSizeLessThanOrEqualTo(256);
   }
 
+  /** On a table of 9 MB, joins are shuffled, and a guard takes about ten stages. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "50 | coalesce((SELECT max(v + %1$d) FROM t u WHERE u.k = t.k), (SELECT max(v) FROM t u"
+            + " WHERE u.k = t.k - %1$d))",
+        "50 | coalesce(v, (SELECT max(v) FROM t u WHERE u.k + %d = t.k))",
+        "8 | if(v > 0 AND k > 0, if((k, v, v) IN (SELECT k + %d, v, k FROM t), 1, 0), 0)",
+        "30 | if(v > 0, if((k, v) IN (SELECT k + %d, v FROM t), 1, 0), 0)"
+      })
+  void subqueriesOfALargerTableStayWithinTheLimitOnStages(int count, String term) throws Exception {
+    load("k BIGINT, v BIGINT", 2 * MANY_ROWS, row -> row + "," + row);
+    assertFits("SELECT sum(" + repeat(count, " + ", term::formatted) + ") FROM t");
+  }
+
+  @Test
+  void aChainOfGuardedLookupsStaysWithinTheLimitOnStages() throws Exception {
+    load("k BIGINT, v BIGINT", 2 * MANY_ROWS, row -> row + "," + row);
+    for (String key : List.of("u.k = p.k - 1", "u.k + 1 = p.k")) {
+      String step =
+          "SELECT k, coalesce(v, (SELECT max(v) FROM t u WHERE " + key + ")) AS v FROM previous p";
+      assertFits(chain(50, step) + " SELECT sum(v) FROM s50");
+    }
+  }
+
+  private void assertFits(String query) throws Exception {
+    assertThat(engines.plan(query, Tuning.AUTOMATIC, Costs.CLOUD).stages().size())
+        .isLessThanOrEqualTo(256);
+  }
+
   @Test
   void aCaseWithASubqueryInEachCondition() throws Exception {
     loadFew();

@@ -9,6 +9,7 @@ import dev.mayfly.cli.jobs.PrintedResult.Style;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.files.StoreCatalog;
 import dev.mayfly.client.submit.Submission;
+import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.sql.Sql;
 import dev.mayfly.sql.script.SqlException;
@@ -123,14 +124,20 @@ public final class SqlCommand extends SubmittingCommand {
 
   /** The columns of tables that list none come from the same state of the bucket as their files. */
   private TaskGraph plan(Request request, StoreCatalog catalog) throws IOException {
-    Plan plan;
     try {
-      plan = Sql.compile(request.text().sql(), parameters, catalog::columns);
+      return Planner.planFirstThatFits(
+          Sql.plans(request.text().sql(), parameters, catalog::columns)
+              .map(plan -> output(plan, request)),
+          catalog,
+          Costs.of(catalog.speeds()));
     } catch (SqlException e) {
       throw new IllegalArgumentException(request.text().origin() + ", " + e.getMessage(), e);
     }
+  }
+
+  private Output output(Plan plan, Request request) {
     columns = plan.schema();
     Map<String, String> options = request.headerless() ? Map.of("header", "false") : Map.of();
-    return Planner.plan(new Output(plan, request.format(), options, Tuning.AUTOMATIC), catalog);
+    return new Output(plan, request.format(), options, Tuning.AUTOMATIC);
   }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /** Finds the equalities in a join's condition that can be its keys. */
-final class JoinKeys {
+public final class JoinKeys {
   private JoinKeys() {}
 
   /** A join on all the conditions, which read the left and then the right columns. */
@@ -57,7 +57,7 @@ final class JoinKeys {
   }
 
   /** A condition's conjuncts, and before each OR the equalities that all of its branches have. */
-  static List<Expr> conjuncts(Expr condition) {
+  public static List<Expr> conjuncts(Expr condition) {
     List<Expr> all = new ArrayList<>();
     for (Expr conjunct : Exprs.conjuncts(condition)) {
       if (conjunct instanceof Expr.Logic or) {

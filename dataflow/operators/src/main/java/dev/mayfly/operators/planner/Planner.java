@@ -10,7 +10,9 @@ import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.table.TableSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Iterator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Turns a logical plan into stages of resumable tasks. */
 public final class Planner {
@@ -29,31 +31,45 @@ public final class Planner {
 
   /** Plans for workers and a store with other costs. */
   public static TaskGraph plan(Output output, Catalog catalog, Costs costs) throws IOException {
+    return planFirstThatFits(Stream.of(output), catalog, costs);
+  }
+
+  /**
+   * Plans the first of several ways to write one job that stays within the limits on a job's stages
+   * and tasks, or else the last. All of them see the same files.
+   */
+  public static TaskGraph planFirstThatFits(Stream<Output> ways, Catalog catalog, Costs costs)
+      throws IOException {
     try (Listings listings = new Listings(catalog)) {
-      return plan(output, listings, catalog, costs);
+      Iterator<Output> rest = ways.iterator();
+      Planned planned;
+      do {
+        planned = plan(rest.next(), listings, catalog.slots(), costs);
+      } while (!Stages.fit(planned.graph().stages()) && rest.hasNext());
+      TableUses.report(planned.written(), planned.rewritten(), catalog);
+      return planned.graph();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 
-  private static TaskGraph plan(Output output, Listings listings, Catalog catalog, Costs costs)
+  private record Planned(Plan written, Plan rewritten, TaskGraph graph) {}
+
+  private static Planned plan(Output output, Listings listings, int slots, Costs costs)
       throws IOException {
     Schema schema = output.plan().schema();
     OutputFormat format = OutputFormat.parse(output.format());
     format.check(schema, output.options());
-    Scans scans = new Scans(listings, catalog.slots(), output.tuning());
+    Scans scans = new Scans(listings, slots, output.tuning());
     Sizes sizes = new Sizes(scans, output.tuning());
     Sink.Spec sink = new TableSink.Spec(schema, format, output.options());
-    List<TaskGraph.Stage> stages;
-    try {
-      Plan plan = new Rewrites(sizes, costs, listings).apply(output.plan());
-      stages = Round.first(new Round.Job(plan, sink, output.tuning(), costs, scans));
-      TableUses.report(output.plan(), plan, catalog);
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    }
+    Plan plan = new Rewrites(sizes, costs, listings).apply(output.plan());
+    List<TaskGraph.Stage> stages =
+        Round.first(new Round.Job(plan, sink, output.tuning(), costs, scans));
     List<TaskGraph.OutputColumn> columns =
         schema.columns().stream()
             .map(column -> new TaskGraph.OutputColumn(column.name(), column.type().toString()))
             .toList();
-    return new TaskGraph(stages, format.extension(), columns);
+    return new Planned(output.plan(), plan, new TaskGraph(stages, format.extension(), columns));
   }
 }

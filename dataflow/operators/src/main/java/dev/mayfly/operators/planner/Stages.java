@@ -46,8 +46,9 @@ final class Stages {
   /** Merges are optional, so they must leave room for the stages that a job needs. */
   private static final int LAST_MERGING_STAGE = 32;
 
-  /** The scheduler's limit for one job. */
+  // The scheduler's limits for one job.
   private static final int MOST_STAGES = 256;
+  private static final int MOST_JOB_TASKS = 250_000;
 
   /**
    * One choice to measure can add this many, for hot keys, levels of mergers and their planning.
@@ -68,6 +69,12 @@ final class Stages {
     this.history = history;
     this.measured = measured;
     this.mostTasks = mostTasks;
+  }
+
+  /** Whether a job may start with these. A round pauses only where the rest will fit too. */
+  static boolean fit(List<TaskGraph.Stage> first) {
+    return first.size() <= MOST_STAGES
+        && first.stream().mapToLong(stage -> stage.tasks().size()).sum() <= MOST_JOB_TASKS;
   }
 
   /** Whether measuring once more is sure to leave room for this many further stages. */

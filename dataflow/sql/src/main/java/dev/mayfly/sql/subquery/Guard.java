@@ -19,8 +19,10 @@ import java.util.function.UnaryOperator;
  * a join, it is no longer inside that CASE.
  *
  * @param condition over the outer row, and true where the subquery is needed
+ * @param keysMayFail whether a join key might fail. That is computed for every inner row, before
+ *     any has met an outer one.
  */
-record Guard(Expr condition, OuterColumns outer) {
+record Guard(Expr condition, OuterColumns outer, boolean keysMayFail) {
   /**
    * The condition is also computed for rows that never reach the CASE, so it must not fail here.
    * The CASE itself fails on those that do.
@@ -72,16 +74,18 @@ record Guard(Expr condition, OuterColumns outer) {
 
   private Plan onlyIf(Plan any, Plan plan, boolean feedsFailing, UnaryOperator<Plan> guarded) {
     boolean correlated = !outer.readBy(plan).isEmpty();
-    if (!outer.mayFail(plan)) {
-      return correlated ? plan : ifAny(plan, any);
+    if (!outer.mayFail(plan) && !(correlated && keysMayFail && feedsFailing)) {
+      return correlated || Decorrelation.ANY_OUTER_ROW.equals(plan) ? plan : ifAny(plan, any);
     } else if (takesFirstRows(plan) && !correlated) {
       List<Plan> checks = new ArrayList<>();
       Plan first = ifAny(inOrder(plan, any, guarded, checks), any);
       return checks.stream().reduce(first, Guard::ifAny);
     }
+    boolean waitsForOuterRows = correlated && !keysMayFail;
     Plan rebuilt =
         Plans.mapInputs(
-            plan, input -> correlated && !outer.mayFail(input) ? input : guarded.apply(input));
+            plan,
+            input -> waitsForOuterRows && !outer.mayFail(input) ? input : guarded.apply(input));
     // An aggregate with no keys makes a row out of none, and a step above could fail on its zeros.
     boolean makesARow = plan instanceof Plan.Aggregate aggregate && aggregate.keys().isEmpty();
     return makesARow && feedsFailing && !correlated ? ifAny(rebuilt, any) : rebuilt;

@@ -87,7 +87,7 @@ public final class Subqueries {
   /** Keeps the rows for which {@code operands IN subquery} is true, or those where it is false. */
   public void keepIfIn(List<Expr> operands, Plan subquery, boolean wanted) {
     keepIfExists(new Plan.Filter(subquery, equal(operands, subquery)), wanted);
-    if (!wanted && operands.size() > 1) {
+    if (!wanted && dividesDoubts(operands)) {
       Doubts.of(operands, subquery, outer).forEach(doubt -> keepIfExists(doubt, false));
     } else if (!wanted) {
       keep(new Expr.Not(isInDoubt(operands, subquery)));
@@ -139,15 +139,22 @@ public final class Subqueries {
 
   /** Whether comparing the operands with some row of the subquery gives null. */
   private Expr isInDoubt(List<Expr> operands, Plan subquery) {
-    if (operands.size() > 1) {
+    if (dividesDoubts(operands)) {
       return Doubts.of(operands, subquery, outer).stream()
           .map(this::exists)
           .reduce((first, second) -> Scalars.apply("or", first, second))
           .orElseThrow();
+    } else if (operands.size() > 1) {
+      return exists(new Plan.Filter(subquery, new Expr.IsNull(equal(operands, subquery))));
     }
     List<Expr> counts =
         aggregates(subquery, List.of(ROWS, of(Aggregation.Function.COUNT, subquery)));
     return meetsNull(outer.bind(operands.getFirst(), index -> index), counts.get(0), counts.get(1));
+  }
+
+  /** Comparing every pair of rows is slower, but takes fewer stages. */
+  private boolean dividesDoubts(List<Expr> operands) {
+    return operands.size() > 1 && allowance.takeRewrite();
   }
 
   private static Expr meetsNull(Expr operand, Expr rows, Expr values) {
@@ -183,24 +190,24 @@ public final class Subqueries {
       // Computed in the CASE's own branch, these need no other guard.
       List<Expr> row = attach(last.input());
       if (Exprs.inlinesCheaply(last.exprs(), row)) {
-        return last.exprs().stream()
-            .map(each -> outer.bind(Exprs.inline(each, row), index -> index))
-            .toList();
+        return over(row, last.exprs());
       }
     }
     boolean exposed = !needed.equals(Exprs.TRUE) && outer.mayFail(subquery);
-    Optional<Plan> deferred =
-        exposed && allowance.isScarce()
-            ? new Deferral(outer).ofAggregate(subquery)
-            : Optional.empty();
-    if (deferred.isPresent()) {
-      return attach(deferred.get());
+    Optional<Deferred.Rows> deferred = exposed ? Deferred.of(subquery, outer) : Optional.empty();
+    if (deferred.isPresent() && allowance.isScarce() && allowance.takeRewrite()) {
+      return over(attach(deferred.get().plan()), deferred.get().values());
     }
     Decorrelation.Lifted lifted =
-        exposed && allowance.take()
-            ? new Guard(needed, outer).lift(outerRows(kept, subquery), subquery)
+        exposed && allowance.takeGuard()
+            ? new Guard(needed, outer, deferred.isEmpty()).lift(outerRows(kept, subquery), subquery)
             : decorrelation(subquery).lift(subquery);
     return join(lifted, Plan.JoinKind.LEFT);
+  }
+
+  /** Reads expressions over a subquery's row from the columns that hold it after its join. */
+  private List<Expr> over(List<Expr> row, List<Expr> exprs) {
+    return exprs.stream().map(each -> outer.bind(Exprs.inline(each, row), index -> index)).toList();
   }
 
   private Decorrelation decorrelation(Plan subquery) {

@@ -58,10 +58,10 @@ public final class Translator {
   }
 
   /** Translates a whole query. */
-  public static Plan translate(Analyzer.Analysis query) {
+  public static Plan translate(Analyzer.Analysis query, Allowance allowance) {
     RelRoot root = query.root();
     Plan plan =
-        new Translator(List.of(), 0, new IdentityHashMap<>(), new Allowance()).translate(root.rel);
+        new Translator(List.of(), 0, new IdentityHashMap<>(), allowance).translate(root.rel);
     List<Expr> columns = Relations.columns(plan);
     return new Plan.Project(
         plan,

@@ -1,0 +1,24 @@
+# Guards passed the limit on stages once tables were not tiny
+
+**Found by** a tester of the fixes for queries, a model. No release had it.
+
+**How it showed.** On a table of 9 MB, a sum of 25 `coalesce` calls over two lookups was refused with "the job has 263 stages". So was a `CASE` of eight
+`IN` tests of three columns. 0.3.0 planned both.
+
+**Cause.** A query got 24 [guards](case-does-not-guard-a-subquery.md), on the guess that each takes four stages. With shuffled joins each takes about ten.
+`IN` of several columns had also grown from two subqueries to four or more.
+
+**Fix.** Nothing guesses any more. `Sql.plans` gives translations that take ever fewer stages, and `Planner.planFirstThatFits` plans them in turn over the same listings.
+The second defers all that it can, each later one has half as many guards, and the last has the plain joins of 0.3.0.
+
+| Option | Result |
+|---|---|
+| A smaller fixed number of guards | Any number above zero refuses some query that 0.3.0 planned |
+| A bound on stages from the query's text alone | Not built. It must assume every join shuffled, so it would drop guards, and compare pairs for `IN`, in queries that fit |
+| Only deferral, with no `Guard` | Not built. A failed join key, window or limit needs a side check that takes stages too, so planning again would stay. Errors would name no line |
+| Plan again | Chosen. It is exact, and a query that fits at once pays nothing |
+
+**Test.** `LargePlansTest.subqueriesOfALargerTableStayWithinTheLimitOnStages` and `aChainOfGuardedLookupsStaysWithinTheLimitOnStages`.
+
+**Cost.** A query that does not fit is planned up to ten times. Thirty guarded `IN` tests of two columns took 12 s on a busy machine.
+Whether such a query keeps all its guards depends on the sizes of its tables.
