@@ -23,6 +23,19 @@ a query of text would then read a header as a row.
 
 `MisleadingFilesTest.aRowWithOddValuesInColumnsThatAreNotReadIsARow`.
 
+## More such rows
+
+Another tester, also a model, found `pear,sold out,discontinued` and `h2,E404,E500` refused. `sold out` and five more words for a missing value no longer count.
+A line in which every field has a digit is a row, unless all of the header's names have digits too, or its fields all start alike, as `_c0,_c1,_c2` do.
+`MisleadingFilesTest.aLineOfCodesIsARowUnlessTheyAreNumberedAlike` shows it.
+
+| Option | Why not |
+|---|---|
+| A new name must have the letter case and spacing of the known ones | `Shop,Unit Price,Quantity` would pass after `store,price,qty` |
+| A name with digits must start as a known one does | `node,lat99,lat50` would pass after `host,p50,p99` |
+| Judge by the rows around the line | Swapped rows fit their types too, and the answer would depend on where tasks are cut |
+
 ## Cost
 
-A row whose typed fields hold only other words, as in `bob,secret,withheld`, is still refused, because a header looks the same.
+A row whose typed fields hold only other words, as in `bob,secret,hidden` or `web,E404,E500`, is still refused, because a header looks the same.
+A header such as `ip4,p99,p50` after `host,p90,p95` is taken for a row, as in 0.3.0.

@@ -125,7 +125,9 @@ class MisleadingFilesTest {
         "a,NA,secret,never",
         "a,unknown,n/a,never",
         "a,Not available,N.A.,TBD",
-        "a,EUR5,x2,Q1"
+        "a,EUR5,x2,Q1",
+        "pear,sold out,discontinued,n/a",
+        "a,secret,withheld,timed out"
       })
   void aRowWithOddValuesInColumnsThatAreNotReadIsARow(String row) throws IOException {
     assertThat(sales("store,price,qty,day\n" + row + "\n", "null_text", "NA").needing(0).rows())
@@ -145,6 +147,16 @@ class MisleadingFilesTest {
         new MemoryTable(declared, "max_bad_records", "9").with("a.csv", text),
         "line 3",
         "a header");
+  }
+
+  @Test
+  void aLineOfCodesIsARowUnlessTheyAreNumberedAlike() throws IOException {
+    String text = "host,p50,p99\nh1,2,30\n%s\n";
+    MemoryTable table =
+        new MemoryTable("host VARCHAR, p50 INTEGER, p99 INTEGER", "max_bad_records", "1");
+    assertThat(table.with("a.csv", text.formatted("h2,E404,E500")).rows()).hasSize(1);
+    assertThat(table.needing(0).rows()).containsExactly(Row.of("h1"), Row.of("h2"));
+    assertRefused(table.with("b.csv", text.formatted("_c0,_c1,_c2")), "line 3", "a header");
   }
 
   @Test

@@ -113,6 +113,22 @@ final class DriftingFilesTest {
         .hasMessageContainingAll("t/97.parquet", "'S'", "'s'");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'n': 5::DOUBLE}         | {'n': NULL::INTEGER}     | 5.0
+          {'n': DATE '2027-01-05'} | {'n': NULL::TIMESTAMP}   | 2027-01-05
+          {'n': [5::DOUBLE]}       | {'n': NULL::INTEGER[]}   | [5.0]
+          """)
+  void aFieldOfOnlyNullsDoesNotChangeOtherFiles(String usual, String nulls, String value)
+      throws Exception {
+    tester.put("t/0.parquet", file(nulls)).put("t/1.parquet", file(usual));
+    assertThat(run(TABLE + "SELECT c->>'n' FROM t")).containsExactly("", value);
+  }
+
   @Test
   void aFieldThatIsTextInTheFirstFileIsSpelledAlikeInTheOthers() throws Exception {
     put(2, "{'n': '5'}", "{'n': 5::DOUBLE}");

@@ -45,7 +45,10 @@ final class FalseRows {
   private static final Pattern NO_VALUE =
       Pattern.compile(
           "n[./]?a\\.?|nan|nat|null|none|nil|unknown|missing|undefined|tbd|pending|invalid"
-              + "|no (data|value)|not (available|applicable|set|known)");
+              + "|no (data|value)|not (available|applicable|set|known)"
+              + "|unavailable|withheld|redacted|sold out|out of stock|timed out");
+
+  private static final Pattern FROM_FIRST_DIGIT = Pattern.compile("\\d.*", Pattern.DOTALL);
 
   private final List<String> names = new ArrayList<>();
   private final Set<String> nameSet;
@@ -201,8 +204,23 @@ final class FalseRows {
     boolean named = IntStream.range(at, at + count).anyMatch(cut -> isName(bytes, cuts, cut));
     // Pandas gives its first column no name.
     return words >= (named ? 1 : 2)
+        && (named || !areCodes(values))
         && values.stream().skip(1).noneMatch(String::isBlank)
         && values.stream().map(FalseRows::fold).distinct().count() == count;
+  }
+
+  /**
+   * Whether every field has a digit, as in {@code h2,E404,E500}, though some name has none. Names
+   * that a tool has numbered, such as {@code _c0,_c1,_c2}, all start alike.
+   */
+  private boolean areCodes(List<String> values) {
+    return values.stream().allMatch(FROM_FIRST_DIGIT.asPredicate())
+        && !names.stream().allMatch(FROM_FIRST_DIGIT.asPredicate())
+        && values.stream()
+                .map(each -> FROM_FIRST_DIGIT.matcher(each).replaceFirst(""))
+                .distinct()
+                .count()
+            > 1;
   }
 
   private boolean mayBeAName(String value) {

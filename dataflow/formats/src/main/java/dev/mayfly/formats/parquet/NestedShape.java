@@ -90,15 +90,18 @@ public final class NestedShape implements Serializable {
     }
   }
 
-  void add(Field field) {
+  /** A leaf with only nulls has whatever type its writer fell back on, so that does not count. */
+  void add(Field field, Footer footer) {
     Field element = field.listElement();
     Field entry = field.mapEntry();
     if (field.children().isEmpty()) {
-      add(StoredType.of(field.element()).widest());
+      if (StoredColumns.mayHaveValues(field, footer)) {
+        add(StoredType.of(field.element()).widest());
+      }
     } else if (entry != null) {
-      add(entry.children().getLast());
+      add(entry.children().getLast(), footer);
     } else if (element != null) {
-      add(element);
+      add(element, footer);
     } else if (!field.isVariant()) {
       Map<String, List<String>> alike =
           field.children().stream().map(Field::name).collect(groupingBy(NestedShape::key));
@@ -110,7 +113,7 @@ public final class NestedShape implements Serializable {
         if (own.size() > 1) {
           spellings.distinct.add(child.name());
         }
-        spellings.own(child.name()).add(child);
+        spellings.own(child.name()).add(child, footer);
       }
     }
   }

@@ -33,9 +33,13 @@ public final class ShapeSurvey {
     files.stream()
         .gather(Gatherers.mapConcurrent(AT_ONCE, this::footerIfSound))
         .flatMap(Optional::stream)
-        .flatMap(footer -> footer.fields().stream())
+        .forEachOrdered(this::add);
+  }
+
+  private void add(Footer footer) {
+    footer.fields().stream()
         .filter(Field::isNested)
-        .forEachOrdered(column -> shapeOf(column.name()).add(column));
+        .forEachOrdered(column -> shapeOf(column.name()).add(column, footer));
   }
 
   /** What the footers have shown of a column. */

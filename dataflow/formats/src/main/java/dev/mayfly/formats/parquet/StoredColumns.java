@@ -77,7 +77,7 @@ public final class StoredColumns {
   }
 
   /** False if a leaf is known to hold only nulls. */
-  private static boolean mayHaveValues(Field leaf, Footer footer) {
+  static boolean mayHaveValues(Field leaf, Footer footer) {
     return leaf.element().isSetType()
         && StoredType.of(leaf.element()).meaning() != StoredType.Meaning.ALWAYS_NULL
         && footer.rowGroups().stream().anyMatch(group -> mayHaveValues(leaf, group));
