@@ -22,5 +22,5 @@ of them. The column beside `json_each` has a name that no query spells, and `NAT
 
 **Test.** `NamesAndLabelsTest` has `madeUpNames`, `aMadeUpNameIsNoColumnOfADeclaredTable` and `aRealColumnKeepsItsHeadingToItself`.
 
-**Cost.** A heading changes to `id0_` if the script has a real `id0` anywhere. A query that reads a made-up name and also gives it as an alias, as in
-`max(id0) AS id0`, is now refused.
+**Cost.** A heading changes to `id0_` if the script has a real `id0` anywhere. A query that reads a made-up name and gives it as an alias to
+[another value](alias-hides-the-made-up-name-that-it-reads.md) is now refused.

@@ -1,15 +1,18 @@
 package dev.mayfly.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.dataflow.Measure;
 import dev.mayfly.api.dataflow.On;
 import dev.mayfly.api.dataflow.Term;
 import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.sql.reference.TestTable;
 import dev.mayfly.testkit.JobOutput;
 import java.util.List;
@@ -119,6 +122,42 @@ final class LargePlansTest {
     loadFew();
     String pairs = repeat(3000, " OR ", at -> "(k = " + at + " AND v = " + at + ")");
     assertThat(run("SELECT count(*) FROM t WHERE " + pairs)).containsExactly("37");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT count(*) FROM t WHERE %s | v <> %d",
+        "SELECT count(*) FROM t WHERE %s | v + 1 <> %d + 1",
+        "SELECT count(*) FROM (SELECT v FROM t WHERE %s LIMIT 50) | v <> %d",
+        "SELECT count(*) FROM t a JOIN t b USING (v) WHERE %s | a.k - b.k + v <> %d",
+        "SELECT count(*) FROM (SELECT v FROM t GROUP BY v HAVING %s) | max(v) <> %d",
+        "WITH w AS (SELECT v FROM t WHERE %s) SELECT count(*) FROM w JOIN w b USING (v) | v <> %d"
+      })
+  void aLongChainOfConditions(String query, String term) throws Exception {
+    loadFew();
+    assertThat(run(query.formatted(repeat(3000, " AND ", at -> term.formatted(at + 7)))))
+        .containsExactly("7");
+  }
+
+  @Test
+  void aLateConditionSeesNoRowForWhichAnEarlierOneWasNull() throws Exception {
+    loadFew();
+    String many = repeat(100, " AND ", at -> "k <> " + (at + 50));
+    assertThat(run("SELECT count(*) FROM t WHERE " + many + " AND nullif(v, 0) > 0 AND 9 / v > 0"))
+        .containsExactly("9");
+  }
+
+  @Test
+  void aPlanThatIsTooDeepIsRefused() throws Exception {
+    loadFew();
+    Plan plan = engines.compile("SELECT k, v FROM t");
+    for (int step = 0; step < 100_000; step++) {
+      plan = new Plan.Project(plan, Plans.identity(plan.schema().types()), List.of("k", "v"));
+    }
+    Output job = new Output(plan, "csv");
+    assertThatThrownBy(() -> engines.tester.run(job)).hasMessageContaining("too many steps");
   }
 
   @Test

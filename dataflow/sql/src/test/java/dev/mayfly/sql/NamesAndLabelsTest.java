@@ -142,6 +142,14 @@ final class NamesAndLabelsTest {
         .containsExactly("1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id0 AS id0", "max(id0) AS ID0", "s.id0 + 0 AS id0"})
+  void anItemMayKeepTheMadeUpNameThatItReads(String item) throws Exception {
+    String twoIds = "SELECT * FROM (SELECT 5 AS id) a, (SELECT 6 AS id) b";
+    assertThat(engines.lines("SELECT id0 FROM (SELECT " + item + " FROM (" + twoIds + ") s)"))
+        .containsExactly("6");
+  }
+
   @Test
   void aMadeUpNameIsNoColumnOfADeclaredTable() throws Exception {
     try (Engines days =

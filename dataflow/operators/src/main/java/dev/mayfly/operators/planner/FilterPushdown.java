@@ -97,17 +97,10 @@ final class FilterPushdown {
     return taken;
   }
 
-  /**
-   * One filter for each condition, so that none sees a row for which an earlier one was null. Plain
-   * comparisons go first, as in any other AND.
-   */
+  /** Plain comparisons go first, as in any other AND. */
   private static Plan filter(Plan plan, List<Expr> conditions) {
     List<Expr> inOrder = new ArrayList<>(conditions);
     inOrder.sort(Comparator.comparing(condition -> !Comparing.isPlain(condition)));
-    Plan filtered = plan;
-    for (Expr condition : inOrder) {
-      filtered = new Plan.Filter(filtered, condition);
-    }
-    return filtered;
+    return Plans.filter(plan, inOrder);
   }
 }

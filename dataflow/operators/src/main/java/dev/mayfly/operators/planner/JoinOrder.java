@@ -75,11 +75,11 @@ final class JoinOrder {
         all = join(all, snowflake());
       }
       List<Integer> columns = all.columns();
-      Plan result = all.plan();
       // What is left can fail, so it sees only the rows that every join keeps.
-      for (Expr condition : conditions) {
-        result = new Plan.Filter(result, Plans.renumber(condition, columns::indexOf));
-      }
+      Plan result =
+          Plans.filter(
+              all.plan(),
+              conditions.stream().map(each -> Plans.renumber(each, columns::indexOf)).toList());
       return Plans.select(
           result, IntStream.range(0, columns.size()).mapToObj(columns::indexOf).toList());
     }

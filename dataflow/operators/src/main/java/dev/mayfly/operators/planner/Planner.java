@@ -3,6 +3,7 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.formats.OutputFormat;
@@ -50,6 +51,9 @@ public final class Planner {
       return planned.graph();
     } catch (UncheckedIOException e) {
       throw e.getCause();
+    } catch (StackOverflowError e) {
+      throw new BadInputException(
+          "the job has too many steps, one above another, to be planned. Divide it into two jobs.");
     }
   }
 

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 
 /** Small tools for rewriting plans and expressions. */
 public final class Plans {
+  /** Each filter is a level of the stack, in planning and in a task. */
+  private static final int MOST_FILTERS = 32;
+
   private Plans() {}
 
   /**
@@ -115,6 +118,17 @@ public final class Plans {
   /** Equal for all uses of such a step. */
   static Object uses(Plan plan) {
     return plan instanceof Plan.Window window && window.origin() != null ? window.origin() : plan;
+  }
+
+  /** Applies conditions in order, with a filter for each but the last of very many. */
+  static Plan filter(Plan plan, List<Expr> conditions) {
+    int alone = Math.min(conditions.size(), MOST_FILTERS);
+    Plan filtered = plan;
+    for (Expr condition : conditions.subList(0, alone)) {
+      filtered = new Plan.Filter(filtered, condition);
+    }
+    List<Expr> rest = conditions.subList(alone, conditions.size());
+    return rest.isEmpty() ? filtered : new Plan.Filter(filtered, Exprs.and(rest));
   }
 
   static <T> List<T> concat(List<T> first, List<T> second) {

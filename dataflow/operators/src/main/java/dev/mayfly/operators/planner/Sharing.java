@@ -59,10 +59,11 @@ final class Sharing {
     for (Plan step : Plans.steps(written).reversed()) {
       if (step instanceof Plan.Shared shared && !Repeats.callsUser(shared.input())) {
         Set<List<Expr>> filters = filtersOn(plan, shared);
-        Plan kept = shared.input();
-        for (Expr condition : filters.isEmpty() ? List.<Expr>of() : anyOf(filters)) {
-          kept = terms(condition) > MOST_PASSED_TERMS ? kept : new Plan.Filter(kept, condition);
-        }
+        List<Expr> common = filters.isEmpty() ? List.of() : anyOf(filters);
+        Plan kept =
+            Plans.filter(
+                shared.input(),
+                common.stream().filter(each -> terms(each) <= MOST_PASSED_TERMS).toList());
         plan = replace(plan, shared, new Plan.Shared(kept));
       }
     }
@@ -136,10 +137,8 @@ final class Sharing {
     if (filters.size() > 1 && mayNeedAFilter(repeated)) {
       return Optional.empty();
     }
-    Plan kept = repeated;
-    for (Expr condition : filters.size() == 1 ? filters.iterator().next() : anyOf(filters)) {
-      kept = new Plan.Filter(kept, condition);
-    }
+    Plan kept =
+        Plans.filter(repeated, filters.size() == 1 ? filters.iterator().next() : anyOf(filters));
     return Optional.of(replace(plan, repeated, new Plan.Shared(kept)));
   }
 
@@ -161,7 +160,8 @@ final class Sharing {
     if (plan.equals(step)) {
       filters.add(above);
     } else if (plan instanceof Plan.Filter filter) {
-      addFilters(filter.input(), step, Plans.concat(List.of(filter.condition()), above), filters);
+      addFilters(
+          filter.input(), step, Plans.concat(Exprs.conjuncts(filter.condition()), above), filters);
     } else {
       Plans.inputs(plan).forEach(input -> addFilters(input, step, List.of(), filters));
     }

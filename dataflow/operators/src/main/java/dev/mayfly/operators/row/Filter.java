@@ -3,10 +3,12 @@ package dev.mayfly.operators.row;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.expression.Selection;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.Setup;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the rows for which a condition is true. */
@@ -15,7 +17,16 @@ public final class Filter implements Operator {
   public record Spec(Expr condition) implements Operator.Spec {
     @Override
     public Operator open(Operator input, Setup setup) {
-      return new Filter(input, Evaluator.of(condition));
+      List<Expr> all = Exprs.conjuncts(condition);
+      return new Filter(
+          input,
+          Evaluator.of(
+              all.size() > 1 ? Exprs.and(all.stream().map(Spec::isTrue).toList()) : condition));
+    }
+
+    /** As in a chain of filters, no conjunct may see a row for which an earlier one was null. */
+    private static Expr isTrue(Expr conjunct) {
+      return new Expr.Compare(Expr.Comparison.NOT_DISTINCT, conjunct, Exprs.TRUE);
     }
   }
 

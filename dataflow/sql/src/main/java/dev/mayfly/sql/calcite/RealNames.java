@@ -12,6 +12,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -29,23 +30,38 @@ final class RealNames {
     for (var scan : script.tables().values()) {
       scan.table().columns().forEach(column -> names.add(column.name()));
     }
-    // The parser nests a chain as deep as it is long, and shares the parts of a CASE.
+    within(query).forEach(node -> declaredBy(node).forEach(name -> names.add(name.toString())));
+  }
+
+  /** The parser nests a chain as deep as it is long, and shares the parts of a CASE. */
+  private static Set<SqlNode> within(SqlNode top) {
     Set<SqlNode> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    Deque<SqlNode> rest = new ArrayDeque<>(List.of(query));
+    seen.add(top);
+    Deque<SqlNode> rest = new ArrayDeque<>(seen);
     while (!rest.isEmpty()) {
-      SqlNode node = rest.pop();
-      declaredBy(node).forEach(name -> names.add(name.toString()));
-      partsOf(node).stream().filter(Objects::nonNull).filter(seen::add).forEach(rest::push);
+      partsOf(rest.pop()).stream().filter(Objects::nonNull).filter(seen::add).forEach(rest::push);
     }
+    return seen;
   }
 
   private static List<SqlNode> declaredBy(SqlNode node) {
     return switch (node) {
       case SqlWithItem item when item.columnList != null -> item.columnList;
-      case SqlCall as when as.getKind() == SqlKind.AS ->
+      case SqlCall as when as.getKind() == SqlKind.AS && !passesOnItsName(as) ->
           as.getOperandList().subList(1, as.operandCount());
       default -> List.of();
     };
+  }
+
+  /** The name in {@code max(id0) AS id0} comes from elsewhere, and may be a made-up one. */
+  private static boolean passesOnItsName(SqlCall as) {
+    String alias = as.operand(1).toString();
+    return as.operandCount() == 2
+        && within(as.operand(0)).stream()
+            .anyMatch(
+                node ->
+                    node instanceof SqlIdentifier name
+                        && name.names.getLast().equalsIgnoreCase(alias));
   }
 
   private static List<SqlNode> partsOf(SqlNode node) {

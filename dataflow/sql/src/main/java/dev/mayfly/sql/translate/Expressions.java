@@ -106,10 +106,13 @@ final class Expressions {
   /** Filters, by the conjuncts with subqueries last, so that the others can become join keys. */
   Plan filter(RexNode condition) {
     List<RexNode> conjuncts = conjuncts(condition);
-    for (RexNode conjunct : conjuncts) {
-      if (findSubquery(conjunct) == null) {
-        subqueries.keep(condition(conjunct, condition));
-      }
+    List<Expr> plain =
+        conjuncts.stream()
+            .filter(conjunct -> findSubquery(conjunct) == null)
+            .map(conjunct -> condition(conjunct, condition))
+            .toList();
+    if (!plain.isEmpty()) {
+      subqueries.keep(Exprs.and(plain));
     }
     for (RexNode conjunct : conjuncts) {
       if (findSubquery(conjunct) != null && !keepByJoin(conjunct, true)) {
