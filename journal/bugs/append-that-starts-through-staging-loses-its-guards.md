@@ -14,3 +14,5 @@ from its output. Counting any path with three versions was tried first, and the 
 
 **What is open.** On the append's second day, the next can still be staged over waiting rows, as in
 [copy-key-is-spent-on-another-days-rows](copy-key-is-spent-on-another-days-rows.md). `anAppendThatBeganAtItsStagingPathDoesNotAnswerForAnotherDaysRows` marks this as expected to fail.
+
+It has no fix. Its four jobs are a first report, a base that is copied from it, and two daily reports that add the week so far to that base. They have the same plans, paths and versions, and there the fourth must run.

@@ -19,3 +19,6 @@ is marked as expected to fail. A staging path for each day has no such gap.
 
 Refusing the copy whenever an earlier version at its staging path went nowhere was weighed again. A daily output that a weekly job folds back into its input has just those
 versions, six days in seven, so that ordinary job would be refused every week.
+
+[What each step takes](../what-a-step-takes.md) does not tell them apart either. Let the daily job add the week so far to a base, and the weekly one copy that over the base. Its first two days and its first copy
+are then the marked test's three jobs, with the same plans, paths and versions. Only the names of the keys differ, which mean nothing to the cluster. One must succeed and the other must not, so no rule can serve both.

@@ -14,6 +14,9 @@ again. Any rule gives one answer to both of a pair. Refusing would end the ordin
 
 Matching a stored file's checksum to a published one was weighed. It catches only an untouched copy, and people take rows out of the cluster in order to change them.
 
+Running a key again if its result was [only consulted](../what-a-step-takes.md) was weighed too, since no row of it can then be doubled. But let the first task list the ids that the total lacks, the second add
+those, and a third report them. A retry of the first would replace its list with an empty one, and the report would lose its rows.
+
 **What was fixed of them.** A plain `--key` of a forgotten append is refused, a reservation names 4,096 outputs and not 20, and a loop among
 paths alone no longer counts. [which-versions-made-a-result](../which-versions-made-a-result.md) has the design.
 

@@ -14,4 +14,7 @@ On unchanged input the plan does not vary: six queries gave the same job in each
 rows, so taking them for the request would report success for a changed append that never ran. Planning it again on the first try's
 input fails once that is pruned or cleaned up. A `source` says what the request is, and the docs now ask for one.
 
+No hash of the plan can leave the input out. Code that makes one task for each file, and changed code that always makes two, give the same plan on the retry's two files. Only the first is the earlier request.
+The refusal loses nothing, and 0.3.0 gave it too.
+
 **Test,** expected to fail: `SubmitterTest.planningCodeIsTheSameRequestOnOtherInput`.

@@ -154,8 +154,16 @@ public sealed interface Event {
   /** The store can never hold the key of a manifest. */
   record Unstorable(String reason) implements ChoreResult {}
 
-  /** Versions that have all their files, tombstones too, and those that don't. Newest first. */
-  record Surveyed(List<ManifestKey> whole, List<ManifestKey> broken) implements ChoreResult {}
+  /**
+   * Versions that have all their files, tombstones too, those that don't, and those that were not
+   * read. Newest first.
+   */
+  record Surveyed(List<ManifestKey> whole, List<ManifestKey> broken, List<ManifestKey> unread)
+      implements ChoreResult {
+    public Surveyed(List<ManifestKey> whole, List<ManifestKey> broken) {
+      this(whole, broken, List.of());
+    }
+  }
 
   /** The chore failed, or its outcome is unknown. The core asks again later. */
   record Failed(String reason) implements ChoreResult {}

@@ -94,6 +94,91 @@ class ChangedDiskTest {
     assertThat(flow.days("latest")).containsExactly(2);
   }
 
+  private String latest(int day) {
+    return flow.run("latest/" + day, null, "latest", day);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDayThatWasRepeatedOnAnOldDiskDoesNotRunAgainOnABetterOne(boolean repeatFails) {
+    latest(1);
+    Runnable oldDisk = flow.copyDisk();
+    latest(2);
+    latest(3);
+    Runnable betterDisk = flow.copyDisk();
+    oldDisk.run();
+    flow.acceptLoss();
+    flow.nextJobFails = repeatFails;
+    latest(2);
+    betterDisk.run();
+    flow.acceptLoss();
+
+    assertThat(List.of(latest(1), latest(2), latest(3))).containsOnly(DONE);
+    assertThat(flow.days("latest")).containsExactly(3);
+  }
+
+  /** Runs day 4 on a backup of day 1 with an empty log, so that it gets day 2's version. */
+  private Runnable branchOffAndKeepTheBetterDisk(boolean pruned) {
+    byte[] emptyLog = rig.core.snapshot();
+    latest(1);
+    Runnable oldDisk = flow.copyDisk();
+    latest(2);
+    latest(3);
+    if (pruned) {
+      flow.prune("latest");
+    }
+    Runnable betterDisk = flow.copyDisk();
+    oldDisk.run();
+    flow.restoreLog(emptyLog);
+    latest(4);
+    return betterDisk;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aJobOfAnotherHistoryIsLostThoughTheDiskHasAHigherVersion(boolean pruned) {
+    branchOffAndKeepTheBetterDisk(pruned).run();
+    flow.acceptLoss();
+
+    assertThat(List.of(latest(4), latest(2))).containsOnly(DONE);
+    assertThat(flow.days("latest")).containsExactly(4);
+  }
+
+  @Test
+  void soIsOneThatLeftNoReceipt() {
+    flow.retry = false;
+    branchOffAndKeepTheBetterDisk(false).run();
+    flow.acceptLoss();
+
+    assertThat(rig.core.jobs()).extracting(JobStatus::state).containsOnly(JobState.FAILED);
+  }
+
+  @Test
+  void soIsOneThatLeftNoReceiptThoughItsRivalWasPruned() {
+    flow.retry = false;
+    branchOffAndKeepTheBetterDisk(true).run();
+    flow.acceptLoss();
+
+    KnownBug.shows(
+        "better-backup-keeps-a-lost-job-succeeded",
+        "SUCCEEDED",
+        () ->
+            assertThat(rig.core.jobs()).extracting(JobStatus::state).containsOnly(JobState.FAILED));
+  }
+
+  @Test
+  void soIsAnAppendThatHasLeftTheHistory() {
+    Runnable betterDisk = branchOffAndKeepTheBetterDisk(true);
+    assertThat(flow.run("append", "latest", "latest", 5)).isEqualTo(DONE);
+    flow.passAWeek();
+    rig.restartFrom(rig.core.snapshot());
+    betterDisk.run();
+    flow.acceptLoss();
+
+    assertThat(flow.run("append", "latest", "latest", 5)).isEqualTo(DONE);
+    assertThat(flow.days("latest")).containsExactly(3, 5);
+  }
+
   @Test
   void aLostJobStaysLostUnderTheVersionThatWasPublishedAgain() {
     flow.retry = false;
@@ -177,6 +262,21 @@ class ChangedDiskTest {
 
     KnownBug.shows(
         "k8-log-and-bucket-go-back-together",
+        "the answer",
+        () -> assertThat(ask(Kind.LOOK)).as("the answer").isInstanceOf(Effect.Refuse.class));
+  }
+
+  @Test
+  void aHalfCopiedBucketIsNoticedThoughItsObjectsKeepTheirTimes() {
+    flow.run("start", null, "total", 0);
+    append(1);
+
+    // The markers have been copied, and the last manifest has not.
+    rig.manifests.removeLast();
+    rig.restartFrom(rig.core.snapshot());
+
+    KnownBug.shows(
+        "half-copied-bucket-with-its-times-is-trusted",
         "the answer",
         () -> assertThat(ask(Kind.LOOK)).as("the answer").isInstanceOf(Effect.Refuse.class));
   }

@@ -1,6 +1,7 @@
 package dev.mayfly.simulation.scheduler;
 
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.scheduler.core.state.Job;
@@ -9,6 +10,7 @@ import dev.mayfly.simulation.storage.Listing;
 import dev.mayfly.simulation.world.Branch;
 import dev.mayfly.simulation.world.Invariant;
 import dev.mayfly.simulation.world.World;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +18,10 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * After a run, an operator tries the current disk, an old one and an empty one in any order, and
- * accepts the loss on each. Some acceptances are overtaken by the next disk or by a restart, and
- * the log may go back between two. Whenever the cluster goes on, it must show what the disk held at
- * first, and say so of each job.
+ * After a run, an operator tries the current disk, an old one, an empty one and one of another
+ * history in any order, and accepts the loss on each. Some acceptances are overtaken by the next
+ * disk or by a restart, and the log may go back between two. Whenever the cluster goes on, it must
+ * show what the disk held at first, and say so of each job.
  */
 public final class ManyDisks {
   private static final int ROUNDS = 5;
@@ -48,7 +50,8 @@ public final class ManyDisks {
     world = around.world();
     bucket = new Bucket(world);
     mounted = disk("empty", new Bucket(world));
-    disks = List.of(mounted, disk("old", old.bucket()), disk("current", now.bucket()));
+    Disk forked = forked(old.bucket().copy(), now.bucket());
+    disks = List.of(mounted, forked, disk("old", old.bucket()), disk("current", now.bucket()));
     leader = new LoneLeader(around, Cluster.ID, bucket);
     firstLog = now.state();
     leader.core.restore(firstLog);
@@ -68,6 +71,32 @@ public final class ManyDisks {
       }
     }
     return new Disk(name, objects, published);
+  }
+
+  /** An old disk on which an emptied log has since given the same versions to other jobs. */
+  private Disk forked(Bucket objects, Bucket current) {
+    List<ManifestKey> published = new ArrayList<>(Rewind.manifests(objects));
+    for (ManifestKey key : Rewind.manifests(current)) {
+      if (Listing.newest(objects, key.path()).map(ManifestKey::version).orElse(0L)
+          < key.version()) {
+        published.add(new ManifestKey(key.path(), key.version(), "other" + published.size()));
+        // Without the other job's manifest, only the lack of a receipt can tell.
+        boolean isPruned =
+            hasReceipt(current, key)
+                && !hasReceipt(objects, key)
+                && !Listing.newest(current, key.path()).orElseThrow().equals(key);
+        if (!isPruned) {
+          objects.put(published.getLast().toString(), new Listing("other", 0, List.of()).encode());
+        }
+      }
+    }
+    return new Disk("forked", objects, published);
+  }
+
+  private static boolean hasReceipt(Bucket objects, ManifestKey manifest) {
+    return objects.list(ReceiptKey.PREFIX).stream()
+        .flatMap(key -> ReceiptKey.parse(key).stream())
+        .anyMatch(receipt -> manifest.isBy(receipt.job()));
   }
 
   private void play() {

@@ -40,8 +40,15 @@ record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
   /**
    * @param lost oldest first
    * @param sources the jobs among those whose results another has read
+   * @param stored the jobs of all receipts
+   * @param clearedUpTo the marker up to which receipts may have been cleared out, or below zero
    */
-  record Contents(List<Lost> lost, Set<String> sources) {}
+  record Contents(List<Lost> lost, Set<String> sources, Set<String> stored, long clearedUpTo) {
+    /** A receipt comes before its manifest, so such a job has never published on this disk. */
+    boolean neverHad(ReceiptKey receipt) {
+      return receipt.marker() > clearedUpTo && !stored.contains(receipt.job());
+    }
+  }
 
   /**
    * Calls back once the job's receipt is stored, if it has one. Its manifest must wait for that.
@@ -93,7 +100,12 @@ record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
                   .limit(Receipts.MOST)
                   .toList();
           Set<String> jobs = unknown.stream().map(ReceiptKey::job).collect(Collectors.toSet());
-          Contents found = new Contents(new ArrayList<>(), new HashSet<>());
+          Contents found =
+              new Contents(
+                  new ArrayList<>(),
+                  new HashSet<>(),
+                  all.stream().map(ReceiptKey::job).collect(Collectors.toSet()),
+                  keys.size() < Receipts.MOST || all.isEmpty() ? -1 : all.getFirst().marker());
           read(
               witness,
               unknown.reversed(),

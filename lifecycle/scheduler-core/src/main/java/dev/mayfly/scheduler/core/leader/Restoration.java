@@ -117,6 +117,7 @@ final class Restoration {
     context.count(Metric.LOSSES, "accepted");
     for (Site site : sites.values()) {
       givenUp.add(site.sealed(true));
+      givenUp.add(site.foreign(shelved));
       // An acceptance that was cut short may have left a late manifest as the newest.
       site.newestWhole().ifPresent(key -> givenUp.remove(key.job()));
     }

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** An output path at a loss: the jobs that may have published there, and what storage holds. */
@@ -58,14 +59,44 @@ final class Site {
     return highest() > kept() ? Math.min(highest() + 1, ManifestKey.MAX_VERSION) : kept();
   }
 
+  /**
+   * The jobs that published only in another history. A log that has been lost uses versions again,
+   * so theirs may lie below the kept one.
+   */
+  List<String> foreign(ReceiptShelf.Contents shelved) {
+    Map<Long, List<ManifestKey>> stored =
+        Stream.concat(found.whole().stream(), found.unread().stream())
+            .collect(Collectors.groupingBy(ManifestKey::version));
+    Stream<String> withoutReceipt =
+        results.stream()
+            .filter(result -> result.receipt().filter(shelved::neverHad).isPresent())
+            .map(Remembered::job);
+    Stream<String> withAnothersVersion =
+        firstVersions().entrySet().stream()
+            .filter(job -> isAnothers(stored.getOrDefault(job.getValue(), List.of()), job.getKey()))
+            .map(Map.Entry::getKey);
+    return Stream.concat(withoutReceipt, withAnothersVersion)
+        .filter(job -> wholeOf(job).isEmpty())
+        .toList();
+  }
+
+  private static boolean isAnothers(List<ManifestKey> ofOneVersion, String job) {
+    return !ofOneVersion.isEmpty() && ofOneVersion.stream().noneMatch(key -> key.isBy(job));
+  }
+
   /** The jobs that were first sealed above the kept version, or those that were not. */
   List<String> sealed(boolean aboveKept) {
+    Map<String, Long> versions = firstVersions();
+    long kept = kept();
+    versions.values().removeIf(version -> version > kept != aboveKept);
+    return List.copyOf(versions.keySet());
+  }
+
+  private Map<String, Long> firstVersions() {
     Map<String, Long> versions = new LinkedHashMap<>();
     results.forEach(result -> versions.put(result.job(), result.firstVersion()));
     receipts.forEach(lost -> versions.putIfAbsent(lost.key().job(), lost.version()));
     jobs.forEach(job -> versions.putIfAbsent(job.id(), job.seal().getVersion()));
-    long kept = kept();
-    versions.values().removeIf(version -> version > kept != aboveKept);
-    return List.copyOf(versions.keySet());
+    return versions;
   }
 }

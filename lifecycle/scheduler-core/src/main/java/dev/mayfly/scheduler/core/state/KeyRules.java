@@ -34,14 +34,16 @@ final class KeyRules {
   /** The job that answers a request, unless the request is for a new one. */
   Optional<Job> repeatedBy(ReserveJob request) {
     SubmitKey key = SubmitKey.of(request);
-    Optional<Job> last = state.keys.last(key);
     if (!request.getRetry()) {
       // An abandoned job can never start, so a new try may have its key. A late old one may not.
-      return last.filter(
-          job ->
-              job.state != JobState.ABANDONED
-                  || request.getTryId().isEmpty()
-                  || job.tries.containsKey(request.getTryId()));
+      return state
+          .keys
+          .last(key)
+          .filter(
+              job ->
+                  job.state != JobState.ABANDONED
+                      || request.getTryId().isEmpty()
+                      || job.tries.containsKey(request.getTryId()));
     }
     if (state.earlierRules) {
       return EarlierKeys.repeatedBy(state, request);
@@ -54,7 +56,14 @@ final class KeyRules {
                 alreadyInInput(request)
                     .filter(_ -> restagedProblem(request).isEmpty())
                     .map(result -> state.job(result.job)))
-        .or(() -> last.filter(job -> stillServes(job, request)));
+        .or(() -> lastThatCounts(key).filter(job -> stillServes(job, request)));
+  }
+
+  /** A later job may have failed, or been lost, on a disk that lacked an earlier one's result. */
+  private Optional<Job> lastThatCounts(SubmitKey key) {
+    return state.keys.jobs(key).reversed().stream()
+        .filter(job -> job.state == JobState.SUCCEEDED || !job.state.ended())
+        .findFirst();
   }
 
   /** The key's result that the plan would read back, and so apply twice. */

@@ -68,6 +68,9 @@ final class Lineage {
     /** An accepted loss gave it up. Another disk may still hold it. */
     boolean lost;
 
+    /** The marker in the key of its job's receipt, if one was due. */
+    @Nullable Long receiptMarker;
+
     private Result(
         long number, String job, String path, long version, SubmitKey key, Sources sources) {
       this.number = number;
@@ -154,8 +157,11 @@ final class Lineage {
     return byPath.getOrDefault(path, List.of());
   }
 
+  /** Two histories may have used one version, and then one of the results is lost. */
   Optional<Result> at(String path, long version) {
-    return at(path).reversed().stream().filter(result -> result.version == version).findFirst();
+    return at(path).reversed().stream()
+        .filter(result -> result.version == version)
+        .min(Comparator.comparing(result -> result.lost));
   }
 
   private Optional<Result> find(Version version) {
@@ -294,6 +300,7 @@ final class Lineage {
             job.seal.getVersion(),
             SubmitKey.of(job.reservation),
             job.sources);
+    result.receiptMarker = job.seal.hasMarker() ? job.seal.getMarker() : null;
     result.appends = base.isPresent() || job.reservation.hasReadVersion();
     base.ifPresent(
         first -> {
@@ -384,29 +391,27 @@ final class Lineage {
   }
 
   List<SavedResult> save() {
-    return results.values().stream()
-        .map(
-            result ->
-                SavedResult.newBuilder()
-                    .setNumber(result.number)
-                    .setJob(result.job)
-                    .setPath(result.path)
-                    .setVersion(result.version)
-                    .setAnalyst(result.key.analyst())
-                    .setKey(result.key.key())
-                    .addAllSourcesBack(
-                        Arrays.stream(result.sources.numbers)
-                            .mapToObj(n -> result.number - n)
-                            .toList())
-                    .addAllRowsTaken(result.sources.taken())
-                    .setAppends(result.appends)
-                    .setGone(result.gone)
-                    .setRemovedBy(result.removedBy)
-                    .setFirstVersion(
-                        result.firstVersion == result.version ? 0 : result.firstVersion)
-                    .setLost(result.lost)
-                    .build())
-        .toList();
+    return results.values().stream().map(Lineage::save).toList();
+  }
+
+  private static SavedResult save(Result result) {
+    SavedResult.Builder saved =
+        SavedResult.newBuilder()
+            .setNumber(result.number)
+            .setJob(result.job)
+            .setPath(result.path)
+            .setVersion(result.version)
+            .setAnalyst(result.key.analyst())
+            .setKey(result.key.key())
+            .addAllRowsTaken(result.sources.taken())
+            .setAppends(result.appends)
+            .setGone(result.gone)
+            .setRemovedBy(result.removedBy)
+            .setFirstVersion(result.firstVersion == result.version ? 0 : result.firstVersion)
+            .setLost(result.lost);
+    Arrays.stream(result.sources.numbers).forEach(n -> saved.addSourcesBack(result.number - n));
+    Optional.ofNullable(result.receiptMarker).ifPresent(saved::setReceiptMarker);
+    return saved.build();
   }
 
   void load(Collection<SavedResult> all) {
@@ -430,6 +435,7 @@ final class Lineage {
       result.removedBy = saved.getRemovedBy();
       result.firstVersion = saved.getFirstVersion() > 0 ? saved.getFirstVersion() : result.version;
       result.lost = saved.getLost();
+      result.receiptMarker = saved.hasReceiptMarker() ? saved.getReceiptMarker() : null;
     }
   }
 }

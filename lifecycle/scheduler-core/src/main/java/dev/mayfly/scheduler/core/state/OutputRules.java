@@ -65,10 +65,10 @@ final class OutputRules {
             .build();
     if (!state.earlierRules) {
       state.lineage.loseAbove(job.output(), seal.getSeen().getVersion());
-      state.lineage.sealed(job);
       if (Receipts.isDue(job)) {
         job.seal = job.seal.toBuilder().setMarker(state.markers().floor()).build();
       }
+      state.lineage.sealed(job);
     }
     changes.accept(new Change.Sealed(job));
     return Verdict.DONE;

@@ -56,8 +56,10 @@ public final class Receipts {
    * A result that the log remembers, which it does for longer than the job.
    *
    * @param highest the highest version under which some disk may hold it, or zero
+   * @param receipt if one was due
    */
-  public record Remembered(String path, String job, long firstVersion, long highest) {}
+  public record Remembered(
+      String path, String job, long firstVersion, long highest, Optional<ReceiptKey> receipt) {}
 
   /** Oldest first. */
   public static List<Remembered> remembered(State state) {
@@ -71,7 +73,9 @@ public final class Receipts {
                     result.path,
                     result.job,
                     result.firstVersion,
-                    result.gone && !result.lost ? 0 : result.version))
+                    result.gone && !result.lost ? 0 : result.version,
+                    Optional.ofNullable(result.receiptMarker)
+                        .map(marker -> new ReceiptKey(marker, result.job))))
         .toList();
   }
 

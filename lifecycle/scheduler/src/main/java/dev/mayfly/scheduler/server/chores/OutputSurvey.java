@@ -24,6 +24,7 @@ record OutputSurvey(ObjectStore store) {
   Event.Surveyed survey(String path, List<String> jobs) throws IOException {
     List<ManifestKey> whole = new ArrayList<>();
     List<ManifestKey> broken = new ArrayList<>();
+    List<ManifestKey> unread = new ArrayList<>();
     for (ManifestKey key : new Manifests(store).keys(path).reversed()) {
       if (whole.isEmpty() || key.isTombstone() || jobs.stream().anyMatch(key::isBy)) {
         try {
@@ -31,9 +32,11 @@ record OutputSurvey(ObjectStore store) {
         } catch (NotAManifestException | DamagedObjectException mayYetBeRepaired) {
           // It is neither deleted nor published again.
         }
+      } else {
+        unread.add(key);
       }
     }
-    return new Event.Surveyed(whole, broken);
+    return new Event.Surveyed(whole, broken, unread);
   }
 
   private boolean hasItsFiles(ManifestKey key) throws IOException {

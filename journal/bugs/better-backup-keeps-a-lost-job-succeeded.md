@@ -1,0 +1,16 @@
+# A job that a better backup lacked stayed succeeded
+
+**Found by** a tester of the operator's tools, a model.
+
+**How it showed.** The log was emptied and the bucket came from a backup of day 1, so day 4 published version 2. A backup of day 3, with version 3, was then accepted.
+Day 4's job showed as succeeded and pruned, and its retry exited 0 without running.
+
+**Cause.** A job below the kept version was taken for pruned, unless the disk listed it as given up. But a lost log uses versions again, so the job was of another history.
+
+**Fix.** Such a job is lost if the disk lacks a receipt that it was due, or has another job's manifest at its version. The lineage keeps whether a receipt was due, so this outlasts the history.
+Comparing the times of seals was weighed, but a clock that is wrong would then call a kept job lost.
+
+**Test.** `ChangedDiskTest.aJobOfAnotherHistoryIsLostThoughTheDiskHasAHigherVersion` and the two after it; the forked disk of the simulator's `ManyDisks`.
+
+**What is open.** A job with no `--retry` that reads no output has no receipt. If the disk's own version of that number was pruned too, it still shows as succeeded and pruned. Its key never runs again in either
+case, so only its state is wrong. A receipt for every job would close this, at one more write before each manifest. `ChangedDiskTest.soIsOneThatLeftNoReceiptThoughItsRivalWasPruned` is marked as expected to fail.
