@@ -44,6 +44,12 @@
       <artifactId>parquet-format-structures</artifactId>
       <version>1.18.2</version>
     </dependency>
+    <!-- Reads the schema that Arrow leaves in a footer. -->
+    <dependency>
+      <groupId>org.apache.arrow</groupId>
+      <artifactId>arrow-format</artifactId>
+      <version>18.3.0</version>
+    </dependency>
     <!-- Only its decoder is used, which needs parquet-common and nothing else. -->
     <dependency>
       <groupId>org.apache.parquet</groupId>

@@ -59,4 +59,7 @@ public sealed interface Finding {
 
   /** Some input has a column. */
   record ColumnFound(String table, String column) implements Finding, Serializable {}
+
+  /** A file's numbers in a column count this unit. The job fails if some task finds another. */
+  record ColumnUnit(String table, String column, String unit, String file) implements Finding {}
 }

@@ -163,7 +163,12 @@ final class Prefetcher implements AutoCloseable {
       if (i == footers.size()) {
         footers.addLast(
             new ParquetReader(
-                range, FolderColumns.of(range.file(), format).rest(), queue, buffers, tails));
+                range,
+                FolderColumns.of(range.file(), format).rest(),
+                findings,
+                queue,
+                buffers,
+                tails));
       }
       before += range.file().size();
     }

@@ -74,7 +74,9 @@ public final class JobFindings {
   private Optional<String> addFacts(Findings found, boolean everyRecord) {
     for (ColumnFinding column : found.getColumnsList()) {
       String key = column.getTable() + '\n' + column.getColumn();
-      if (column.getAbsent().isEmpty() || !columns.containsKey(key)) {
+      if (!column.getUnit().isEmpty()) {
+        columns.putIfAbsent(key + '\n' + column.getUnit(), column);
+      } else if (column.getAbsent().isEmpty() || !columns.containsKey(key)) {
         columns.put(key, column);
       }
     }
@@ -125,9 +127,24 @@ public final class JobFindings {
 
   /** Once every task has finished: why the job must fail, if it must. */
   public Optional<String> verdict() {
+    Map<List<String>, ColumnFinding> units = new HashMap<>();
     for (ColumnFinding column : columns.values()) {
       if (!column.getAbsent().isEmpty()) {
         return Optional.of(column.getAbsent());
+      }
+      ColumnFinding other =
+          column.getUnit().isEmpty()
+              ? null
+              : units.put(List.of(column.getTable(), column.getColumn()), column);
+      if (other != null) {
+        return Optional.of(
+            "column %s counts %s in %s, but %s in %s. Write the files with one unit, or read them as separate tables."
+                .formatted(
+                    column.getColumn(),
+                    column.getUnit(),
+                    column.getFile(),
+                    other.getUnit(),
+                    other.getFile()));
       }
     }
     return counts.excess(true).map(this::withExample);

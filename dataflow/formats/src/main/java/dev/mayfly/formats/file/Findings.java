@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class Findings {
   private final TableFormat format;
   private final Set<String> found = new HashSet<>();
   private final Set<String> absent = new HashSet<>();
+  private final Set<List<String>> units = new HashSet<>();
   private final List<Finding> untaken = new ArrayList<>();
   private long badRecords;
   private @Nullable InputFile lastFile;
@@ -52,6 +54,14 @@ public final class Findings {
           "no input that the job read at '%s' has the column %s. %s Correct its name, or to read it as null, set the table option missing_columns = 'null'."
               .formatted(format.location(), column, instead.get());
       untaken.add(new Finding.ColumnAbsent(format.location(), column, message));
+    }
+  }
+
+  /** Notes what a file's numbers in a column count. */
+  public void unit(String column, String unit, InputFile file) {
+    String name = column.strip().toLowerCase(Locale.ROOT);
+    if (units.add(List.of(name, unit))) {
+      untaken.add(new Finding.ColumnUnit(format.location(), name, unit, file.name()));
     }
   }
 

@@ -41,6 +41,7 @@ record Footer(
 
   private static final int TRAILER = 8;
   static final int LARGEST = 64 << 20;
+  static final int DEEPEST = 100;
 
   /**
    * A node of the schema.
@@ -171,7 +172,6 @@ record Footer(
 
   /** The schema is a tree in depth-first order, and only its leaves have column chunks. */
   private static final class Tree {
-    private static final int DEEPEST = 100;
 
     final Iterator<SchemaElement> schema;
     private int leaves;

@@ -12,6 +12,7 @@ import dev.mayfly.formats.compressed.Mark;
 import dev.mayfly.formats.file.Bookmark;
 import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.file.FileRange;
+import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
 import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.formats.parquet.Footer.Field;
@@ -26,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
+import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ public final class ParquetReader implements RowReader {
 
   private final FileRange range;
   private final TableFormat format;
+  private final Findings findings;
   private final List<Group> groups = new ArrayList<>();
 
   /** Null for a column that the file lacks. */
@@ -57,6 +60,7 @@ public final class ParquetReader implements RowReader {
   /** For each group, the bytes of the columns that the file has. */
   private List<List<InputStream>> streams = List.of();
 
+  private List<String> units = List.of();
   private @Nullable Exception failure;
   private @Nullable RowPositions positions;
   private long startRow;
@@ -67,7 +71,13 @@ public final class ParquetReader implements RowReader {
 
   /** Queues the file's tail. */
   public ParquetReader(
-      FileRange range, TableFormat format, ReadAhead queue, PageBuffers buffers, Tails tails) {
+      FileRange range,
+      TableFormat format,
+      Findings findings,
+      ReadAhead queue,
+      PageBuffers buffers,
+      Tails tails) {
+    this.findings = findings;
     this.buffers = buffers;
     this.range = range;
     this.format = format;
@@ -181,6 +191,9 @@ public final class ParquetReader implements RowReader {
     RowPositions rows = new RowPositions(footer.rowGroups(), range.file().size(), range.share());
     startRow = cursor == FileRange.UNKNOWN ? rows.rowAt(range.from()) : cursor;
     chooseGroups(footer, rows.rowAt(range.to()));
+    if (!groups.isEmpty()) {
+      units = DurationUnits.of(footer, groups.getFirst().stored().getColumnsSize());
+    }
     streams = chunks.open(groups.stream().map(Group::pages).toList());
     positions = rows;
   }
@@ -267,9 +280,20 @@ public final class ParquetReader implements RowReader {
     return new ColumnReader(field, column, conversion, buffers);
   }
 
+  private void reportUnit(Field leaf, RowGroup stored) {
+    if (leaf.chunk() < units.size() && !units.get(leaf.chunk()).isEmpty()) {
+      ColumnMetaData chunk = stored.getColumns().get(leaf.chunk()).getMeta_data();
+      if (!StoredBounds.saysOnlyNulls(leaf, chunk)) {
+        findings.unit(
+            String.join(".", chunk.getPath_in_schema()), units.get(leaf.chunk()), range.file());
+      }
+    }
+  }
+
   private Group start(int index) throws IOException {
     Group next = groups.get(index);
     cursor = Math.max(startRow, next.firstRow());
+    leaves.forEach(leaf -> reportUnit(leaf.field(), next.stored()));
     for (int leaf = 0; leaf < leaves.size(); leaf++) {
       leaves.get(leaf).start(next.stored(), next.pages().get(leaf), streams.get(index).get(leaf));
     }

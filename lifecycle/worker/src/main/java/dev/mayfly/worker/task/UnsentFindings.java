@@ -39,6 +39,15 @@ final class UnsentFindings {
       addColumn(absent.table(), absent.column(), absent.message());
     } else if (finding instanceof Finding.ColumnFound found) {
       addColumn(found.table(), found.column(), "");
+    } else if (finding instanceof Finding.ColumnUnit unit) {
+      columns.putIfAbsent(
+          String.join("\n", unit.table(), unit.column(), "in", unit.unit()),
+          ColumnFinding.newBuilder()
+              .setTable(unit.table())
+              .setColumn(unit.column())
+              .setUnit(unit.unit())
+              .setFile(unit.file())
+              .build());
     }
   }
 
