@@ -328,6 +328,15 @@ class CommandLineIT {
     }
   }
 
+  @Test
+  void aTokenIsPrintedEvenIfItsProfileCannotBeWritten() throws Exception {
+    Shell.Result added = inBash("touch plain && \"$0\" user add cy --profile-dir plain/cy");
+
+    assertThat(added.status()).isOne();
+    assertThat(added.err()).contains("plain");
+    assertThat(added.out().strip()).matches("\\S{16,}");
+  }
+
   private static String[] nightly(String output, String... options) {
     return Stream.of(
             List.of("submit", examples, NIGHTLY, "--output", output),

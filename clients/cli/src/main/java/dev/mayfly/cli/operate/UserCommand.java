@@ -40,10 +40,11 @@ public final class UserCommand {
         throw new IOException(profileFolder + " already holds a profile");
       }
       String token = Users.add(folder(), name, admin);
+      // Nothing can show the token again, so it is printed before anything else can fail.
+      report(Map.of("name", name, "token", token), List.of(token));
       if (profileFolder != null) {
         own.withToken(token).export(profileFolder);
       }
-      report(Map.of("name", name, "token", token), List.of(token));
       return true;
     }
   }
