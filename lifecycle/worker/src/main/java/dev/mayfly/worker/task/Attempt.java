@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Attempt implements AutoCloseable {
   private static final int STATE_BUFFER = 64 << 10;
-  private static final Duration LONGEST_LOSS_CHECK = Duration.ofSeconds(30);
+  private static final long LONGEST_LOSS_CHECK_MS = 30_000;
 
   private final Sandbox sandbox;
   private final Grant grant;
@@ -288,7 +287,7 @@ public final class Attempt implements AutoCloseable {
 
   /** A true loss must still be reported within this worker's life. */
   private Duration timeToCheckALoss() {
-    return Collections.min(List.of(sandbox.lifetime().dividedBy(8), LONGEST_LOSS_CHECK));
+    return Duration.ofMillis(Math.min(sandbox.lifetime().toMillis() / 8, LONGEST_LOSS_CHECK_MS));
   }
 
   /** What the attempt is doing. */
