@@ -69,9 +69,11 @@ public record ClusterSpec(
     return new Builder().workers(defaultWorkers()).lifetime(Duration.ofMinutes(10));
   }
 
-  /** The most workers that run at once. */
+  /** The most workers that run tasks at once. */
   public int workers() {
-    return Integer.parseInt(optionsOf(Role.PLATFORM).getOrDefault("workers", "0"));
+    return Math.min(
+        Integer.parseInt(optionsOf(Role.PLATFORM).getOrDefault("workers", "0")),
+        Integer.parseInt(optionsOf(Role.SCHEDULER).getOrDefault("slots", "0")));
   }
 
   Map<String, String> optionsOf(Role role) {
@@ -194,6 +196,14 @@ public record ClusterSpec(
     public Builder workers(int count) {
       require(count >= 1, "a cluster needs at least one worker");
       return platformOption("workers", "" + count).schedulerOption("slots", "" + count);
+    }
+
+    /** Lets the platform run a tenth more, so that a frozen worker can be replaced at once. */
+    public Builder roomForLostWorkers() {
+      int slots =
+          Integer.parseInt(
+              options.getOrDefault(Role.SCHEDULER, Map.of()).getOrDefault("slots", "0"));
+      return platformOption("workers", "" + (slots + Math.ceilDiv(slots, 10)));
     }
 
     public Builder lifetime(Duration cap) {

@@ -1,6 +1,5 @@
 package dev.mayfly.cluster;
 
-
 import dev.mayfly.client.Profile;
 import dev.mayfly.storage.Patience;
 import dev.mayfly.storage.S3Store;

@@ -43,7 +43,8 @@ public final class UpCommand extends ReportingCommand {
   @Option(
       names = "--workers",
       paramLabel = "N",
-      description = "The most workers at once (default: one a core, as memory allows).")
+      description =
+          "The most workers that run tasks at once (default: one a core, as memory allows).")
   private @Nullable Integer workers;
 
   @Option(names = "--lifetime", paramLabel = "TIME", description = "Of a worker (default: 10m).")
@@ -147,6 +148,7 @@ public final class UpCommand extends ReportingCommand {
     Optional.ofNullable(storageHost).ifPresent(spec::storageHost);
     external.store().ifPresent(spec::externalStore);
     Optional.ofNullable(workers).ifPresent(spec::workers);
+    spec.roomForLostWorkers();
     Optional.ofNullable(lifetime).map(Durations::parse).ifPresent(spec::lifetime);
     Optional.ofNullable(faults).ifPresent(spec::faults);
     Optional.ofNullable(seed).ifPresent(spec::seed);
