@@ -17,6 +17,7 @@ import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
+import dev.mayfly.testports.KnownBug;
 import dev.mayfly.worker.training.LoopbackRuntimeApi.Result;
 import dev.mayfly.worker.training.LoopbackScheduler;
 import dev.mayfly.worker.training.LoopbackScheduler.Peer;
@@ -285,6 +286,14 @@ class WorkerIT {
       assertThat(leftOver).doesNotExist();
       // Before JDK 25.0.5, a cache with adapters can crash a JVM on another kind of processor.
       assertThat(onLambda.describe(peer, "AOTAdapterCaching")).startsWith("false ");
+
+      peer.dismiss();
+      onLambda.api.result();
+      boolean exited = onLambda.process.waitFor(Duration.ofSeconds(30));
+      KnownBug.shows(
+          "k46-exit-after-job-code-counts-as-an-error",
+          "exited",
+          () -> assertThat(exited).as("the runtime exited").isFalse());
     }
   }
 
