@@ -188,6 +188,9 @@ final class MinioNodesTest {
     start(4);
     store.put("t/a", new byte[1]);
     crashHalfwayThroughADelete("t/a");
+    // A listing does not wait long for the three to meet, and two of them would show one copy.
+    store.put("met", new byte[1]);
+    assertThat(minio.stored(2, "t/a/xl.meta")).exists();
     assertThat(store.list("t/")).isEmpty();
     var _ = store.deleteAgain(List.of("t/a"), ObjectStore.Gate.OPEN);
     minio.start(1);
