@@ -14,8 +14,10 @@ in the checkpoint, so that every worker cuts in the same place.
 | Save the half-built table | Restoring it takes as long as fetching it |
 | Halve the chunk after a life that did not finish it | Two early kills look the same, and each halving doubles the passes over the left rows |
 
-The link's speed is the operator's `--link-mbit`. If that is far too high, or three such joins share a stage, the job can still fail as before.
+The link's speed is the operator's `--link-mbit`. If that is far too high, the job can still fail as before.
 
-**Test.** `SlowJoinTest`.
+At first each join took a third of a life, so four in one stage failed in the same way. The joins of a stage now share that third.
 
-**Cost.** Such a join spills its left rows and reads them once for each chunk. With Lambda's lives and links the limit is 15 GB, so memory comes first.
+**Test.** `SlowJoinTest`, with one join and with four.
+
+**Cost.** Such a join spills its left rows and reads them once for each chunk. With Lambda's lives and links the limit is 15 GB for a stage, so memory comes first.

@@ -51,6 +51,11 @@ public record JoinSpec(
   }
 
   @Override
+  public boolean reloads() {
+    return true;
+  }
+
+  @Override
   public boolean needsMemory() {
     return reservedBytes == 0;
   }

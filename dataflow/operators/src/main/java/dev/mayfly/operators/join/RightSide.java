@@ -2,7 +2,6 @@ package dev.mayfly.operators.join;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Type;
-import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.operators.exchange.Fetcher;
 import dev.mayfly.operators.pipeline.Operator;
 import dev.mayfly.operators.pipeline.PipelineTask;
@@ -28,7 +27,7 @@ final class RightSide implements Closeable {
 
   private record Loading(Fetcher fetcher, JoinTable table) {}
 
-  /** Each worker loads the chunk again before it gets on, so that may take only part of a life. */
+  /** Each worker loads every join's chunk again before it gets on, in only part of its life. */
   private static final int LOADS_IN_A_LIFE = 3;
 
   private final JoinSpec spec;
@@ -52,7 +51,7 @@ final class RightSide implements Closeable {
     StateReader saved = setup.saved();
     // The next worker may have another budget, and must still cut the chunks in the same places.
     this.chunkBytes = saved == null ? memory(spec, setup) : saved.readLong();
-    this.fetchBytes = saved == null ? fetchable(setup.context()) : saved.readLong();
+    this.fetchBytes = saved == null ? fetchable(setup) : saved.readLong();
     if (saved != null) {
       start = Fetcher.Cursor.read(saved);
     }
@@ -67,9 +66,8 @@ final class RightSide implements Closeable {
         Math.min(reserved, PipelineTask.mostReserved(setup.context().memoryBudget())));
   }
 
-  private static long fetchable(TaskContext context) {
-    double seconds = context.lifetime().toMillis() / 1e3 / LOADS_IN_A_LIFE;
-    return (long) (context.speeds().linkBytesPerSecond() * seconds);
+  private static long fetchable(Setup setup) {
+    return setup.context().bytesInALife() / LOADS_IN_A_LIFE / setup.reloaders();
   }
 
   void save(StateWriter out) throws IOException {

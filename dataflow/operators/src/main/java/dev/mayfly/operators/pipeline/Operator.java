@@ -58,6 +58,11 @@ public interface Operator extends Closeable {
       return false;
     }
 
+    /** Whether each worker must fetch a table for it again before the task gets on. */
+    default boolean reloads() {
+      return false;
+    }
+
     /** The memory that it is known to need, which is set aside before the rest is shared out. */
     default long reservedBytes() {
       return 0;

@@ -57,14 +57,16 @@ public final class PipelineTask implements ResumableTask {
         state.isPresent() ? new StateReader(state.get(), context.keptState()) : null;
     long shares = 1;
     long reserved = 0;
+    int reloaders = 0;
     for (Operator.Spec spec : operatorSpecs) {
       shares += spec.needsMemory() ? 1 : 0;
       reserved += spec.reservedBytes();
+      reloaders += spec.reloads() ? 1 : 0;
     }
     long shared = context.memoryBudget() - Math.min(reserved, mostReserved(context.memoryBudget()));
     long heap = shared / shares / GROWTH_ALLOWANCE;
     long restorable = context.bytesInALife() / shares / LIFE_PER_STATE;
-    Setup setup = new Setup(context, saved, heap, Math.min(heap, restorable));
+    Setup setup = new Setup(context, saved, heap, Math.min(heap, restorable), reloaders);
     Optional<Source> early = context.openedAhead(SOURCE, Source.class);
     Source source = early.isPresent() ? early.get() : sourceSpec.open(setup);
     List<Operator> chain = new ArrayList<>(List.of(source));

@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param saved the checkpoint, from which each part reads its own state in turn
  * @param heap the bytes that one part may hold; room for growing arrays is already set aside
  * @param memory how many of those it may keep between steps, since a successor must fetch them
+ * @param reloaders how many parts {@linkplain Operator.Spec#reloads load a table} in every life
  */
-public record Setup(TaskContext context, @Nullable StateReader saved, long heap, long memory) {
+public record Setup(
+    TaskContext context, @Nullable StateReader saved, long heap, long memory, int reloaders) {
   public Setup(TaskContext context, @Nullable StateReader saved, long memory) {
-    this(context, saved, memory, memory);
+    this(context, saved, memory, memory, 1);
   }
 
   /** Reads the next spool of the checkpoint, or starts an empty one. */

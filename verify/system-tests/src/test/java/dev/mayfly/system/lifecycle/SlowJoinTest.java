@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
 import dev.mayfly.api.dataflow.Dataflow;
 import dev.mayfly.api.dataflow.On;
 import dev.mayfly.api.plan.Output;
@@ -25,8 +26,9 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A join on a link that can't carry its right side within one worker's life. */
 class SlowJoinTest {
@@ -34,11 +36,13 @@ class SlowJoinTest {
 
   @TempDir Path folder;
 
-  /** The right side has 12 MB that do not compress, and a life moves 10 MB at most. */
-  @Test
-  void theRightSideIsJoinedInPartsThatALifeCanLoad() throws Exception {
+  /** The right sides have 12 MB in all that do not compress, and a life moves 10 MB at most. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void theRightSidesAreJoinedInPartsThatALifeCanLoad(int joins) throws Exception {
     Random random = new Random(1);
-    List<String> texts = Stream.generate(() -> noise(random)).limit(ROWS).toList();
+    int count = ROWS / joins;
+    List<String> texts = Stream.generate(() -> noise(random)).limit(count).toList();
     try (TestCluster cluster =
         TestCluster.start(
             folder,
@@ -49,21 +53,29 @@ class SlowJoinTest {
                     .platformOption("bandwidth-mbit", "8"))) {
       for (int file = 0; file < 4; file++) {
         String rows =
-            IntStream.range(file * ROWS / 4, (file + 1) * ROWS / 4)
+            IntStream.range(file * count / 4, (file + 1) * count / 4)
                 .mapToObj(key -> key + "," + texts.get(key) + "\n")
                 .collect(Collectors.joining("", "k,s\n", ""));
         cluster.store().put("right/" + file + ".csv", rows.getBytes(UTF_8));
       }
       String keys =
-          IntStream.range(-100, ROWS)
+          IntStream.range(-100, count)
               .mapToObj(key -> key + "\n")
               .collect(Collectors.joining("", "id\n", ""));
       cluster.store().put("left/0.csv", keys.getBytes(UTF_8));
+      Dataflow right = Dataflow.read("right/", Schema.parse("k BIGINT, s VARCHAR"));
+      Dataflow left = Dataflow.read("left/", Schema.parse("id BIGINT"));
+      for (int more = 1; more < joins; more++) {
+        // It drops no row, but must load the texts to know that.
+        left =
+            left.antiJoin(
+                right,
+                On.pair("id", "k")
+                    .and(column("s").equalTo(column("id").cast(Type.VARCHAR)))
+                    .broadcast());
+      }
       Output joined =
-          Dataflow.read("left/", Schema.parse("id BIGINT"))
-              .leftJoin(
-                  Dataflow.read("right/", Schema.parse("k BIGINT, s VARCHAR")),
-                  On.pair("id", "k").broadcast())
+          left.leftJoin(right, On.pair("id", "k").broadcast())
               .aggregate(
                   count().as("rows"), count(column("s")).as("matches"), max(column("s")).as("last"))
               .write("csv");
@@ -77,9 +89,9 @@ class SlowJoinTest {
       assertThat(ended.counts().handoffs()).isPositive();
       assertThat(cluster.lines("out"))
           .contains(
-              (ROWS + 100)
+              (count + 100)
                   + ","
-                  + ROWS
+                  + count
                   + ","
                   + texts.stream().max(String::compareTo).orElseThrow());
     }
