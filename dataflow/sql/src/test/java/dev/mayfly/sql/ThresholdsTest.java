@@ -7,6 +7,9 @@ import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.sql.reference.TestTable;
 import dev.mayfly.testkit.JobOutput;
 import dev.mayfly.testkit.JobTester;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -14,7 +17,10 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Seeded queries against DuckDB, over inputs that are large enough to get the plans of large jobs.
@@ -94,6 +100,65 @@ final class ThresholdsTest {
             "merge (",
             "early merge",
             "guessed readers");
+  }
+
+  /**
+   * With one slot, only the ceilings decide: a guess of over 64 MB is not broadcast, and there is a
+   * reader for each 256 MB.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "400, 56, broadcast, 1",
+    "400, 68, partitioned, 1",
+    "600, 56, broadcast, 2",
+    "600, 68, partitioned, 2"
+  })
+  void plansOnEitherSideOfTheCeilingsAgreeWithDuckDb(
+      int leftMb, int rightMb, String join, int readers) throws Exception {
+    Random random = new Random(leftMb + rightMb);
+    String rows =
+        IntStream.range(0, HOT_ROWS)
+            .map(row -> random.nextInt(-1, row % 11 == 0 ? RIGHT_ROWS : 6))
+            .mapToObj(key -> line(key, SMALL / HOT_ROWS, "t", "", random))
+            .collect(Collectors.joining());
+    List<TestTable> tables = List.of(new TestTable("t", COLUMNS, rows), right(SMALL, random));
+    try (Engines engines = new Engines(tables, new JobTester().withSlots(1))) {
+      engines
+          .tester
+          .put("t/more.csv.gz", guessedAt(leftMb))
+          .put("u/more.csv.gz", guessedAt(rightMb));
+      // Both read every column, or the guesses would shrink.
+      String joined = " FROM t LEFT JOIN u ON t.k = u.k AND t.unread || t.s > u.unread || u.s";
+      String windowed = "SELECT t.k, u.n, max(t.s) OVER (PARTITION BY t.n + u.n)" + joined;
+      assertThat(runByGuesses(engines, windowed, random))
+          .anyMatch(stage -> stage.contains(join + " join"))
+          .anyMatch(stage -> stage.startsWith(readers + " window"));
+      String grouped =
+          "SELECT t.n, u.n, max(u.unread || u.s), max(t.unread || t.s), count(*) FROM t JOIN u ON"
+              + " t.k = u.k GROUP BY 1, 2";
+      assertThat(runByGuesses(engines, grouped, random))
+          .anyMatch(stage -> stage.contains(join + " join"));
+    }
+  }
+
+  /** A file of no rows, padded with zeros. The planner takes gzip to hold five times its size. */
+  private static byte[] guessedAt(int megabytes) throws IOException {
+    ByteArrayOutputStream empty = new ByteArrayOutputStream();
+    new GZIPOutputStream(empty).close();
+    return Arrays.copyOf(empty.toByteArray(), (megabytes << 20) / 5);
+  }
+
+  private static List<String> runByGuesses(Engines engines, String query, Random random)
+      throws Exception {
+    return engines
+        .assertAnswer(
+            query,
+            engines.duck.query(query),
+            false,
+            new Tuning(SMALL / 2, 0),
+            costs(Long.MAX_VALUE),
+            random.nextLong())
+        .stages();
   }
 
   private static Costs costs(long guessedBytes) {
