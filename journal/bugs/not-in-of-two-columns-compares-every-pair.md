@@ -11,7 +11,13 @@ each pattern of the other side and takes on its nulls, and the copies are joined
 
 A first fix for three or more columns let only the rows with a null meet the whole other side. That stayed quadratic where nulls are common.
 
-**Test.** `QueryShapesTest.comparesRowsInThreeValues` checks the answers, and `LargePlansTest.rowsAreNotComparedInPairs` and `rowsOfThreeColumnsWithNullsAreNotComparedInPairs` the time.
+The second used the patterns of all columns. Dozens of columns with nulls at random have about as many patterns as rows, so it stored a copy for each pair of rows.
+With 24 columns, 30% nulls and 4,000 rows a side, that had not ended after 90 s, where 0.3.0 took 5 s. Now the first six columns make the pattern,
+so a row has at most 64 copies, and the other columns are compared for the pairs that agree in those.
+
+**Test.** `QueryShapesTest.comparesRowsInThreeValues` checks the answers, and `LargePlansTest.rowsAreNotComparedInPairs` and `rowsOfThreeColumnsWithNullsAreNotComparedInPairs` the time,
+as does `rowsOfDozensOfColumnsAreNotCopiedForEachPatternOfNulls`.
 
 **Cost.** The subquery is used four times with two columns, and three times with more. With more, the outer query is also used three times, and its
-values are grouped even if there is no null. Dozens of columns with nulls at random have about as many patterns as rows, and are still quadratic.
+values are grouped even if there is no null. With nulls, the time is still quadratic in the rows that agree in the first six columns.
+No plan avoids that for every input: with enough columns, this is the orthogonal vectors problem, for which nothing much better is known.

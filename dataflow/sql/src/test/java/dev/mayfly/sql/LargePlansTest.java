@@ -185,6 +185,24 @@ final class LargePlansTest {
         .containsExactly("10");
   }
 
+  /** Nearly every row has a pattern of nulls of its own. */
+  @Test
+  void rowsOfDozensOfColumnsAreNotCopiedForEachPatternOfNulls() throws Exception {
+    Random random = new Random(1);
+    load(
+        repeat(24, ", ", at -> "c" + at + " INTEGER") + ", side INTEGER",
+        8000,
+        row ->
+            repeat(24, "", _ -> random.nextInt(10) < 3 ? "," : random.nextInt(4) + ",") + row % 2);
+    String columns = repeat(24, ", ", at -> "c" + at);
+    String equal = repeat(24, " AND ", at -> "t.c%1$d = u.c%1$d".formatted(at));
+    String rows = "SELECT count(*) FROM t WHERE side = 0 AND ";
+    String query = rows + "(" + columns + ") NOT IN (SELECT " + columns + " FROM t WHERE side = 1)";
+    String defined = "NOT EXISTS (FROM t u WHERE u.side = 1 AND (" + equal + ") IS NOT FALSE)";
+    assertThat(run(query))
+        .containsExactly("" + engines.duck.query(rows + defined).getFirst().getFirst());
+  }
+
   @Test
   void aJoinKeepsItsEqualityUnderAnOverride() throws Exception {
     load("k BIGINT, v BIGINT", MANY_ROWS, row -> row + "," + 2 * row);

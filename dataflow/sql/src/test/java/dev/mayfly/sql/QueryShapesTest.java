@@ -232,7 +232,8 @@ final class QueryShapesTest {
   }
 
   static Stream<String> rowsOfOperands() {
-    return Stream.of("k, n", "b, k", "k, n, b", "b, k, s, n");
+    return Stream.of(
+        "k, n", "b, k", "k, n, b", "b, k, s, n", "b, b, b, b, b, b, k, n", "k, b, k, b, k, b, s");
   }
 
   /** DuckDB treats a null in a row as a value, so it is given the definition. */

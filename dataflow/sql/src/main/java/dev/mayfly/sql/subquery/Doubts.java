@@ -14,9 +14,12 @@ import java.util.stream.IntStream;
  * to join on, so it is divided into cases that have one, by which columns are null.
  */
 final class Doubts {
+  /** Each further one could double the copies of a row. */
+  private static final int MOST_KEYS = 6;
+
   private Doubts() {}
 
-  /** Subqueries of which one has a row exactly if some comparison with the operands is null. */
+  /** Subqueries of which one has a row if a comparison is null, and none if all are false. */
   static List<Plan> of(List<Expr> operands, Plan subquery, OuterColumns outer) {
     return operands.size() == 2
         ? List.of(
@@ -50,7 +53,8 @@ final class Doubts {
   /**
    * Such cases double with each column, so with more, only the patterns of nulls that occur are
    * tried. Each row is copied for each pattern of the other side, and takes on its nulls. Two rows
-   * are in doubt if copies of them have the same inner pattern, are the same, and have a null.
+   * are in doubt if copies of them have the same inner pattern, are the same, and have a null. Only
+   * the first few columns make the pattern. The others are compared for each such pair.
    */
   private static Plan byPatterns(List<Expr> operands, Plan subquery, OuterColumns outer) {
     int width = operands.size();
@@ -65,25 +69,37 @@ final class Doubts {
       outerValues.add(new Deferral(outer).orNull(sides.getFirst()));
       innerValues.add(sides.getLast());
     }
-    Plan innerPatterns = Relations.aggregate(subquery, pattern(innerValues), List.of());
+    int keys = Math.min(width, MOST_KEYS);
+    List<Expr> outerKeys = outerValues.subList(0, keys);
+    List<Expr> innerKeys = innerValues.subList(0, keys);
+    Plan innerPatterns = Relations.aggregate(subquery, pattern(innerKeys), List.of());
     Plan outerPatterns =
-        Relations.distinct(Relations.project(Decorrelation.ANY_OUTER_ROW, pattern(outerValues)));
-    List<Expr> innerCopy =
-        withNulls(innerValues, Relations.shift(Relations.columns(outerPatterns), width));
+        Relations.distinct(
+            Relations.project(
+                Decorrelation.ANY_OUTER_ROW,
+                Relations.concat(pattern(outerKeys), List.of(anyNull(outerValues)))));
+    List<Expr> met = Relations.shift(Relations.columns(outerPatterns), width);
     Plan innerCopies =
         Relations.aggregate(
             Relations.join(
-                subquery, outerPatterns, Plan.JoinKind.INNER, List.of(anyNull(innerCopy))),
-            Relations.concat(pattern(innerValues), innerCopy),
+                subquery,
+                outerPatterns,
+                Plan.JoinKind.INNER,
+                List.of(Scalars.apply("or", met.getLast(), anyNull(innerValues)))),
+            Relations.concat(
+                Relations.concat(pattern(innerKeys), withNulls(innerKeys, met)),
+                innerValues.subList(keys, width)),
             List.of());
     List<Expr> tried = Relations.columns(innerPatterns);
-    return Relations.join(
-        innerPatterns,
-        innerCopies,
-        Plan.JoinKind.SEMI,
-        Relations.same(
-            Relations.concat(tried, withNulls(outerValues, tried)),
-            Relations.shift(Relations.columns(innerCopies), width)));
+    List<Expr> copy = Relations.shift(Relations.columns(innerCopies), keys);
+    List<Expr> conditions =
+        new ArrayList<>(Relations.same(Relations.concat(tried, withNulls(outerKeys, tried)), copy));
+    for (int at = keys; at < width; at++) {
+      conditions.add(
+          Scalars.apply(
+              "is not false", Scalars.apply("=", outerValues.get(at), copy.get(keys + at))));
+    }
+    return Relations.join(innerPatterns, innerCopies, Plan.JoinKind.SEMI, conditions);
   }
 
   private static List<Expr> pattern(List<Expr> values) {
