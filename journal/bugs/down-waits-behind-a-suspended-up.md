@@ -8,6 +8,6 @@
 
 **Fix.** A lock's file holds its owner's pid. A command that finds that process suspended fails at once, and names it.
 
-Stopping the nodes regardless was rejected. A first `up` that is resumed afterwards would find its start failed and delete the new cluster's data, which jobs may have used meanwhile.
+Only a folder's first `up` [holds them up while it waits](waiting-start-blocks-up-and-down.md). Stopping the nodes even then was rejected. A first `up` that is resumed afterwards would find its start failed and delete the new cluster's data, which jobs may have used meanwhile.
 
 **Test.** `CommandLockTest`.

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 /** One run of {@code up}: prepares a folder, or checks the one that is there, and starts it. */
 record Launch(Path folder, ClusterSpec spec) {
   private static final String LOCK = "up.lock";
+  private static final String FIRST_LOCK = "first-up.lock";
   private static final Patience EXTERNAL_STORE =
       new Patience(Duration.ofSeconds(3), Duration.ofSeconds(5));
 
@@ -52,6 +53,13 @@ record Launch(Path folder, ClusterSpec spec) {
       try (Ports.Claim claim = Ports.claim()) {
         return create(claim.ports());
       }
+    }
+  }
+
+  /** A first {@code up} that finds a node stopped deletes the cluster, even one that is in use. */
+  static void awaitFirstUp(Path folder) throws IOException {
+    if (Files.exists(folder.resolve(FIRST_LOCK))) {
+      CommandLock.take(folder.resolve(FIRST_LOCK), "the cluster").close();
     }
   }
 
@@ -106,7 +114,7 @@ record Launch(Path folder, ClusterSpec spec) {
             .map(folder::resolve)
             .filter(Files::notExists)
             .toList();
-    try {
+    try (CommandLock _ = CommandLock.take(folder.resolve(FIRST_LOCK), "the cluster")) {
       topology.write(folder);
       Secrets.generate(
           folder,
@@ -141,15 +149,14 @@ record Launch(Path folder, ClusterSpec spec) {
   private LocalCluster start(Topology topology) throws IOException {
     topology.write(folder);
     LocalCluster cluster = new LocalCluster(folder, topology);
-    NodeLocks.holding(folder, topology.nodes(), () -> startStopped(cluster, topology));
-    return cluster;
-  }
-
-  private void startStopped(LocalCluster cluster, Topology topology) throws IOException {
-    List<Topology.Node> stopped = cluster.processes().stopped();
-    if (stopped.size() == topology.nodes().size()) {
-      cluster.stopWithThisJvm();
-    }
+    Nodes.Choice stopped =
+        () -> {
+          List<Topology.Node> nodes = cluster.processes().stopped();
+          if (nodes.size() == topology.nodes().size()) {
+            cluster.stopWithThisJvm();
+          }
+          return nodes;
+        };
     try {
       cluster
           .processes()
@@ -167,6 +174,7 @@ record Launch(Path folder, ClusterSpec spec) {
       cluster.detach();
       throw e;
     }
+    return cluster;
   }
 
   private static void ensureBucket(StorageSettings settings, Patience patience) throws IOException {

@@ -219,22 +219,17 @@ public final class LocalCluster implements AutoCloseable {
 
   /** As {@link #start(String)}, with some of its environment's variables replaced. */
   public void start(String name, Map<String, String> variables) throws IOException {
-    Node node = topology.node(name);
-    NodeLocks.holding(
-        folder,
-        List.of(node),
-        () -> {
-          if (process(name).running().isPresent()) {
-            throw new IOException(name + " is already running");
-          }
-          nodes.start(node, variables);
-        });
+    nodes.start(topology.node(name), variables);
   }
 
   /** Ends a node in an orderly way. */
   public void stop(String name) throws IOException {
-    List<Node> one = List.of(topology.node(name));
-    NodeLocks.holding(folder, one, () -> nodes.stop(one));
+    stop(List.of(topology.node(name)));
+  }
+
+  private void stop(List<Node> some) throws IOException {
+    Launch.awaitFirstUp(folder);
+    NodeLocks.holding(folder, some, () -> nodes.stop(some));
   }
 
   /** Ends a node with SIGKILL, and returns once it is gone. A host's workers are left running. */
@@ -263,7 +258,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Ends every process of the cluster, and no other. Its data stays. */
   public void down() throws IOException {
-    NodeLocks.holding(folder, topology.nodes(), () -> nodes.stop(topology.nodes()));
+    stop(topology.nodes());
     detach();
     synchronized (this) {
       if (client != null) {

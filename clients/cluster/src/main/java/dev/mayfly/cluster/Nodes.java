@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Starts and stops groups of a cluster's nodes, all at once. */
 final class Nodes {
@@ -29,6 +30,11 @@ final class Nodes {
   /** What else must succeed for a start to count. */
   interface Check {
     void run() throws IOException;
+  }
+
+  /** Says which nodes to start, while no other command can start or stop them. */
+  interface Choice {
+    List<Node> nodes() throws IOException;
   }
 
   NodeProcess process(Node node) {
@@ -84,25 +90,38 @@ final class Nodes {
 
   /** Starts one node, with some of its environment's variables replaced. */
   void start(Node node, Map<String, String> variables) throws IOException {
-    start(List.of(node), variables, () -> {});
+    Choice unlessItRuns =
+        () -> {
+          if (process(node).running().isPresent()) {
+            throw new IOException(node.name() + " is already running");
+          }
+          return List.of(node);
+        };
+    start(List.of(node), unlessItRuns, variables, () -> {});
   }
 
-  /** Starts all of the nodes or none. */
-  void start(List<Node> nodes, Check afterwards) throws IOException {
-    start(nodes, Map.of(), afterwards);
+  /** Starts all of the chosen nodes or none. */
+  void start(Choice choice, Check afterwards) throws IOException {
+    start(lines.topology().nodes(), choice, Map.of(), afterwards);
   }
 
-  private void start(List<Node> nodes, Map<String, String> variables, Check afterwards)
+  /** It holds no lock while it waits, since a node may need one that another command starts. */
+  private void start(
+      List<Node> among, Choice choice, Map<String, String> variables, Check afterwards)
       throws IOException {
-    requireFreePorts(nodes);
-    minioFolders().prepare(minioDisks(nodes));
+    Map<Node, NodeProcess.Starting> spawned = new ConcurrentHashMap<>();
     try {
-      Parallel.map(nodes, Math.max(1, nodes.size()), node -> launch(node, variables));
+      NodeLocks.holding(lines.folder(), among, () -> spawnAll(choice.nodes(), variables, spawned));
+      Parallel.map(
+          List.copyOf(spawned.entrySet()),
+          among.size(),
+          each -> await(each.getKey(), each.getValue()));
       afterwards.run();
     } catch (IOException | RuntimeException e) {
       boolean interrupted = Thread.interrupted();
       try {
-        stop(nodes);
+        List<Node> own = among.stream().filter(spawned::containsKey).toList();
+        NodeLocks.holding(lines.folder(), own, () -> stop(notStartedAgain(spawned)));
       } catch (IOException alsoFailed) {
         e.addSuppressed(alsoFailed);
       }
@@ -111,6 +130,31 @@ final class Nodes {
       }
       throw e;
     }
+  }
+
+  private void spawnAll(
+      List<Node> nodes, Map<String, String> variables, Map<Node, NodeProcess.Starting> spawned)
+      throws IOException {
+    requireFreePorts(nodes);
+    minioFolders().prepare(minioDisks(nodes));
+    Parallel.map(
+        nodes,
+        Math.max(1, nodes.size()),
+        node -> {
+          spawned.put(node, spawn(node, lines.command(node), variables));
+          return node;
+        });
+  }
+
+  private List<Node> notStartedAgain(Map<Node, NodeProcess.Starting> spawned) throws IOException {
+    List<Node> nodes = new ArrayList<>();
+    for (var each : spawned.entrySet()) {
+      long own = each.getValue().process().pid();
+      if (process(each.getKey()).running().filter(now -> now.pid() != own).isEmpty()) {
+        nodes.add(each.getKey());
+      }
+    }
+    return nodes;
   }
 
   private MinioFolders minioFolders() {
@@ -124,8 +168,7 @@ final class Nodes {
         .toList();
   }
 
-  private Node launch(Node node, Map<String, String> variables) throws IOException {
-    NodeProcess.Starting starting = spawn(node, lines.command(node), variables);
+  private Node await(Node node, NodeProcess.Starting starting) throws IOException {
     starting.await(lines.topology().runsMinio(node) ? () -> listens(node) : starting::saidReady);
     return node;
   }

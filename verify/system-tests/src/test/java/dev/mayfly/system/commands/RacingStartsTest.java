@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.client.Parallel;
 import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -32,6 +34,25 @@ class RacingStartsTest {
             .isSubsetOf("started", SCHEDULER + " is already running");
         assertThat(nodes.nodes()).allMatch(node -> node.pid() != null);
       }
+    }
+  }
+
+  @Test
+  void aStartThatWaitsForAnotherNodeLetsUpStartThatNode(@TempDir Path parent) throws Exception {
+    try (TestCluster cluster = TestCluster.start(parent)) {
+      LocalCluster nodes = cluster.nodes();
+      nodes.stop("host-1");
+      nodes.stop("platform");
+      var host = new FutureTask<>(() -> outcome(() -> nodes.start("host-1")));
+      Thread.startVirtualThread(host);
+      Eventually.until(
+          "the host waits for the platform",
+          () -> nodes.nodes().stream().anyMatch(node -> node.name().equals("host-1") && node.up()));
+
+      LocalCluster.up(nodes.folder(), nodes.spec());
+
+      assertThat(host.get()).isEqualTo("started");
+      assertThat(nodes.nodes()).allMatch(node -> node.pid() != null);
     }
   }
 
