@@ -3,10 +3,11 @@ package dev.mayfly.scheduler.core;
 import static dev.mayfly.scheduler.core.Workflow.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mayfly.proto.LogEntry;
+import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.RowsTaken;
 import dev.mayfly.testports.KnownBug;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -337,13 +338,32 @@ class RetriedAppendTest {
   }
 
   @Test
+  void anAppendIsRecalledThoughAnEarlierVersionAcceptedTheLossOfItsLog() {
+    flow.rig.objects.removeIf(key -> key.startsWith(ReceiptKey.PREFIX));
+    byte[] backup = flow.logOfAnEarlierVersion();
+    List<String> markers = List.copyOf(flow.rig.markers);
+    flow.rig.restartFrom(backup);
+    flow.run("direct", "total", "total", 1);
+
+    // That version makes the markers agree, and reads no receipt.
+    flow.rig.markers.retainAll(markers);
+    flow.rig.restartFrom(backup);
+
+    assertThat(flow.run("direct", "total", "total", 1)).contains("accept-loss");
+    flow.acceptLoss();
+    assertThat(flow.run("direct", "total", "total", 1)).isEqualTo(DONE);
+    assertThat(flow.days("total")).containsExactly(0, 1);
+  }
+
+  @Test
   void whatAnEarlierVersionStagedFromAForgottenJobIsCopiedOnlyOntoThatVersion() {
     for (boolean overtaken : new boolean[] {true, false}) {
       flow = new Workflow();
       flow.run("start", null, "total", 0);
       flow.passAWeek();
       add(1);
-      replayAsAnEarlierVersion();
+      flow.rig.objects.removeIf(key -> key.startsWith(ReceiptKey.PREFIX));
+      flow.rig.restartFrom(flow.logOfAnEarlierVersion());
       add(2);
       if (overtaken) {
         copy(2);
@@ -353,14 +373,6 @@ class RetriedAppendTest {
       assertThat(copy(1)).isEqualTo(DONE);
       assertThat(flow.days("total")).endsWith(1).hasSize(overtaken ? 3 : 2);
     }
-  }
-
-  private void replayAsAnEarlierVersion() {
-    LogEntry.Builder log = LogEntry.newBuilder().setFormatVersion(2);
-    flow.rig.applied.forEach(applied -> log.addRecords(applied.record()));
-    var earlier = new SchedulerCore(flow.rig.settings, "ours", new Random(1), _ -> {});
-    earlier.apply(log.build(), flow.rig.now);
-    flow.rig.restartFrom(earlier.snapshot());
   }
 
   @ParameterizedTest

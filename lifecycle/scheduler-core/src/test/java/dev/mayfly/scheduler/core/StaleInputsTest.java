@@ -109,6 +109,20 @@ class StaleInputsTest {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"ALL_ROWS", "NO_ROWS"})
+  void aVersionThatTheLogHasLostIsJudgedAtTheSeal(RowsTaken ofTheTotal) {
+    stage(1, "staged/1");
+    byte[] backup = flow.rig.core.snapshot();
+    flow.retry = false;
+    flow.run("rebuild", null, "total", 0);
+    flow.retry = true;
+    flow.restoreLog(backup);
+
+    assertThat(flow.plan("late", Map.of("staged/1", SOME_ROWS, "total", ofTheTotal), "total"))
+        .isEqualTo(ofTheTotal == ALL_ROWS ? DONE : "failed");
+  }
+
   @Test
   void aDeltaThatOnlyConsultedAnOldTotalIsMergedLate() {
     for (int day = 1; day <= 2; day++) {

@@ -6,6 +6,7 @@ import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Failure;
+import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.JobState;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +59,8 @@ final class Workflow {
   String plan(String key, Map<String, RowsTaken> reads, String to, List<Integer> days) {
     List<String> paths = reads.keySet().stream().sorted().toList();
     String input = paths.stream().map(path -> at(path).version()).toList().toString();
-    return run(request(key, key, input, to, paths, paths.stream().map(reads::get).toList()), days);
+    List<String> keys = paths.stream().map(this::newestKeyAt).toList();
+    return run(request(key, key, input, to, keys, paths.stream().map(reads::get).toList()), days);
   }
 
   String plan(String key, Map<String, RowsTaken> reads, String to) {
@@ -77,7 +80,9 @@ final class Workflow {
         rig.now.toEpochMilli(),
         to,
         true,
-        reads.contains(to) ? Long.valueOf(at(to).version()) : null,
+        reads.contains(to) || reads.contains(newestKeyAt(to))
+            ? Long.valueOf(at(to).version())
+            : null,
         "try" + rig.nextNumber(),
         retry,
         input,
@@ -104,6 +109,9 @@ final class Workflow {
       rig.nextAttempt("host").finish();
       if (rig.status(job).state() == JobState.PUBLISHING) {
         return "publishing";
+      }
+      if (rig.status(job).state() == JobState.FAILED) {
+        return "failed";
       }
       outputs.put(request.output(), new Output(versionOf(job), false, days));
     }
@@ -134,6 +142,15 @@ final class Workflow {
   void restoreLog(byte[] backup) {
     rig.restartFrom(backup);
     acceptLoss();
+  }
+
+  /** A snapshot of the records so far, replayed as those of 0.3.0. */
+  byte[] logOfAnEarlierVersion() {
+    LogEntry.Builder log = LogEntry.newBuilder().setFormatVersion(2);
+    rig.applied.forEach(applied -> log.addRecords(applied.record()));
+    var earlier = new SchedulerCore(rig.settings, "ours", new Random(1), _ -> {});
+    earlier.apply(log.build(), rig.now);
+    return earlier.snapshot();
   }
 
   /** Copies storage's disk. Running the result starts storage on that copy. */
@@ -182,6 +199,14 @@ final class Workflow {
             .setOwner("ana")
             .build();
     return rig.reserve(ANA, request);
+  }
+
+  private String newestKeyAt(String path) {
+    return rig.manifests.reversed().stream()
+        .filter(manifest -> manifest.path().equals(path))
+        .map(manifest -> new ManifestKey(path, at(path).version(), manifest.job()).toString())
+        .findFirst()
+        .orElse(path);
   }
 
   private long versionOf(String job) {

@@ -18,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param expected the marker that was the last confirmed one at that time
  * @param expectedAtMs when the store had taken that marker, or zero
  * @param storedAtMs the listed markers, each with the time that the store now gives it, or zero
+ * @param hasReceipts whether receipts were looked for, and some were found
  */
 record Evidence(
     long number,
     long era,
     @Nullable MarkerKey expected,
     long expectedAtMs,
-    Map<MarkerKey, Long> storedAtMs) {
+    Map<MarkerKey, Long> storedAtMs,
+    boolean hasReceipts) {
   static final String UNFINISHED =
       "an 'accept-loss' has begun and has not finished. If it has failed, run 'mayfly accept-loss'"
           + " again, with the disk that is to stay";
@@ -72,7 +74,10 @@ record Evidence(
       return Optional.of(UNFINISHED);
     }
     List<MarkerKey> listed = listed();
-    boolean logIsStale = listed.stream().anyMatch(log::isUnknown);
+    // This version confirms a marker before its first receipt. An earlier one may have accepted
+    // the loss of that history, but has recalled none of its keys.
+    boolean logIsStale =
+        listed.stream().anyMatch(log::isUnknown) || (hasReceipts && log.inherited());
     boolean bucketIsStale = expected != null && !listed.contains(expected) && !isOutdated(log);
     if (!logIsStale && !bucketIsStale) {
       return isCopy()

@@ -5,6 +5,7 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.Marker;
 import dev.mayfly.proto.Vouch;
 import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
@@ -284,6 +285,16 @@ final class Vouching {
   /** Lists the markers and judges them. */
   private void examine(Consumer<Evidence> then) {
     long number = ++listings;
+    if (markers.inherited()) {
+      chores.runForAll(
+          new Effect.ListKeys(ReceiptKey.PREFIX),
+          receipts -> examine(number, !((Event.Listed) receipts).keys().isEmpty(), then));
+    } else {
+      examine(number, false, then);
+    }
+  }
+
+  private void examine(long number, boolean hasReceipts, Consumer<Evidence> then) {
     listedAtMs = context.nowMs();
     long era = markers.era();
     MarkerKey expected = markers.confirmed();
@@ -292,7 +303,8 @@ final class Vouching {
         new Effect.ListMarkers(expected),
         result -> {
           Evidence evidence =
-              new Evidence(number, era, expected, expectedAtMs, Evidence.markersIn(result));
+              new Evidence(
+                  number, era, expected, expectedAtMs, Evidence.markersIn(result), hasReceipts);
           if (evidence.loss(markers, cluster).isEmpty()) {
             judge(evidence, then);
           } else {

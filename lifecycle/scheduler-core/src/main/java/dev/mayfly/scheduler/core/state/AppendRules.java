@@ -45,7 +45,8 @@ final class AppendRules {
             && (base.version > 0 || (newest != null && !newest.key.key().isEmpty()));
     Optional<Refusal> refusal = Optional.of(overtaken("the job's input", base, version));
     if (newest == null) {
-      return refusal.filter(_ -> isOld);
+      // A plan that reads it makes it known, and is then judged at its seal.
+      return refusal.filter(_ -> isOld && !job.hasReadVersion());
     }
     StaleInputs inputs = new StaleInputs(lineage, newest, sources);
     if (isOld && !mayReplace(job, inputs, sources.numbers, base, newest)) {

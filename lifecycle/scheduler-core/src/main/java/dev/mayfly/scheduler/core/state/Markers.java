@@ -25,11 +25,21 @@ public final class Markers {
   /** When the store took the confirmed marker, by its own clock. Zero if that is not known. */
   private long storedAtMs;
 
+  private boolean inherited;
   private boolean accepting;
   private long era;
 
   public long storedAtMs() {
     return storedAtMs;
+  }
+
+  /** Whether only 0.3.0 or an earlier version has vouched for this log. Those know no receipts. */
+  public boolean inherited() {
+    return inherited;
+  }
+
+  void inherit() {
+    inherited = true;
   }
 
   /** Whether the acceptance of a loss has begun to change the log, and has not finished. */
@@ -82,6 +92,7 @@ public final class Markers {
     }
     floor = sequence;
     floorConfirmed = true;
+    inherited = false;
     storedAtMs = atMs;
     intended.removeIf(marker -> marker.sequence() < sequence);
     return Verdict.DONE;
@@ -91,6 +102,7 @@ public final class Markers {
   void restartAt(long sequence) {
     floor = Math.max(next(), sequence);
     floorConfirmed = false;
+    inherited = false;
     intended.clear();
   }
 
@@ -100,6 +112,7 @@ public final class Markers {
             .setFloor(floor)
             .setFloorConfirmed(floorConfirmed)
             .setStoredAtMs(storedAtMs)
+            .setInherited(inherited)
             .setAccepting(accepting)
             .setEra(era);
     for (MarkerKey marker : intended) {
@@ -112,6 +125,7 @@ public final class Markers {
     floor = saved.getFloor();
     floorConfirmed = saved.getFloorConfirmed();
     storedAtMs = saved.getStoredAtMs();
+    inherited = saved.getInherited();
     accepting = saved.getAccepting();
     era = saved.getEra();
     saved.getIntendedList().forEach(this::intend);

@@ -66,6 +66,9 @@ public final class Snapshots {
     state.earlierRules = saved.getFormatVersion() < FORMAT || saved.getEarlierRules();
     state.lastToken = saved.getLastToken();
     state.markers().load(saved.getMarkers());
+    if (state.earlierRules) {
+      state.markers().inherit();
+    }
     state.stamp = saved.getStamp();
     state.puts().load(saved.getPutsList());
     saved.getSpentKeysList().forEach(state.keys::spend);

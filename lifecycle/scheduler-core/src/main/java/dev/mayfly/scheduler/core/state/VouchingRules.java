@@ -28,6 +28,14 @@ final class VouchingRules {
   }
 
   Verdict vouch(Vouch vouch, long at) {
+    Verdict verdict = step(vouch, at);
+    if (state.earlierRules) {
+      state.markers().inherit();
+    }
+    return verdict;
+  }
+
+  private Verdict step(Vouch vouch, long at) {
     return switch (vouch.getStepCase()) {
       case INTEND -> state.markers().intend(vouch.getIntend());
       case CONFIRM -> state.markers().confirm(vouch.getConfirm(), vouch.getStoredAtMs());
