@@ -13,6 +13,6 @@ sources was weighed. That would stop a daily report with a date in its query, an
 
 **Cost.** Day 3's sound copy reads just what day 1's late one does, so it is refused too until the two are removed.
 
-**What is open.** Two results count as copies only if the plans show it. They do not if the staging step is a `TaskJob` or joins the total without keeping all its rows, nor if it filters the total and the
-copy joins what it picks. Those are also the plans of daily outputs that look something up in a table which is rebuilt from them, and of a job with two lookups. Both would be refused for good.
-`StaleInputsTest.aCopyThatJoinsAndPicksAmongFilteredCopiesIsRefused` is marked as expected to fail.
+**What is open.** The guard is complete only if the staging step keeps the whole total unchanged. If it filters the total, the late copy goes unnoticed when it joins what it picks, or once
+[a later day is staged](two-staged-parts-block-the-next-day.md). It always does if the staging step is a `TaskJob` or takes the total through an inner join. Those are also the plans of a job with two lookups, of a day in two parts, and of daily outputs that
+look something up in a table which is rebuilt from them. All would be refused for good. `StaleInputsTest.aCopyThatJoinsAndPicksAmongFilteredCopiesIsRefused` is marked as expected to fail.

@@ -25,7 +25,9 @@ public interface Catalog {
     UNKNOWN_ROWS,
     /** They are filtered or reshaped, and take no column from another table. */
     SOME_ROWS,
-    /** Every row, with every column. */
+    /** Every row, but some columns are dropped or computed. */
+    CHANGED_ROWS,
+    /** Every row, with every column as it is or in a sum. */
     ALL_ROWS
   }
 

@@ -55,7 +55,7 @@ final class RowsTakenTest {
           ALL     | ALL     | SELECT * FROM s UNION SELECT * FROM t ORDER BY k
           ALL     | ALL     | SELECT k, sum(v) FROM (SELECT * FROM t UNION ALL SELECT * FROM s) GROUP BY k
           ALL     | UNKNOWN | SELECT t.*, s.v AS w FROM t LEFT JOIN s ON t.k = s.k
-          ALL     | SOME    | SELECT coalesce(t.k, s.k), t.v + s.v FROM t FULL JOIN s ON t.k = s.k
+          CHANGED | SOME    | SELECT coalesce(t.k, s.k), t.v + s.v FROM t FULL JOIN s ON t.k = s.k
           ALL     | SOME    | SELECT * FROM t UNION ALL SELECT * FROM s WHERE k NOT IN (SELECT k FROM t)
           NO      | SOME    | SELECT * FROM s WHERE EXISTS (SELECT 1 FROM t)
           NO      | SOME    | SELECT * FROM s WHERE k >= (SELECT min(k) FROM t)
@@ -67,12 +67,14 @@ final class RowsTakenTest {
           NO      | ALL     | SELECT s.* FROM s LEFT JOIN t ON t.k = s.k
           NO      | SOME    | SELECT s.* FROM t LEFT JOIN s ON t.k = s.k
           UNKNOWN | UNKNOWN | SELECT t.k, s.v FROM t JOIN s ON t.k = s.k
-          UNKNOWN | UNKNOWN | SELECT t.k, s.v FROM t LEFT JOIN s ON t.k = s.k
+          CHANGED | UNKNOWN | SELECT t.k, coalesce(s.v, t.v) FROM t LEFT JOIN s ON t.k = s.k
+          CHANGED | CHANGED | SELECT k, max(v) FROM (SELECT * FROM t UNION ALL SELECT * FROM s) GROUP BY k
+          CHANGED | UNKNOWN | SELECT t.k, s.v FROM t LEFT JOIN s ON t.k = s.k
           UNKNOWN | UNKNOWN | SELECT count(*) FROM t JOIN s ON t.k = s.k
           UNKNOWN | ALL     | SELECT *, (SELECT count(*) FROM t) AS n FROM s
           SOME    | ALL     | SELECT * FROM t WHERE k = 0 UNION ALL SELECT * FROM s
           SOME    | ALL     | (SELECT * FROM t LIMIT 1) UNION ALL SELECT * FROM s
-          SOME    | ALL     | SELECT k, 0 FROM t UNION ALL SELECT * FROM s
+          CHANGED | ALL     | SELECT k, 0 FROM t UNION ALL SELECT * FROM s
           SOME    | ALL     | SELECT max(k), max(v) FROM t UNION ALL SELECT * FROM s
           SOME    | NO      | SELECT * FROM t INTERSECT SELECT * FROM s
           SOME    | SOME    | SELECT * FROM (SELECT * FROM t UNION ALL SELECT * FROM s) QUALIFY row_number() OVER (PARTITION BY k) = 1

@@ -1,6 +1,7 @@
 package dev.mayfly.operators.planner;
 
 import static dev.mayfly.api.task.Catalog.RowsTaken.ALL_ROWS;
+import static dev.mayfly.api.task.Catalog.RowsTaken.CHANGED_ROWS;
 import static dev.mayfly.api.task.Catalog.RowsTaken.NO_ROWS;
 import static dev.mayfly.api.task.Catalog.RowsTaken.SOME_ROWS;
 import static dev.mayfly.api.task.Catalog.RowsTaken.UNKNOWN_ROWS;
@@ -28,7 +29,7 @@ final class TableUses {
   /**
    * What reaches the result of a step's rows, by one way.
    *
-   * @param ifReduced what does if a row or a column has been dropped before
+   * @param ifReduced what does if a row has been dropped before
    */
   private record Use(RowsTaken rows, RowsTaken ifReduced) {
     Use reduced() {
@@ -36,7 +37,7 @@ final class TableUses {
     }
 
     Use atMost(RowsTaken limit) {
-      return new Use(least(rows, limit), least(ifReduced, limit));
+      return new Use(rows, least(ifReduced, limit));
     }
   }
 
@@ -53,7 +54,9 @@ final class TableUses {
    */
   static void report(Plan written, Plan rewritten, Catalog catalog) {
     TableUses tables = new TableUses();
-    tables.note(written, new Use(ALL_ROWS, SOME_ROWS), allColumns(written));
+    // The first way follows only the columns that are unchanged, and says nothing if it fails.
+    tables.note(written, new Use(ALL_ROWS, NO_ROWS), allColumns(written));
+    tables.note(written, new Use(CHANGED_ROWS, SOME_ROWS), allColumns(written));
     for (Plan step : Plans.steps(written).reversed()) {
       tables
           .uses
@@ -74,17 +77,26 @@ final class TableUses {
   private void follow(Plan plan, Use use, BitSet columns) {
     switch (plan) {
       case Plan.Scan scan -> {
-        RowsTaken rows = columns.equals(allColumns(scan)) ? use.rows() : use.ifReduced();
+        boolean isWhole =
+            use.rows() == ALL_ROWS ? columns.equals(allColumns(scan)) : !columns.isEmpty();
+        RowsTaken rows = isWhole ? use.rows() : use.ifReduced();
         byLocation.merge(scan.location(), rows, TableUses::most);
       }
       case Plan.Shared shared -> note(shared.input(), use, columns);
       case Plan.UnionAll union -> union.inputs().forEach(input -> note(input, use, columns));
       case Plan.Filter filter -> note(filter.input(), use.reduced(), columns);
       case Plan.Sort sort -> note(sort.input(), sort.keepsAll() ? use : use.reduced(), columns);
-      case Plan.Project project -> note(project.input(), use, read(project.exprs(), columns));
+      case Plan.Project project -> note(project.input(), use, read(project.exprs(), use, columns));
       case Plan.Aggregate group -> {
-        List<Expr> arguments = group.aggregations().stream().map(Aggregation::argument).toList();
-        BitSet read = read(Plans.concat(group.keys(), arguments), columns);
+        List<Expr> arguments =
+            group.aggregations().stream()
+                .map(
+                    each ->
+                        use.rows() != ALL_ROWS || each.function() == Aggregation.Function.SUM
+                            ? each.argument()
+                            : Exprs.TRUE)
+                .toList();
+        BitSet read = read(Plans.concat(group.keys(), arguments), use, columns);
         note(group.input(), group.keys().isEmpty() ? use.reduced() : use, read);
       }
       case Plan.Join join -> followJoin(join, use, columns);
@@ -97,9 +109,10 @@ final class TableUses {
     BitSet left = columns.get(0, width);
     BitSet right = columns.get(width, Math.max(width, columns.length()));
     Use ofLeft = use.atMost(side(left, right));
-    boolean keepsLeft = join.kind() == Plan.JoinKind.LEFT && use.rows() == ALL_ROWS;
-    note(join.left(), keepsLeft ? new Use(ALL_ROWS, ofLeft.ifReduced()) : ofLeft, left);
-    note(join.right(), use.atMost(join.kind().yieldsRight() ? side(right, left) : NO_ROWS), right);
+    boolean keepsLeft = join.kind() == Plan.JoinKind.LEFT && use.rows().compareTo(SOME_ROWS) > 0;
+    note(join.left(), keepsLeft ? ofLeft : ofLeft.reduced(), left);
+    RowsTaken ofRight = join.kind().yieldsRight() ? side(right, left) : NO_ROWS;
+    note(join.right(), use.atMost(ofRight).reduced(), right);
   }
 
   /** If only one side's columns reach the result, the other side only tests its rows. */
@@ -116,8 +129,16 @@ final class TableUses {
         .or(columns);
   }
 
-  private static BitSet read(List<Expr> exprs, BitSet wanted) {
-    return Exprs.columns(wanted.stream().mapToObj(exprs::get).toList());
+  private static BitSet read(List<Expr> exprs, Use use, BitSet wanted) {
+    return Exprs.columns(
+        wanted.stream()
+            .mapToObj(exprs::get)
+            .filter(expr -> use.rows() != ALL_ROWS || isPlain(expr))
+            .toList());
+  }
+
+  private static boolean isPlain(Expr expr) {
+    return expr instanceof Expr.Cast cast ? isPlain(cast.operand()) : expr instanceof Expr.Column;
   }
 
   private static BitSet allColumns(Plan plan) {

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core;
 
-import static dev.mayfly.scheduler.api.RowsTaken.ALL_ROWS;
 import static dev.mayfly.scheduler.api.RowsTaken.SOME_ROWS;
 import static dev.mayfly.scheduler.core.Workflow.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -79,9 +78,9 @@ class AppendShapesTest {
       shared = random.nextInt(3) == 0;
       looksUp = random.nextInt(steps);
       checks = random.nextInt(steps);
-      passed = IntStream.range(0, steps).mapToObj(_ -> rows(1, 4)).toList();
+      passed = IntStream.range(0, steps).mapToObj(_ -> rows(1, 5)).toList();
       ofTheLookup = rows(0, 2);
-      ofTheTotal = rows(0, 4);
+      ofTheTotal = rows(0, 5);
       flow.run("start", null, "total", 0);
       flow.run("seed", null, "lookup");
     }
@@ -90,7 +89,9 @@ class AppendShapesTest {
       return RowsTaken.values()[random.nextInt(from, to)];
     }
 
-    /** A step passes on the days of the one before, and those of the total if it takes them all. */
+    /**
+     * A step passes on the days of the one before, and those of the total if it takes every row.
+     */
     String run(int day, int step) {
       String from = outputOf(day, step - 1);
       Map<String, RowsTaken> reads = new HashMap<>(Map.of(from, passed.get(step)));
@@ -99,7 +100,7 @@ class AppendShapesTest {
         days.add(day);
       } else if (step == checks) {
         reads.put("total", ofTheTotal);
-        days.addAll(ofTheTotal == ALL_ROWS ? flow.days("total") : List.of());
+        days.addAll(ofTheTotal.compareTo(SOME_ROWS) > 0 ? flow.days("total") : List.of());
       }
       if (step == looksUp) {
         reads.put("lookup", ofTheLookup);

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core;
 
 import static dev.mayfly.scheduler.api.RowsTaken.ALL_ROWS;
+import static dev.mayfly.scheduler.api.RowsTaken.CHANGED_ROWS;
 import static dev.mayfly.scheduler.api.RowsTaken.NO_ROWS;
 import static dev.mayfly.scheduler.api.RowsTaken.SOME_ROWS;
 import static dev.mayfly.scheduler.api.RowsTaken.UNKNOWN_ROWS;
@@ -9,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.scheduler.api.RowsTaken;
 import dev.mayfly.testports.KnownBug;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,6 +124,89 @@ class StaleInputsTest {
 
     assertThat(flow.plan("late", Map.of("staged/1", SOME_ROWS, "total", ofTheTotal), "total"))
         .isEqualTo(ofTheTotal == ALL_ROWS ? DONE : "failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"appended", "upserted", "staged"})
+  void aTableMayGetNewRowsBetweenItsUseAndItsUpdate(String how) {
+    Map<String, RowsTaken> update = new HashMap<>(Map.of("total", CHANGED_ROWS));
+    for (int day = 1; day <= 3; day++) {
+      flow.plan("orders/" + day, Map.of("total", UNKNOWN_ROWS), "orders/" + day);
+      if (how.equals("staged")) {
+        stage(day, "staged/" + day);
+        copy(day, "staged/" + day);
+      } else {
+        RowsTaken kept = how.equals("appended") ? ALL_ROWS : SOME_ROWS;
+        assertThat(flow.plan("new/" + day, Map.of("total", kept), "total")).isEqualTo(DONE);
+      }
+      update.put("orders/" + day, UNKNOWN_ROWS);
+
+      assertThat(flow.plan("update/" + day, update, "total")).isEqualTo(DONE);
+    }
+  }
+
+  private String update(int day) {
+    var reads = Map.of("total", CHANGED_ROWS, "staged/" + day, UNKNOWN_ROWS);
+    return flow.plan("update/" + day, reads, "total");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SOME_ROWS", "UNKNOWN_ROWS"})
+  void aLateUpdateDoesNotOverwriteALaterOne(RowsTaken staged) {
+    for (int day = 1; day <= 2; day++) {
+      flow.plan("stage/" + day, Map.of("total", staged), "staged/" + day);
+    }
+
+    assertThat(update(2)).isEqualTo(DONE);
+    assertThat(update(1)).contains("would lose rows");
+  }
+
+  @Test
+  void norOneThatWasMadeInPlace() {
+    flow.plan("stage/1", Map.of("total", SOME_ROWS), "staged/1");
+    flow.plan("direct", Map.of("total", CHANGED_ROWS), "total");
+    String late = update(1);
+
+    KnownBug.shows(
+        "late-update-by-left-join-drops-a-day",
+        "would lose rows",
+        () -> assertThat(late).contains("would lose rows"));
+  }
+
+  @Test
+  void aLateMergeIsRefusedIfTheNextStepPicksAmongItsRows() {
+    stage(1, "staged/1");
+    stage(2, "staged/2");
+    copy(2, "staged/2");
+    flow.plan("union/1", Map.of("total", ALL_ROWS, "staged/1", ALL_ROWS), "merged");
+
+    assertThat(flow.plan("pick/1", Map.of("merged", SOME_ROWS), "total")).contains("lose rows");
+  }
+
+  @Test
+  void aRivalCountsOnceItHasBeenRemoved() {
+    stage(1, "staged/1");
+    stage(2, "staged/2");
+    flow.plan("copy/2", Map.of("staged/1", SOME_ROWS, "staged/2", SOME_ROWS), "total");
+    flow.remove("staged/2");
+    stage(3, "staged/3");
+
+    assertThat(flow.plan("copy/1", Map.of("staged/1", SOME_ROWS, "staged/3", SOME_ROWS), "total"))
+        .contains("picks rows among 'staged/1' and 'staged/2'");
+  }
+
+  @Test
+  void eachDayMayBeStagedInTwoPartsButNoOldOneIsCopiedAgain() {
+    Map<String, RowsTaken> parts = new HashMap<>();
+    for (int day = 1; day <= 3; day++) {
+      for (String part : List.of("staged/eu/" + day, "staged/us/" + day)) {
+        flow.plan(part, Map.of("total", SOME_ROWS), part);
+        parts.put(part, SOME_ROWS);
+      }
+      assertThat(flow.plan("copy/" + day, parts, "total")).isEqualTo(DONE);
+    }
+
+    assertThat(flow.plan("late", parts, "total")).contains("picks rows");
   }
 
   @Test

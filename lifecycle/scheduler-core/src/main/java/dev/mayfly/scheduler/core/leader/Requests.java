@@ -107,6 +107,7 @@ final class Requests {
       case NO_ROWS -> RowsTaken.NO_ROWS;
       case UNKNOWN_ROWS -> RowsTaken.UNKNOWN_ROWS;
       case SOME_ROWS -> RowsTaken.SOME_ROWS;
+      case CHANGED_ROWS -> RowsTaken.CHANGED_ROWS;
       case ALL_ROWS -> RowsTaken.ALL_ROWS;
     };
   }

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.state;
 
 import static dev.mayfly.proto.RowsTaken.ALL_ROWS;
+import static dev.mayfly.proto.RowsTaken.CHANGED_ROWS;
 import static dev.mayfly.proto.RowsTaken.NO_ROWS;
 import static dev.mayfly.proto.RowsTaken.SOME_ROWS;
 import static dev.mayfly.proto.RowsTaken.UNKNOWN_ROWS;
@@ -33,7 +34,6 @@ final class StaleInputs {
   private final Result newest;
   private final Set<Result> current;
   private final Set<Result> withItsRows;
-  private final Set<Result> withAllItsRows;
   private final Set<Result> withThePathsRows;
   private final Set<Result> behindIt;
   private final List<Result> fedBack;
@@ -45,24 +45,28 @@ final class StaleInputs {
     this.newest = newest;
     current = lineage.offspring(List.of(newest));
     withItsRows = lineage.offspring(List.of(newest), UNKNOWN_ROWS);
-    withAllItsRows = lineage.offspring(List.of(newest), ALL_ROWS);
     withThePathsRows = lineage.offspring(lineage.at(newest.path), UNKNOWN_ROWS);
     behindIt = lineage.ancestry(newest.sources.numbers, 0);
     Set<Result> fromThePath = lineage.offspring(lineage.at(newest.path));
     fedBack =
         lineage.numbered(newest.sources.numbers).stream().filter(fromThePath::contains).toList();
     readsTheSamePaths = paths(job).equals(paths(newest.sources));
-    // A step that keeps every row of the newest version loses none, whatever else went into it.
+    // A job that keeps every row of the newest version loses none, whatever else went into it.
+    // That an earlier step did so is not enough, since a later one may drop just those.
+    if (!takes(job, ALL_ROWS, lineage.offspring(List.of(newest), ALL_ROWS))) {
+      addSteps(job);
+    }
+  }
+
+  private void addSteps(Sources job) {
     Set<Result> met = new HashSet<>(List.of(newest));
     for (Deque<Sources> next = new ArrayDeque<>(List.of(job)); !next.isEmpty(); ) {
       Sources step = next.pop();
-      if (!takes(step, ALL_ROWS, withAllItsRows)) {
-        steps.add(step);
-        RowsTaken matters = takes(step, UNKNOWN_ROWS, withItsRows) ? UNKNOWN_ROWS : NO_ROWS;
-        lineage.numbered(step.giving(matters)).stream()
-            .filter(input -> current.contains(input) && met.add(input))
-            .forEach(input -> next.push(input.sources));
-      }
+      steps.add(step);
+      RowsTaken matters = takes(step, UNKNOWN_ROWS, withItsRows) ? UNKNOWN_ROWS : NO_ROWS;
+      lineage.numbered(step.giving(matters)).stream()
+          .filter(input -> current.contains(input) && met.add(input))
+          .forEach(input -> next.push(input.sources));
     }
   }
 
@@ -92,7 +96,7 @@ final class StaleInputs {
   /** An old input that a step reads beside one that was made from the newest version. */
   Optional<Result> besideACurrentOne() {
     return steps.stream()
-        .filter(step -> lineage.numbered(step.numbers).stream().anyMatch(current::contains))
+        .filter(step -> takes(step, NO_ROWS, current))
         .flatMap(this::suspectsIn)
         .filter(input -> !lacksNothing(new long[] {input.number}))
         .findFirst();
@@ -105,7 +109,7 @@ final class StaleInputs {
       return old(step.numbers).stream().filter(not(lastRound::contains));
     }
     return old(step.giving(UNKNOWN_ROWS)).stream()
-        .filter(input -> !behindIt.contains(input) && !isRefreshedLookup(step, input));
+        .filter(input -> !behindIt.contains(input) && !isLookup(step, input));
   }
 
   /** The inputs of the steps that led from the version before to the newest. */
@@ -113,13 +117,33 @@ final class StaleInputs {
     return lineage.base(newest.sources.numbers, newest.path).map(this::readSince).orElse(Set.of());
   }
 
-  /** Whether an input is joined, and the rows that it missed were made with its earlier edition. */
-  private boolean isRefreshedLookup(Sources step, Result input) {
-    return step.takenFrom(input.number) == UNKNOWN_ROWS
-        && !input.path.equals(newest.path)
-        && lineage.base(new long[] {input.number}, newest.path).stream()
-            .flatMap(base -> readSince(base).stream())
-            .anyMatch(read -> read.path.equals(input.path) && read.number < input.number);
+  /** Whether an old input is only joined, and nothing that it has missed was staged as it was. */
+  private boolean isLookup(Sources step, Result input) {
+    if (step.takenFrom(input.number) != UNKNOWN_ROWS || input.path.equals(newest.path)) {
+      return false;
+    }
+    return lineage
+        .base(new long[] {input.number}, newest.path)
+        .filter(
+            base ->
+                isNewEdition(input, base)
+                    || (takes(step, CHANGED_ROWS, withItsRows) && wasNotUpdatedInSteps(base)))
+        .isPresent();
+  }
+
+  private boolean isNewEdition(Result input, Result base) {
+    return readSince(base).stream()
+        .anyMatch(read -> read.path.equals(input.path) && read.number < input.number);
+  }
+
+  /** Whether the newest version only adds rows to this one, or was made from it in place. */
+  private boolean wasNotUpdatedInSteps(Result base) {
+    Set<Result> since = lineage.offspring(List.of(base), UNKNOWN_ROWS);
+    return lineage.offspring(List.of(base), ALL_ROWS).contains(newest)
+        || (since.contains(newest)
+            && since.stream()
+                .filter(behindIt::contains)
+                .allMatch(step -> step.path.equals(newest.path)));
   }
 
   private Set<Result> readSince(Result base) {
@@ -131,27 +155,49 @@ final class StaleInputs {
   }
 
   /**
-   * Two copies of one old version among which a step picks rows. That both were read before does
-   * not show that the rows of both arrived, nor which of them this step takes.
+   * Two copies of one old version, among which a step has picked rows or picks them now, if a step
+   * picks from either. That both were read does not show whose rows arrived.
    */
   List<Result> rivals() {
     Map<Result, Result> originals = originals();
     Set<Result> whole = lineage.offspring(lineage.at(newest.path), ALL_ROWS);
-    for (Sources step : steps) {
-      Map<Result, Result> copies = new HashMap<>();
-      for (Result copy : old(step.giving(UNKNOWN_ROWS))) {
-        Result original = originals.get(copy);
-        RowsTaken taken = step.takenFrom(copy.number);
-        // Two parts of one version that a step joins are lookups.
-        if (original != null && taken != ALL_ROWS && (taken == SOME_ROWS || whole.contains(copy))) {
-          Result rival = copies.put(original, copy);
-          if (rival != null) {
-            return List.of(rival, copy);
-          }
-        }
+    List<Sources> history =
+        Stream.concat(behindIt.stream(), Stream.of(newest)).map(made -> made.sources).toList();
+    Map<Result, Result> rivals = new HashMap<>();
+    Stream.concat(history.stream(), steps.stream())
+        .forEach(step -> pair(pickedBy(step).filter(whole::contains), originals, rivals));
+    // Copies of a part may be the parts of one day. The next day then reads a current input too.
+    steps.stream()
+        .filter(step -> !takes(step, NO_ROWS, current))
+        .forEach(
+            step ->
+                pair(
+                    pickedBy(step).filter(copy -> step.takenFrom(copy.number) == SOME_ROWS),
+                    originals,
+                    rivals));
+    return steps.stream()
+        .flatMap(this::pickedBy)
+        .flatMap(copy -> Stream.ofNullable(rivals.get(copy)).map(rival -> List.of(copy, rival)))
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private Stream<Result> pickedBy(Sources step) {
+    return old(step.giving(UNKNOWN_ROWS)).stream()
+        .filter(copy -> !copy.path.equals(newest.path))
+        .filter(copy -> step.takenFrom(copy.number).compareTo(SOME_ROWS) <= 0);
+  }
+
+  private static void pair(
+      Stream<Result> copies, Map<Result, Result> originals, Map<Result, Result> rivals) {
+    Map<Result, Result> firsts = new HashMap<>();
+    for (Result copy : copies.filter(originals::containsKey).toList()) {
+      Result first = firsts.putIfAbsent(originals.get(copy), copy);
+      if (first != null) {
+        rivals.put(first, copy);
+        rivals.put(copy, first);
       }
     }
-    return List.of();
   }
 
   /** For each result whose rows are those of a version at the path, the newest such version. */

@@ -1,0 +1,14 @@
+# A late update by a left join dropped a later day
+
+**Found by** a tester of the fixes, a model.
+
+**How it showed.** `staged/DAY` held new balances, and the copy took `coalesce(s.balance, t.balance)` from `total LEFT JOIN staged`. Day 1's copy came after day 2's, exited 0 and overwrote its balance.
+
+**Cause.** A column counted as kept if any expression mentioned it.
+
+**Fix.** It is kept only as it is, through a cast or in a sum. Any other step that keeps every row [is checked](../what-a-step-takes.md).
+
+**Test.** `RowsTakenTest` and `StaleInputsTest.aLateUpdateDoesNotOverwriteALaterOne`.
+
+**What is open.** A late update still overwrites a value that one job has changed in place meanwhile. Refusing that was the first form, and it [refused a sound workflow every day](table-with-two-daily-updates-is-refused-every-day.md).
+The two differ only in whether both jobs change the same column. A record of each result's columns could tell, and was not built. `StaleInputsTest.norOneThatWasMadeInPlace` is marked as expected to fail.

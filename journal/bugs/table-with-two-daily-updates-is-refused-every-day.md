@@ -1,0 +1,14 @@
+# A table with two daily updates was refused every day
+
+**Found by** a tester of the fixes, a model. The [first form of the levels](../what-a-step-takes.md) had brought it in, and no release had it.
+
+**How it showed.** Each day, `orders/DAY` took a column from `customers`, `customers` got its sign-ups, and a left join with the orders then recomputed one of its columns. All ran in order, and the third task was always refused.
+
+**Cause.** A left join that replaces a column counted as unknown, and the orders had a column of an older version.
+
+**Fix.** Such a step now has a level of its own. It may join an old input if the table has since only gained rows, or been changed in place.
+
+**Test.** `StaleInputsTest.aTableMayGetNewRowsBetweenItsUseAndItsUpdate`.
+
+**Cost.** If the table is filtered or updated through a staging path in between, the jobs are those of a [late update](late-update-by-left-join-drops-a-day.md), and are still refused.
+Making the orders after that update, or leaving out `--retry`, gets past it.
