@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import dev.mayfly.client.Parallel;
 import java.io.IOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -129,7 +130,6 @@ record MinioFolders(List<Path> disks) {
 
   /** Within the folder, since that may be a mount point. */
   private void setAside(Path disk) throws IOException {
-    Path aside = Files.createDirectories(disk.resolve(ASIDE + latestStart(disk).number()));
     List<String> buckets;
     try (Stream<Path> entries = Files.list(disk)) {
       buckets =
@@ -139,6 +139,8 @@ record MinioFolders(List<Path> disks) {
               .filter(BUCKET.asMatchPredicate())
               .toList();
     }
+    requireRoomToHeal(disk, buckets);
+    Path aside = Files.createDirectories(disk.resolve(ASIDE + latestStart(disk).number()));
     for (String bucket : buckets) {
       Files.move(disk.resolve(bucket), aside.resolve(bucket));
     }
@@ -148,6 +150,23 @@ record MinioFolders(List<Path> disks) {
         "mayfly: %s was a copy or was older than the other storage folders, so it starts empty and"
             + " MinIO rebuilds it; what it held is in %s%n",
         disk, aside);
+  }
+
+  /** MinIO would fill the disk, and go on in silence without it. */
+  private static void requireRoomToHeal(Path disk, List<String> buckets) throws IOException {
+    FileStore drive = Files.getFileStore(disk);
+    long block = drive.getBlockSize();
+    long needed = 0;
+    for (String bucket : buckets) {
+      try (Stream<Path> tree = Files.walk(disk.resolve(bucket))) {
+        needed += tree.mapToLong(path -> Math.ceilDiv(path.toFile().length(), block) * block).sum();
+      }
+    }
+    if (needed >= drive.getUsableSpace()) {
+      throw new IOException(
+          "MinIO was not started, since %s is a copy or is older than the other storage folders, and its disk has no room to rebuild it beside the %d MiB that it holds. Put the current folder back, or move or delete everything in this one, with %s, and start it again"
+              .formatted(disk, needed >> 20, SYSTEM));
+    }
   }
 
   /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,6 +61,20 @@ class MinioFoldersTest {
     assertThat(disk.resolve("mayfly")).doesNotExist();
     assertThat(disk.resolve(".mayfly-old-2/mayfly/t/a.csv/xl.meta")).exists();
     assertThat(disk.resolve("lost+found/1")).exists();
+  }
+
+  @Test
+  void anOldDiskThatHasNoRoomToHealIsLeftAsItIs() throws IOException {
+    restore(0);
+    Path disk = disks.getFirst();
+    Path part = disk.resolve("mayfly/t/a.csv/part.1");
+    create(part);
+    try (var sparse = new RandomAccessFile(part.toFile(), "rw")) {
+      sparse.setLength(Files.getFileStore(disk).getTotalSpace());
+    }
+
+    assertThatThrownBy(() -> folders.prepare(disks)).hasMessageContaining("no room");
+    assertThat(part).exists();
   }
 
   @Test
