@@ -37,6 +37,9 @@ inner and left joins, and a join key that reads only the outer row. Others get a
 Writing its tests showed a hole in `Guard`: the inner side of a correlated equality, as in `20 / v = id`, was computed before the join with the
 outer values, and so also when there were none. The inputs of such a subquery now get no rows unless some outer row reaches it.
 
+About 2,700 generated queries with divisions by zero were compared with DuckDB, and none gave a wrong row. One failed needlessly: in `20 / m > 1 OR m = 0`,
+the comparison stopped being a plain one once `m` carried a note, and so no longer went first. `Deferred` now fixes that order before it rewrites.
+
 **Still open.** A subquery that `Deferred` can't take loses its guard if the job would otherwise pass 256 stages, and is then as in 0.3.0. It can fail a sound job,
 and never gives a wrong answer. `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` shows it with 70 subqueries, marked as expected to fail.
 A row whose join key failed could match in any partition, so its note needs a broadcast, which is a stage. By reading, two more failures are not guarded: the overflow of a `sum`, and that of

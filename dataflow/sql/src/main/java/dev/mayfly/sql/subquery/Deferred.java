@@ -2,7 +2,6 @@ package dev.mayfly.sql.subquery;
 
 import static dev.mayfly.sql.subquery.Relations.columns;
 import static dev.mayfly.sql.subquery.Relations.concat;
-import static dev.mayfly.sql.subquery.Relations.inline;
 import static dev.mayfly.sql.subquery.Relations.shift;
 
 import dev.mayfly.api.data.Type;
@@ -11,10 +10,12 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.operators.expression.Attempts;
+import dev.mayfly.operators.expression.Comparing;
 import dev.mayfly.operators.planner.JoinKeys;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.operators.scalar.Scalars;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -71,6 +72,27 @@ final class Deferred {
         .map(row -> new Rows(row.plan(), unless(rewrite.outerFailures, row.values()), List.of()));
   }
 
+  /** Reads an expression's columns from values that may now fail. */
+  static Expr inline(Expr expr, List<Expr> values) {
+    return Exprs.inline(plainFirst(expr), values);
+  }
+
+  private static List<Expr> inline(List<Expr> exprs, List<Expr> values) {
+    return exprs.stream().map(each -> inline(each, values)).toList();
+  }
+
+  /** AND and OR try plain comparisons first, and a comparison of such a value is no longer one. */
+  private static Expr plainFirst(Expr expr) {
+    Expr inner = Exprs.mapChildren(expr, Deferred::plainFirst);
+    return inner instanceof Expr.Logic logic
+        ? new Expr.Logic(
+            logic.connective(),
+            logic.operands().stream()
+                .sorted(Comparator.comparing(each -> !Comparing.isPlain(each)))
+                .toList())
+        : inner;
+  }
+
   private Rows step(Plan step, List<Rows> inputs) {
     Rows unchanged = new Rows(step, columns(step), List.of());
     if (!outer.mayFail(step)) {
@@ -96,7 +118,7 @@ final class Deferred {
     Rows input = readyFor(List.of(condition), given);
     List<Expr> kept = new ArrayList<>();
     List<Expr> doubts = new ArrayList<>(input.doubts());
-    for (Expr each : JoinKeys.conjuncts(Exprs.inline(condition, input.values()))) {
+    for (Expr each : JoinKeys.conjuncts(inline(condition, input.values()))) {
       if (mayBeAKey(each, input.plan())) {
         kept.add(Exprs.mapChildren(each, this::key));
       } else {
@@ -173,7 +195,7 @@ final class Deferred {
       Plan pairs = Relations.join(left.plan(), right.plan(), join.kind(), List.of());
       return filter(new Rows(pairs, pair, doubts), join.condition());
     }
-    Expr condition = Exprs.inline(join.condition(), pair);
+    Expr condition = inline(join.condition(), pair);
     lost |= outer.mayFail(condition) || (!join.kind().yieldsRight() && !rightDoubts.isEmpty());
     // Nulls may have to stand in for a right row that is in doubt.
     return new Rows(

@@ -207,7 +207,9 @@ public final class Subqueries {
 
   /** Reads expressions over a subquery's row from the columns that hold it after its join. */
   private List<Expr> over(List<Expr> row, List<Expr> exprs) {
-    return exprs.stream().map(each -> outer.bind(Exprs.inline(each, row), index -> index)).toList();
+    return exprs.stream()
+        .map(each -> outer.bind(Deferred.inline(each, row), index -> index))
+        .toList();
   }
 
   private Decorrelation decorrelation(Plan subquery) {
