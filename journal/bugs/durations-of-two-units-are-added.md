@@ -8,6 +8,8 @@
 
 **Fix.** A reader reports the unit of each duration that it reads as a [finding](../findings.md), and a job that has met two in one column fails before it publishes. The message names a file of each.
 
+My first version reported a unit only when it read a row group. A tester of the fix, also a model, showed that a filter's statistics then skipped the file with the other unit, and its rows were lost unseen.
+
 | Other way | Why not |
 |---|---|
 | Convert all to one unit | It silently changes the answers on tables that have one unit, and are right today |

@@ -43,6 +43,8 @@ final class DurationsTest {
         .hasMessageContainingAll(
             "column d ", " seconds in t/a.parquet", "nanoseconds in t/b.parquet");
     assertThatThrownBy(() -> run("max(c->>'d')")).hasMessageContaining("column c.d ");
+    // The statistics of the first file show that it has no such row, but in the wrong unit.
+    assertThatThrownBy(() -> run("count(*)", "d > 60000000000")).hasMessageContaining("column d ");
     assertThat(run("max(c->>'a'), count(*)")).containsExactly("1,2");
   }
 
@@ -67,8 +69,15 @@ final class DurationsTest {
   }
 
   private List<String> run(String items) throws Exception {
+    return run(items, "true");
+  }
+
+  private List<String> run(String items, String condition) throws Exception {
     String script =
-        "CREATE EXTERNAL TABLE t (c VARCHAR, d BIGINT) LOCATION 't'; SELECT " + items + " FROM t";
+        "CREATE EXTERNAL TABLE t (c VARCHAR, d BIGINT) LOCATION 't'; SELECT "
+            + items
+            + " FROM t WHERE "
+            + condition;
     return tester.run(new Output(Sql.compile(script), "csv")).sortedLines();
   }
 }

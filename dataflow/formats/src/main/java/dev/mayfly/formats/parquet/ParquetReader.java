@@ -27,7 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Optional;
-import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +60,6 @@ public final class ParquetReader implements RowReader {
   /** For each group, the bytes of the columns that the file has. */
   private List<List<InputStream>> streams = List.of();
 
-  private List<String> units = List.of();
   private @Nullable Exception failure;
   private @Nullable RowPositions positions;
   private long startRow;
@@ -191,9 +190,7 @@ public final class ParquetReader implements RowReader {
     RowPositions rows = new RowPositions(footer.rowGroups(), range.file().size(), range.share());
     startRow = cursor == FileRange.UNKNOWN ? rows.rowAt(range.from()) : cursor;
     chooseGroups(footer, rows.rowAt(range.to()));
-    if (!groups.isEmpty()) {
-      units = DurationUnits.of(footer, groups.getFirst().stored().getColumnsSize());
-    }
+    reportUnits(footer);
     streams = chunks.open(groups.stream().map(Group::pages).toList());
     positions = rows;
   }
@@ -280,12 +277,20 @@ public final class ParquetReader implements RowReader {
     return new ColumnReader(field, column, conversion, buffers);
   }
 
-  private void reportUnit(Field leaf, RowGroup stored) {
-    if (leaf.chunk() < units.size() && !units.get(leaf.chunk()).isEmpty()) {
-      ColumnMetaData chunk = stored.getColumns().get(leaf.chunk()).getMeta_data();
-      if (!StoredBounds.saysOnlyNulls(leaf, chunk)) {
-        findings.unit(
-            String.join(".", chunk.getPath_in_schema()), units.get(leaf.chunk()), range.file());
+  /** Row groups that are skipped count too, since their statistics may be in the wrong unit. */
+  private void reportUnits(Footer footer) {
+    if (footer.rowGroups().isEmpty()) {
+      return;
+    }
+    List<ColumnChunk> first = footer.rowGroups().getFirst().getColumns();
+    List<String> units = DurationUnits.of(footer, first.size());
+    for (ColumnReader leaf : leaves) {
+      int at = leaf.field().chunk();
+      if (at < units.size()
+          && !units.get(at).isEmpty()
+          && StoredColumns.mayHaveValues(leaf.field(), footer)) {
+        String column = String.join(".", first.get(at).getMeta_data().getPath_in_schema());
+        findings.unit(column, units.get(at), range.file());
       }
     }
   }
@@ -293,7 +298,6 @@ public final class ParquetReader implements RowReader {
   private Group start(int index) throws IOException {
     Group next = groups.get(index);
     cursor = Math.max(startRow, next.firstRow());
-    leaves.forEach(leaf -> reportUnit(leaf.field(), next.stored()));
     for (int leaf = 0; leaf < leaves.size(); leaf++) {
       leaves.get(leaf).start(next.stored(), next.pages().get(leaf), streams.get(index).get(leaf));
     }
