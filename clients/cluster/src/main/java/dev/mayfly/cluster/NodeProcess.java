@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The process of one node, known by a pid file so that any later command can find it.
@@ -128,16 +129,19 @@ record NodeProcess(String name, Path data, Path pidFile, Path log) {
     Files.deleteIfExists(pidFile);
   }
 
-  /** The line of a failed program's output that says why: its last, above any stack trace. */
+  /**
+   * The line of a failed program's output that says why: as a rule its last, above any stack trace.
+   */
   static String cause(Path log, long offset) throws IOException {
     List<String> lines = printed(log, offset).stream().filter(line -> !line.isBlank()).toList();
     // After a bad option, the cause comes first and the usage follows.
     boolean usage = lines.stream().anyMatch(line -> line.startsWith("Usage:"));
-    return (usage ? lines : lines.reversed())
-        .stream()
-            .filter(line -> !Character.isWhitespace(line.charAt(0)))
-            .findFirst()
-            .orElse("it printed nothing");
+    // Other threads may log after a scheduler has said why it ends.
+    Stream<String> own = lines.stream().filter(line -> line.startsWith("mayfly scheduler: "));
+    return Stream.concat(own, (usage ? lines : lines.reversed()).stream())
+        .filter(line -> !Character.isWhitespace(line.charAt(0)))
+        .findFirst()
+        .orElse("it printed nothing");
   }
 
   private static List<String> printed(Path log, long offset) throws IOException {

@@ -30,6 +30,18 @@ class NodeProcessTest {
   }
 
   @Test
+  void aProgramsOwnLastWordIsTheCauseThoughAThreadLogsAfterIt(@TempDir Path folder)
+      throws IOException {
+    String own = "mayfly scheduler: log_642-800 is damaged";
+    Path log =
+        Files.write(
+            folder.resolve("log"),
+            List.of(own, "ERROR rejectedExecution", "RejectedExecutionException", "\tat Netty"));
+
+    assertThat(NodeProcess.cause(log, 0)).isEqualTo(own);
+  }
+
+  @Test
   void leavesAloneAProcessThatOnlyHasTheSamePid() throws IOException {
     Process stranger = start("echo ready; exec sleep 60").process();
     try {
