@@ -102,3 +102,11 @@ Run on 0.3.0 and on `09289dcb`. An exit of 1 shows the bug. The judge wrote the 
 | `ended-print-leaves-its-job-running` | 2: the route has a query string | As strict: only that match differs | 1 | 0 |
 | `five-minio-nodes-hide-files-from-a-query` | Not run. Its fixer saw 2, since a put now fails with two of five down | As strict: takes the files off two disks, checks where they are, and requires the right count afterwards | 1 | 0 |
 | `five-minio-nodes-raise-a-false-loss` | The same | As strict: the same for the marker, and it reads `doctor` too | 1 | 0 |
+
+A second model read the first four against their originals, and found each as strict. The `k40` script exits 1 either way, so only its text would show a fault in the parts that are fixed.
+It also found the simulator's narrower mutation `hasty_alarm` as strict as the old one. `MinioNodeLossTest` lists the whole bucket again, now that [its fault](bugs/ls-fails-with-one-minio-node-down.md) is fixed.
+
+## `chaos merges`
+
+Seed 807041 once failed for want of a race, with every promise kept. Tasks split only when a slot would idle, and on a crowded machine none did. The scenario now seeks its missing races once slots are free.
+A model that did not write the change found the checker, the required counts and the first pass's limit unchanged, and saw that seed pass.

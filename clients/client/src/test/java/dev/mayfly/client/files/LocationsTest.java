@@ -12,6 +12,7 @@ import dev.mayfly.manifest.Manifests;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.NoSuchFileException;
@@ -215,6 +216,19 @@ class LocationsTest {
     assertThat(FolderContents.of(racing, "daily").outputs())
         .map(FolderContents.Output::path)
         .containsExactly("daily/1");
+  }
+
+  @Test
+  void aGlobWhoseLastFileHasGoneStillLeavesOutAnOutput() throws IOException {
+    put("orders/2026-12/a.csv", "orders/2027-01/a.csv");
+    publish("orders/2027-forecast", 1);
+    assertThat(resolve("orders/2027-*")).containsExactly("orders/2027-01/a.csv");
+    store.delete(List.of("orders/2027-01/a.csv"));
+
+    KnownBug.shows(
+        "empty-export-turns-a-glob-into-an-output",
+        "Expecting code to raise",
+        () -> assertThatThrownBy(() -> resolve("orders/2027-*")).hasMessageContaining("orders"));
   }
 
   @Test
