@@ -10,5 +10,6 @@
 
 **Test.** `StaleInputsTest.aTableMayGetNewRowsBetweenItsUseAndItsUpdate`.
 
-**Cost.** If the table is filtered or updated through a staging path in between, the jobs are those of a [late update](late-update-by-left-join-drops-a-day.md), and are still refused.
-Making the orders after that update, or leaving out `--retry`, gets past it.
+**What is open.** If the table is filtered or updated through a staging path in between, the jobs are those of a [late update](late-update-by-left-join-drops-a-day.md), and are still refused.
+Making the orders after that update, or leaving out `--retry`, gets past it. A record of each result's columns could tell most such pairs apart, and was not built.
+`StaleInputsTest.orBeFilteredThroughAStagingPathMeanwhile` is marked as expected to fail.
