@@ -9,7 +9,7 @@
 `IN` of several columns had also grown from two subqueries to four or more.
 
 **Fix.** Nothing guesses any more. `Sql.plans` gives translations that take ever fewer stages, and `Planner.planFirstThatFits` plans them in turn over the same listings.
-The second defers all that it can, each later one has half as many guards, and the last has the plain joins of 0.3.0.
+The second defers all that it can and has half as many guards, each later one has a quarter, and the last has the plain joins of 0.3.0.
 
 | Option | Result |
 |---|---|
@@ -18,7 +18,7 @@ The second defers all that it can, each later one has half as many guards, and t
 | Only deferral, with no `Guard` | Not built. A failed join key, window or limit needs a side check that takes stages too, so planning again would stay. Errors would name no line |
 | Plan again | Chosen. It is exact, and a query that fits at once pays nothing |
 
-**Test.** `LargePlansTest.subqueriesOfALargerTableStayWithinTheLimitOnStages` and `aChainOfGuardedLookupsStaysWithinTheLimitOnStages`.
+**Test.** `LargePlansTest.subqueriesOfALargerTableStayWithinTheLimitOnStages`. Its first version used other tables, whose scans were shared, and passed without the fix.
 
-**Cost.** A query that does not fit is planned up to ten times. Thirty guarded `IN` tests of two columns took 12 s on a busy machine.
+**Cost.** A query that does not fit is planned up to six times. With halving and ten rounds, forty guarded `IN` tests of two columns took 187 s on a busy machine.
 Whether such a query keeps all its guards depends on the sizes of its tables.

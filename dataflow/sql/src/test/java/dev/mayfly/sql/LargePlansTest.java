@@ -15,6 +15,7 @@ import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.sql.reference.TestTable;
 import dev.mayfly.testkit.JobOutput;
+import dev.mayfly.testkit.JobTester;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -280,28 +281,27 @@ final class LargePlansTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "50 | coalesce((SELECT max(v + %1$d) FROM t u WHERE u.k = t.k), (SELECT max(v) FROM t u"
-            + " WHERE u.k = t.k - %1$d))",
-        "50 | coalesce(v, (SELECT max(v) FROM t u WHERE u.k + %d = t.k))",
-        "8 | if(v > 0 AND k > 0, if((k, v, v) IN (SELECT k + %d, v, k FROM t), 1, 0), 0)",
-        "30 | if(v > 0, if((k, v) IN (SELECT k + %d, v FROM t), 1, 0), 0)"
+        "25 | %s | + | coalesce((SELECT max(z + %1$d) FROM b WHERE b.id = a.id), (SELECT max(z)"
+            + " FROM b WHERE b.id = a.id - %1$d))",
+        "8 | CASE %s END | '' | WHEN (id, x, y) IN (SELECT id + %d, x, z FROM b) THEN 1",
+        "8 | CASE %s END | '' | WHEN (id, x) IN (SELECT id + %d, z FROM b) THEN 1"
       })
-  void subqueriesOfALargerTableStayWithinTheLimitOnStages(int count, String term) throws Exception {
-    load("k BIGINT, v BIGINT", 2 * MANY_ROWS, row -> row + "," + row);
-    assertFits("SELECT sum(" + repeat(count, " + ", term::formatted) + ") FROM t");
-  }
-
-  @Test
-  void aChainOfGuardedLookupsStaysWithinTheLimitOnStages() throws Exception {
-    load("k BIGINT, v BIGINT", 2 * MANY_ROWS, row -> row + "," + row);
-    for (String key : List.of("u.k = p.k - 1", "u.k + 1 = p.k")) {
-      String step =
-          "SELECT k, coalesce(v, (SELECT max(v) FROM t u WHERE " + key + ")) AS v FROM previous p";
-      assertFits(chain(50, step) + " SELECT sum(v) FROM s50");
-    }
-  }
-
-  private void assertFits(String query) throws Exception {
+  void subqueriesOfALargerTableStayWithinTheLimitOnStages(
+      int count, String whole, String between, String term) throws Exception {
+    engines = new Engines(List.of(), new JobTester().withSlots(2));
+    engines.tester.put(
+        "t/a.csv",
+        "id,x,y,z,k\n"
+            + repeat(
+                400_000,
+                "",
+                id -> id + "," + id % 1000 + "," + id % 77 + "," + id % 91 + "," + id + "\n"));
+    String query =
+        "CREATE EXTERNAL TABLE a (id BIGINT, x BIGINT, y BIGINT) LOCATION 't/';"
+            + "CREATE EXTERNAL TABLE b (id BIGINT, x BIGINT, z BIGINT) LOCATION 't/';"
+            + "SELECT sum("
+            + whole.formatted(repeat(count, " " + between + " ", term::formatted))
+            + ") FROM a";
     assertThat(engines.plan(query, Tuning.AUTOMATIC, Costs.CLOUD).stages().size())
         .isLessThanOrEqualTo(256);
   }

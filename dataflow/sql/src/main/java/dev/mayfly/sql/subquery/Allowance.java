@@ -32,7 +32,7 @@ public final class Allowance {
   /** What to try once this one's translation has proved too large, unless nothing can be saved. */
   public Optional<Allowance> smaller() {
     if (guards > 0) {
-      return Optional.of(new Allowance(0, few > 0 ? guards : guards / 2, false));
+      return Optional.of(new Allowance(0, few > 0 ? guards / 2 : guards / 4, false));
     }
     return spent ? Optional.of(new Allowance(0, 0, true)) : Optional.empty();
   }
