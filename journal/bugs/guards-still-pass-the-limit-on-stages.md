@@ -22,3 +22,4 @@ The second defers all that it can and has half as many guards, each later one ha
 
 **Cost.** A query that does not fit is planned up to six times. With halving and ten rounds, forty guarded `IN` tests of two columns took 187 s on a busy machine.
 Whether such a query keeps all its guards depends on the sizes of its tables.
+A tester, also a model, saw 32 guarded `NOT IN` tests of two columns still planning after 80 s, mostly in the trials of `Sharing`. 0.3.0 refused them in 10 s.

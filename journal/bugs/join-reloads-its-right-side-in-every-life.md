@@ -21,3 +21,4 @@ At first each join took a third of a life, so four in one stage failed in the sa
 **Test.** `SlowJoinTest`, with one join and with four.
 
 **Cost.** Such a join spills its left rows and reads them once for each chunk. With Lambda's lives and links the limit is 15 GB for a stage, so memory comes first.
+Tiny joins get the same share as large ones. A tester, also a model, saw one large join beside ten lookups take 53 s in place of 24 s, at 8 Mbit/s with lives of 30 s.

@@ -7,6 +7,8 @@
 **Cause.** `NestedShape` makes files [spell a value alike](struct-field-case-drift.md), and counted each file's type. A writer that sees only nulls falls back on some type.
 
 **Fix.** A leaf does not count if its statistics say that it has only nulls, or if the file has no rows. That is the rule by which a table's own columns get their types.
-Its name still counts. A file with no statistics can't say, so its type counts.
+Its name still counts.
+
+**Still open.** The footer of a file with no statistics can't say, so its type counts, and `2.0` elsewhere reads as `2`. Telling would take reading its pages while planning. This has no test.
 
 **Test.** `DriftingFilesTest.aFieldOfOnlyNullsDoesNotChangeOtherFiles`.

@@ -58,6 +58,7 @@ final class GuardsTest {
     CASE WHEN n > 9 THEN (SELECT count(*) FROM sales WHERE v > (SELECT 10 * count_if(v * 2 > 5) / count(*) FROM sales)) ELSE 0 END => 0 0 0
     CASE WHEN n > 9 THEN (SELECT count(*) FROM (SELECT count(v * 2) AS c FROM sales) WHERE 8 / c > 1) ELSE 0 END => 0 0 0
     if(n > 9, (SELECT count(*) FROM sales WHERE 20 / v = id), 0) => 0 0 0
+    if(id > 0, (SELECT count(*) FROM sales WHERE v = 20 / n AND n <> 0), -1) => 1 0 1
     if(n > 2, (SELECT count(*) FROM (SELECT max(v * 2) AS m FROM sales GROUP BY shop) WHERE 20 / m > 1 OR m = 0), 0) => 0 0 2
     if(n > 9, (SELECT count(*) FROM sales a JOIN sales b ON 20 / a.v = b.shop WHERE a.shop = id), 0) => 0 0 0
     if(n > 9, (SELECT count(*) FROM (SELECT 20 / v AS q FROM sales WHERE shop = id) WHERE q = n), 0) => 0 0 0

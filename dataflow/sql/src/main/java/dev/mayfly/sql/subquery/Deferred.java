@@ -118,9 +118,12 @@ final class Deferred {
     Rows input = readyFor(List.of(condition), given);
     List<Expr> kept = new ArrayList<>();
     List<Expr> doubts = new ArrayList<>(input.doubts());
-    for (Expr each : JoinKeys.conjuncts(inline(condition, input.values()))) {
+    List<Expr> all = JoinKeys.conjuncts(inline(condition, input.values()));
+    Expr outerRowPasses =
+        Exprs.and(all.stream().filter(each -> !readsRow(each)).map(deferral::orFails).toList());
+    for (Expr each : all) {
       if (mayBeAKey(each, input.plan())) {
-        kept.add(Exprs.mapChildren(each, this::key));
+        kept.add(Exprs.mapChildren(each, side -> key(side, outerRowPasses)));
       } else {
         kept.add(deferral.orFails(each));
         doubts.addAll(failures(List.of(each)));
@@ -139,9 +142,10 @@ final class Deferred {
         && (OuterColumns.anyIn(condition) || input.streamedScan().isEmpty());
   }
 
-  private Expr key(Expr side) {
+  private Expr key(Expr side, Expr outerRowPasses) {
     lost |= outer.mayFail(side) && readsRow(side);
-    outerFailures.addAll(failures(List.of(side)));
+    failures(List.of(side))
+        .forEach(note -> outerFailures.add(new Expr.Case(outerRowPasses, note, NO_NOTE)));
     return deferral.orNull(side);
   }
 
