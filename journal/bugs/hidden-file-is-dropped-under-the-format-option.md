@@ -11,4 +11,4 @@ resolves a location have none, and `_notes.md` would then be doubted too.
 
 **Test.** `LocationsTest.aHiddenFileThatEndsAsItsTablesOthersDoNeedsAChoice`.
 
-**Cost.** `_README` beside files with no ending, and `_README.txt` beside `.txt` files, now need `hidden_files 'skip'`.
+**Cost.** `_notes.txt` beside `.txt` files now needs `hidden_files 'skip'`. At first `_README` and `_DONE` did too, until a tester showed it. They now count as markers.

@@ -15,6 +15,7 @@ final class HiddenNames {
           (?ix) _\\$folder\\$$ | (?<![^/]) (
             \\.[^/]*/ | \\._ | __MACOSX/
             | _+(success|(common_)?metadata|manifest|schema|tmp|temp)([./]|$) | _+logs?/
+            | _+(readme(\\.(txt|log))?|done|ready)$
             | _+(committed|started|success|metadata|manifest|schema)[^./]*$
             | _+(temporary|tmp|temp|(impala_insert_)?staging|checkpoints?|symlink_format_manifest)
               (?![a-z])[^/]*/

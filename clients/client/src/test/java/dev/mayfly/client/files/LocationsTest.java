@@ -193,6 +193,7 @@ class LocationsTest {
   @ValueSource(strings = {".txt", ".LOG", ""})
   void aHiddenFileThatEndsAsItsTablesOthersDoNeedsAChoice(String ending) throws IOException {
     put("in/acme" + ending, "in/_other" + ending, "in/_SUCCESS", "in/.acme.crc", "in/_notes.md");
+    put("in/_README" + ending, "in/_DONE");
 
     assertThatThrownBy(() -> resolve("in")).hasMessageContainingAll("in/_other", "hidden_files");
     assertThat(new StoreCatalog(store, 1).resolve("in", HiddenFiles.DATA))

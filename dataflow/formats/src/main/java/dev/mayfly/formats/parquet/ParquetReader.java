@@ -290,7 +290,9 @@ public final class ParquetReader implements RowReader {
           && !units.get(at).isEmpty()
           && StoredColumns.mayHaveValues(leaf.field(), footer)) {
         String column = String.join(".", first.get(at).getMeta_data().getPath_in_schema());
-        findings.unit(column, units.get(at), range.file());
+        // Writers name a list's element differently.
+        findings.unit(
+            column.replaceAll("\\.list\\.(item|element)\\b", ""), units.get(at), range.file());
       }
     }
   }
