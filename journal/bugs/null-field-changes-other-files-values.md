@@ -9,6 +9,7 @@
 **Fix.** A leaf does not count if its statistics say that it has only nulls, or if the file has no rows. That is the rule by which a table's own columns get their types.
 Its name still counts.
 
-**Still open.** The footer of a file with no statistics can't say, so its type counts, and `2.0` elsewhere reads as `2`. Telling would take reading its pages while planning. This has no test.
+**Still open.** The footer of a file with no statistics can't say, so its type counts, and `2.0` elsewhere reads as `2`. Telling would take reading its pages while planning.
+`DriftingFilesTest.aFieldOfOnlyNullsWithNoStatisticsDoesNotChangeOtherFiles` is marked as expected to fail.
 
 **Test.** `DriftingFilesTest.aFieldOfOnlyNullsDoesNotChangeOtherFiles`.

@@ -8,7 +8,11 @@ import dev.mayfly.api.plan.Output;
 import dev.mayfly.sql.reference.DuckDb;
 import dev.mayfly.testkit.JobTester;
 import dev.mayfly.testports.KnownBug;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +20,8 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -127,6 +133,32 @@ final class DriftingFilesTest {
       throws Exception {
     tester.put("t/0.parquet", file(nulls)).put("t/1.parquet", file(usual));
     assertThat(run(TABLE + "SELECT c->>'n' FROM t")).containsExactly("", value);
+  }
+
+  @Test
+  void aFieldOfOnlyNullsWithNoStatisticsDoesNotChangeOtherFiles() throws Exception {
+    tester.put("t/0.parquet", withoutStatistics(file("{'n': NULL::INTEGER}")));
+    tester.put("t/1.parquet", file("{'n': 5::DOUBLE}"));
+    List<String> values = run(TABLE + "SELECT c->>'n' FROM t");
+
+    KnownBug.shows(
+        "null-field-changes-other-files-values",
+        "\"5\"",
+        () -> assertThat(values).containsExactly("", "5.0"));
+  }
+
+  private static byte[] withoutStatistics(byte[] file) throws IOException {
+    int length = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(file.length - 8);
+    int start = file.length - 8 - length;
+    FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(file, start, length));
+    footer.getRow_groups().getFirst().getColumns().getFirst().getMeta_data().unsetStatistics();
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    out.write(file, 0, start);
+    Util.writeFileMetaData(footer, out);
+    out.write(
+        ByteBuffer.allocate(4).order(ByteOrder.LITTLE_ENDIAN).putInt(out.size() - start).array());
+    out.write(file, file.length - 4, 4);
+    return out.toByteArray();
   }
 
   @Test
