@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
  * The result of a query that names no output. It is published like any other, so it is as exact, at
  * a path that lasts only until it has been read.
  */
-final class PrintedResult {
+public final class PrintedResult {
   private static final int MOST_ROWS = 10_000;
   private static final int MOST_BYTES = 16_000_000;
 
@@ -45,7 +45,7 @@ final class PrintedResult {
   private PrintedResult() {}
 
   /** Each analyst has a folder, since a folder of outputs has one owner. */
-  static String newPath(MayflyClient client) throws IOException {
+  public static String newPath(MayflyClient client) throws IOException {
     return Layout.PRINTED + client.api().me().name() + "/" + UUID.randomUUID();
   }
 

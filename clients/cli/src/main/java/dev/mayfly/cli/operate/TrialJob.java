@@ -2,6 +2,7 @@ package dev.mayfly.cli.operate;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.cli.jobs.PrintedResult;
 import dev.mayfly.cli.text.Amounts;
 import dev.mayfly.cli.text.JobText;
 import dev.mayfly.client.MayflyClient;
@@ -40,14 +41,15 @@ final class TrialJob {
     return "mayfly-doctor-" + UUID.randomUUID();
   }
 
-  /** Returns how it went, or throws the explanation. Either way it leaves nothing behind. */
+  /** Returns how it went, or throws the explanation. Its result is removed as a printed one is. */
   String run(Duration limit) throws IOException {
     ClusterStatus before = client.api().cluster();
     Path jar = Installation.find().jar("cli");
     List<String> functions = before.functions().stream().map(FunctionStatus::name).toList();
     JobStatus job =
         client.submit(
-            Submission.of(jar, ProbeTask.class.getName(), functions, newPath()).named("doctor"));
+            Submission.of(jar, ProbeTask.class.getName(), functions, PrintedResult.newPath(client))
+                .named("doctor"));
     long start = System.nanoTime();
     while (!job.state().ended()) {
       ClusterStatus now = client.api().cluster();
@@ -66,8 +68,7 @@ final class TrialJob {
     Manifest manifest = Downloads.newest(client.store(), job.output());
     byte[] written = client.store().get(manifest.files().getFirst().key());
     findings = new String(written, UTF_8).lines().toList();
-    client.store().delete(List.of(manifest.key().toString()));
-    client.store().delete(manifest.files().stream().map(Manifest.DataFile::key).toList());
+    var _ = client.remove(job.output());
     return "a worker was invoked, dialled back and published a result in " + JobText.time(job);
   }
 
