@@ -22,4 +22,4 @@ with its folder in place of its names.
 **Cost.** In a crowded log, a live put that is sending fails when a later put of its names begins, and not only when that is ready first.
 A holder that has lost its names keeps outputs from its whole folder until a put there finishes.
 
-**What is left.** Four of the largest puts, of different names, that are killed and never repeated, still make a fifth wait for up to 35 minutes.
+Puts of other names are helped by [a later fix](killed-puts-hold-up-other-names.md).

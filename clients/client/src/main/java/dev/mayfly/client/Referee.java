@@ -23,6 +23,9 @@ public interface Referee {
   /** Gives a put its place in the order, before it sends its files. */
   PutStatus beginPut(PutRequest request) throws IOException;
 
+  /** Says that a put is still sending its files, so that it keeps its room in the log. */
+  void keepPut(String token) throws IOException;
+
   /** Waits for a put's turn, or renews it. It is refused once the put has been overtaken. */
   PutStatus holdPut(String token) throws IOException;
 
@@ -56,6 +59,9 @@ public interface Referee {
     public PutStatus holdPut(String token) {
       return new PutStatus(token, List.of(), false, List.of());
     }
+
+    @Override
+    public void keepPut(String token) {}
 
     @Override
     public void endPut(String token, boolean finished) {}

@@ -1,5 +1,6 @@
 package dev.mayfly.client.files;
 
+import dev.mayfly.client.Parallel;
 import dev.mayfly.client.Referee;
 import dev.mayfly.client.Threads;
 import dev.mayfly.scheduler.api.PutRequest;
@@ -23,6 +24,9 @@ final class Turn {
   /** A put that has failed is run again, so its end is not worth an outage's wait. */
   private static final Duration END_WAIT = Duration.ofSeconds(5);
 
+  /** The log takes a put for killed after a minute, if another needs its room. */
+  private static final Duration SENDING_EVERY = Duration.ofSeconds(15);
+
   private final Referee referee;
   private final String token;
   private long askedAtNanos;
@@ -44,6 +48,30 @@ final class Turn {
 
   String token() {
     return token;
+  }
+
+  /** Runs the step that sends the files, and meanwhile tells the log that this put is alive. */
+  <T> T whileSending(Parallel.Call<T> step) throws IOException {
+    FutureTask<Void> reports = new FutureTask<>(this::keepReporting, null);
+    Threads.start(reports);
+    try {
+      return step.run();
+    } finally {
+      reports.cancel(true);
+    }
+  }
+
+  private void keepReporting() {
+    while (!Thread.currentThread().isInterrupted()) {
+      try {
+        Thread.sleep(SENDING_EVERY);
+        referee.keepPut(token);
+      } catch (InterruptedException sent) {
+        return;
+      } catch (IOException unheard) {
+        // If that has cost the put its place, it learns so when it takes hold.
+      }
+    }
   }
 
   /**

@@ -92,16 +92,19 @@ public final class Uploads {
         };
     try (Sources sources = new Sources();
         end) {
-      // This only spares the user a long upload that would be refused.
-      var _ = change.survey(store, List.of());
       List<Uploaded> stored =
-          Parallel.map(
-              List.copyOf(files.entrySet()),
-              width(files.values()),
-              file ->
-                  new Uploaded(
-                      file.getKey(),
-                      replacement.stage(file.getKey(), sources.contentOf(file.getValue()))));
+          turn.whileSending(
+              () -> {
+                // This only spares the user a long upload that would be refused.
+                var _ = change.survey(store, List.of());
+                return Parallel.map(
+                    List.copyOf(files.entrySet()),
+                    width(files.values()),
+                    file ->
+                        new Uploaded(
+                            file.getKey(),
+                            replacement.stage(file.getKey(), sources.contentOf(file.getValue()))));
+              });
       List<String> outputs = turn.hold().outputs();
       FolderChange.Survey done =
           Parallel.uninterrupted(

@@ -42,6 +42,7 @@ public final class SchedulerApi implements Referee {
 
   private final Transport transport;
   private final LeaderCalls leader;
+  private final Consumer<String> notices;
 
   /**
    * Connects to nothing yet.
@@ -55,6 +56,7 @@ public final class SchedulerApi implements Referee {
         new Transport(
             profile.token(),
             tls.truststore() == null ? null : tls.clientContext().getSocketFactory());
+    this.notices = notices;
     this.leader = new LeaderCalls(profile.schedulers(), transport, limits, notices);
   }
 
@@ -198,6 +200,11 @@ public final class SchedulerApi implements Referee {
   }
 
   @Override
+  public void keepPut(String token) throws IOException {
+    var _ = leader.call(Request.write("POST", "/v1/puts/" + token + "/sending", Map.of()));
+  }
+
+  @Override
   public PutStatus holdPut(String token) throws IOException {
     return leader
         .call(Request.write("POST", "/v1/puts/" + token + "/hold", Map.of()))
@@ -210,9 +217,24 @@ public final class SchedulerApi implements Referee {
     var _ = leader.call(Request.write("POST", "/v1/puts/" + token + step, Map.of()));
   }
 
-  /** Lets the cluster go on without the history that it has lost. For administrators. */
+  /**
+   * Lets the cluster go on without the history that it has lost, however long that takes. For
+   * administrators.
+   */
   public void acceptLoss() throws IOException {
-    var _ = leader.call(Request.write("POST", "/v1/accept-loss", Map.of()));
+    while (true) {
+      try {
+        var _ = leader.call(Request.write("POST", "/v1/accept-loss", Map.of()));
+        return;
+      } catch (RefusedException e) {
+        // With a pause, it could miss that this acceptance has failed, and begin one on another
+        // disk.
+        if (e.refusal().reason() != Refusal.Reason.OVERLOADED) {
+          throw e;
+        }
+        notices.accept(e.refusal().message());
+      }
+    }
   }
 
   /** Finds the API of the member that leads. */

@@ -143,6 +143,25 @@ class PutOrderTest {
     assertThat(refusalOf(rig.reserve(ANA, names[7])).message()).contains("has not finished");
   }
 
+  @Test
+  void killedPutsOfOtherNamesGiveWayAfterAMinuteAndLiveOnesStay() {
+    String live = begin(manyNames("t/live"));
+    String holder = begin(manyNames("t/holder"));
+    statusOf(hold(holder));
+    String sender = begin(manyNames("t/sender"));
+    begin(manyNames("t/another"));
+    for (int reports = 0; reports < 5; reports++) {
+      rig.passSeconds(15);
+      statusOf(step(PutStep.newBuilder().setToken(live).setSending(true)));
+    }
+
+    Stream.of("u/1", "u/2", "u/3").forEach(folder -> begin(manyNames(folder)));
+
+    statusOf(hold(live));
+    assertThat(refusalOf(hold(sender)).reason()).isEqualTo(Reason.EXPIRED);
+    assertThat(statusOf(hold(begin("t/holder"))).overtook()).containsExactly(holder);
+  }
+
   /** Nearly as many as one put may have. */
   private static String[] manyNames(String folder) {
     return IntStream.range(0, 4_000)

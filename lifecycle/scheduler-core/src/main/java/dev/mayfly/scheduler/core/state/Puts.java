@@ -31,7 +31,10 @@ public final class Puts {
   /** By then storage refuses every request that a silent holder signed. */
   private static final Duration IN_DOUBT = Duration.ofMinutes(35);
 
-  /** A put says nothing while it sends, so a killed one is dropped only now, or to make room. */
+  /** A put reports every 15 s while it sends. After this, it gives way if room is short. */
+  private static final Duration GONE = Duration.ofMinutes(1);
+
+  /** A put may only be paused while it sends, so it is dropped only now, or to make room. */
   private static final Duration LONGEST_SENDING = Duration.ofDays(7);
 
   private static final int MOST_PUTS = 1_000;
@@ -55,6 +58,7 @@ public final class Puts {
                   "this put was ended by another: a later put of the same names has overtaken it,"
                       + " or it stood still for too long")
               : hold(put, at);
+      case SENDING -> put == null || put.phase != Phase.SENDING ? Verdict.REPEAT : heard(put, at);
       case END -> put == null ? Verdict.REPEAT : end(put, step.getEnd());
       case STEP_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
@@ -79,17 +83,19 @@ public final class Puts {
   }
 
   /**
-   * A killed put looks like a live one, so its repeat overtakes it early if room is short. One that
-   * is still sending gives way at half the bound, so that repeats leave room for other puts.
+   * A put that was just killed looks like a live one, so its repeat overtakes it early if room is
+   * short. One that is still sending gives way at half the bound, so that repeats leave room for
+   * other puts.
    */
   private void makeRoomFor(Put put, long at) {
     for (Put old : List.copyOf(byToken.values())) {
       if (old.phase == Phase.SENDING) {
         if ((!hasRoomFor(put, MOST_WEIGHT / 2) && put.overlaps(old))
-            || (!hasRoomFor(put, MOST_WEIGHT) && isSilent(old, IN_DOUBT, at))) {
+            || (!hasRoomFor(put, MOST_WEIGHT) && isSilent(old, GONE, at))) {
           overtake(old);
         }
-      } else if (!hasRoomFor(put, MOST_WEIGHT) && isSilent(old, SILENCE, at) && put.overlaps(old)) {
+      } else if (!hasRoomFor(put, MOST_WEIGHT)
+          && isSilent(old, put.overlaps(old) ? SILENCE : GONE, at)) {
         // Its uploads have yet to be aborted, so it stays in the way of all that it could change.
         overtake(old);
         old.widen();
@@ -121,6 +127,10 @@ public final class Puts {
           earlier.stream().map(other -> other.token).filter(byToken::containsKey).toList();
       put.phase = Phase.HOLDING;
     }
+    return heard(put, at);
+  }
+
+  private static Verdict heard(Put put, long at) {
     put.heardAtMs = at;
     return Verdict.DONE;
   }

@@ -96,6 +96,7 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("POST " + JOB + "/release", SMALL_BODY, onLeader(jobs::release)),
             new Route("POST /v1/outputs/prune", SMALL_BODY, onLeader(jobs::prune)),
             new Route("POST /v1/puts", NAMES_BODY, onLeader(puts::begin)),
+            new Route("POST " + PUT + "/sending", SMALL_BODY, evenIfStale(puts::sending)),
             new Route("POST " + PUT + "/hold", SMALL_BODY, onLeader(puts::hold)),
             new Route("POST " + PUT + "/finish", SMALL_BODY, evenIfStale(puts::finish)),
             new Route("POST " + PUT + "/release", SMALL_BODY, evenIfStale(puts::release)),

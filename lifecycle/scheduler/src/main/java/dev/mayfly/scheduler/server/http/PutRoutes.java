@@ -32,6 +32,10 @@ final class PutRoutes {
     return log(call, PutStep.newBuilder().setBegin(PutScope.newBuilder().addAllNames(names)));
   }
 
+  PutStatus sending(Call call) {
+    return log(call, PutStep.newBuilder().setSending(true));
+  }
+
   PutStatus hold(Call call) {
     return log(call, PutStep.newBuilder().setHold(true));
   }

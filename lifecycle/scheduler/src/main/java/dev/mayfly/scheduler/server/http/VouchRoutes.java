@@ -28,6 +28,9 @@ final class VouchRoutes {
   /** Storage that does not answer is not stale, and people need a job's status most of all then. */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+  /** An acceptance can take far longer than a request may. A repeat waits for the same one. */
+  private static final Duration ACCEPTANCE_WAIT = Duration.ofSeconds(15);
+
   private record Look(Instant began, CompletableFuture<Boolean> ended) {}
 
   private final Driver driver;
@@ -101,7 +104,15 @@ final class VouchRoutes {
               + " the loss");
     }
     LOG.warn("{} accepts any loss of the log's or the bucket's history", call.caller().analyst());
-    await(driver.vouch(Kind.ACCEPT_LOSS));
+    if (await(driver.vouch(Kind.ACCEPT_LOSS), ACCEPTANCE_WAIT).isEmpty()) {
+      String problem = await(driver.query(SchedulerCore::cluster)).storageProblem();
+      throw problem == null
+          ? new RefusedException(
+              Refusal.Reason.OVERLOADED,
+              "the loss is still being accepted, which checks every output")
+          : RefusedException.unavailable(
+              "the loss can't be accepted while storage fails: " + problem);
+    }
     return stamped();
   }
 
