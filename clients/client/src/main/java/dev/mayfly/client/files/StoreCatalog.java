@@ -1,7 +1,5 @@
 package dev.mayfly.client.files;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.BadInputException;
@@ -12,10 +10,10 @@ import dev.mayfly.api.task.Speeds;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.formats.OutputFormat;
 import dev.mayfly.manifest.Manifest;
-import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.NoSuchObjectException;
@@ -24,11 +22,9 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
-import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -56,9 +52,7 @@ public final class StoreCatalog implements Catalog {
   /** The versions of {@link #output} that planning has read. Zero stands for finding none. */
   private final NavigableSet<Long> versionsRead;
 
-  /** A hash of the files of each location that planning has read. */
-  private final NavigableSet<String> locationsRead;
-
+  private final FilesRead filesRead;
   private final OutputsRead outputsRead;
 
   public StoreCatalog(ObjectStore store, int slots) {
@@ -114,7 +108,7 @@ public final class StoreCatalog implements Catalog {
     this.output = output;
     this.notices = notices;
     versionsRead = new ConcurrentSkipListSet<>();
-    locationsRead = new ConcurrentSkipListSet<>();
+    filesRead = new FilesRead();
     outputsRead = new OutputsRead();
   }
 
@@ -126,7 +120,7 @@ public final class StoreCatalog implements Catalog {
     this.output = whole.output;
     this.notices = notices;
     versionsRead = whole.versionsRead;
-    locationsRead = whole.locationsRead;
+    filesRead = whole.filesRead;
     outputsRead = whole.outputsRead;
   }
 
@@ -146,7 +140,8 @@ public final class StoreCatalog implements Catalog {
       return Snapshot.read(
           store,
           snapshot -> {
-            List.of(said, versionsRead, locationsRead).forEach(Set::clear);
+            List.of(said, versionsRead).forEach(Set::clear);
+            filesRead.clear();
             outputsRead.clear();
             return work.from(new StoreCatalog(this, snapshot, said::add));
           });
@@ -186,9 +181,12 @@ public final class StoreCatalog implements Catalog {
 
   /** Equal for two plannings only if they found the same files, unchanged. */
   public String inputHash() {
-    MessageDigest digest = Hashes.sha256();
-    locationsRead.forEach(hash -> digest.update(hash.getBytes(UTF_8)));
-    return HexFormat.of().formatHex(digest.digest());
+    return filesRead.hash();
+  }
+
+  /** What a copy of the bucket leaves of {@link #inputHash}. */
+  public InputListing inputListing() throws IOException {
+    return filesRead.listing(store);
   }
 
   @Override
@@ -219,11 +217,7 @@ public final class StoreCatalog implements Catalog {
           store, state -> new StoreCatalog(this, state, notices).table(location, hidden));
     }
     Table table = find(snapshot, location, hidden);
-    MessageDigest digest = Hashes.sha256();
-    table
-        .files()
-        .forEach(file -> digest.update((file.key() + "\0" + file.etag() + "\0").getBytes(UTF_8)));
-    locationsRead.add(HexFormat.of().formatHex(digest.digest()));
+    filesRead.found(table.files());
     return table;
   }
 
@@ -244,6 +238,7 @@ public final class StoreCatalog implements Catalog {
     TableMembers members =
         new Resolver(store, hidden, output, () -> versionsRead.add(0L), notices)
             .resolve(location, name);
+    filesRead.date(members);
     List<InputFile> pinned = new ArrayList<>();
     members.files().forEach(file -> pinned.add(pin(file)));
     for (Manifest version : members.versions()) {

@@ -179,7 +179,8 @@ public final class Submitter {
             encoded.workersToStart(),
             List.copyOf(reads.keySet()),
             submission.key() == null ? null : known.stamp(),
-            reads.values().stream().map(rows -> RowsTaken.valueOf(rows.name())).toList());
+            reads.values().stream().map(rows -> RowsTaken.valueOf(rows.name())).toList(),
+            submission.retry() ? catalog.inputListing() : null);
     // The leader may reserve the path although its answer never comes.
     openTries.put(tryId, key);
     try {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     refused as outdated if another try has come since, whose input may be newer
  * @param rowsTaken for each of {@code reads}, which of its rows reach the result. Without it, all
  *     are unknown
+ * @param inputListing lets a retry find its input unchanged in a copy of the bucket
  */
 public record ReserveRequest(
     String key,
@@ -40,11 +41,46 @@ public record ReserveRequest(
     int workers,
     @Nullable List<String> reads,
     @Nullable String plannedAfter,
-    @Nullable List<RowsTaken> rowsTaken) {
+    @Nullable List<RowsTaken> rowsTaken,
+    @Nullable InputListing inputListing) {
   public static final int MOST_READS = 4096;
 
   /** The most bytes of a request's JSON. */
   public static final int MOST_BYTES = 1 << 20;
+
+  /** For a client that knows its input only by its hash. */
+  public ReserveRequest(
+      String key,
+      String requestHash,
+      long firstTriedAt,
+      String output,
+      boolean replace,
+      @Nullable Long readVersion,
+      @Nullable String tryId,
+      boolean retry,
+      @Nullable String inputHash,
+      boolean remove,
+      int workers,
+      @Nullable List<String> reads,
+      @Nullable String plannedAfter,
+      @Nullable List<RowsTaken> rowsTaken) {
+    this(
+        key,
+        requestHash,
+        firstTriedAt,
+        output,
+        replace,
+        readVersion,
+        tryId,
+        retry,
+        inputHash,
+        remove,
+        workers,
+        reads,
+        plannedAfter,
+        rowsTaken,
+        null);
+  }
 
   /** For a client that has not asked what its key stands for. */
   public ReserveRequest(

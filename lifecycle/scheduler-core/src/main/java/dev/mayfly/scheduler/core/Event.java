@@ -157,11 +157,19 @@ public sealed interface Event {
   /**
    * Versions that have all their files, tombstones too, those that don't, and those that were not
    * read. Newest first.
+   *
+   * @param copiedAtMs the latest time at which the store took a file of a version that was sealed
+   *     by then, which only a tool that copies objects brings about. Zero if it has taken none
    */
-  record Surveyed(List<ManifestKey> whole, List<ManifestKey> broken, List<ManifestKey> unread)
+  record Surveyed(
+      List<ManifestKey> whole, List<ManifestKey> broken, List<ManifestKey> unread, long copiedAtMs)
       implements ChoreResult {
     public Surveyed(List<ManifestKey> whole, List<ManifestKey> broken) {
       this(whole, broken, List.of());
+    }
+
+    public Surveyed(List<ManifestKey> whole, List<ManifestKey> broken, List<ManifestKey> unread) {
+      this(whole, broken, unread, 0);
     }
   }
 

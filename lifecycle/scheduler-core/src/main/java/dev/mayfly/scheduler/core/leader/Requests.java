@@ -94,6 +94,10 @@ final class Requests {
     memory.shortage().ifPresent(reservation::setNoRoom);
     Optional.ofNullable(body.readVersion()).ifPresent(reservation::setReadVersion);
     Optional.ofNullable(body.plannedAfter()).ifPresent(reservation::setPlannedAfter);
+    Optional.ofNullable(body.inputListing())
+        .ifPresent(
+            listing ->
+                reservation.setListingHash(listing.hash()).setNewestInputAtMs(listing.newestAt()));
     if (body.rowsTaken() != null) {
       body.rowsTaken().forEach(rows -> reservation.addRowsTaken(logged(rows)));
     }

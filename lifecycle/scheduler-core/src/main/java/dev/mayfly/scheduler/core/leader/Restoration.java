@@ -211,14 +211,24 @@ final class Restoration {
 
   /** A copy of the disk that has the new marker has all the changes too. */
   private void finish(MarkerKey marker) {
-    Runnable trust = () -> vouching.log(Vouch.newBuilder().setAccepting(false), this::end);
     witness.run(
         new Effect.Put(marker.toString(), ByteString.EMPTY),
         written ->
             witness.run(
                 new Effect.ListMarkers(marker),
                 listing ->
-                    vouching.logConfirmation(marker, written, Evidence.markersIn(listing), trust)));
+                    vouching.logConfirmation(
+                        marker, written, Evidence.markersIn(listing), this::trust)));
+  }
+
+  private void trust() {
+    Runnable accepted = () -> vouching.log(Vouch.newBuilder().setAccepting(false), this::end);
+    sites.values().stream()
+        .map(site -> site.found.copiedAtMs())
+        .filter(atMs -> atMs > 0)
+        .max(Long::compare)
+        .ifPresentOrElse(
+            atMs -> vouching.log(Vouch.newBuilder().setCopiedAtMs(atMs), accepted), accepted);
   }
 
   private void end() {

@@ -142,7 +142,12 @@ final class AdmissionRules {
     }
     Optional<Refusal> refusal = keys.problem(by);
     if (refusal.isEmpty()) {
-      job.reservation = taken.setInputHash(by.getInputHash()).setContested(true).build();
+      job.reservation =
+          taken
+              .setInputHash(by.getInputHash())
+              .setListingHash(by.getListingHash())
+              .setContested(true)
+              .build();
       job.sources = state.lineage.note(state.lineage.readBy(by));
     }
     return refusal;

@@ -121,7 +121,7 @@ final class AppendRules {
   /** Whether another key has copied this very input, while some staged rows were never copied. */
   private boolean copiesAgain(ReserveJob job, Result newest, List<Result> fedBack) {
     Job other = state.job(newest.job);
-    return (other == null || other.reservation.getInputHash().equals(job.getInputHash()))
+    return (other == null || state.hasSameInput(other, job))
         && fedBack.stream().anyMatch(staged -> !skippedBefore(staged).isEmpty());
   }
 

@@ -77,10 +77,12 @@ final class KeyRules {
   }
 
   private boolean stillServes(Job job, ReserveJob request) {
+    return stillServes(
+        job, request, !job.reservation.getContested() && state.hasSameInput(job, request));
+  }
+
+  private boolean stillServes(Job job, ReserveJob request, boolean sameInput) {
     boolean sameQuery = job.reservation.getRequestHash().equals(request.getRequestHash());
-    boolean sameInput =
-        !job.reservation.getContested()
-            && job.reservation.getInputHash().equals(request.getInputHash());
     return switch (job.state) {
       case RESERVED, RUNNING, PUBLISHING -> true;
       case FAILED, CANCELLED, ABANDONED -> false;
@@ -139,7 +141,50 @@ final class KeyRules {
     return lineage.of(key).stream()
         .flatMap(result -> rerunProblem(result, reads, newest, request).stream())
         .findFirst()
-        .or(() -> appends.problem(request, sourcesOf(request), newest));
+        .or(() -> appends.problem(request, sourcesOf(request), newest))
+        .or(() -> unknownInputProblem(request))
+        .or(() -> forgottenProblem(request, newest));
+  }
+
+  /** Up to 0.3.0, a job's input was known only by its ETags. */
+  private Optional<Refusal> unknownInputProblem(ReserveJob request) {
+    return lastThatCounts(SubmitKey.of(request))
+        .filter(
+            job -> job.state == JobState.SUCCEEDED && job.reservation.getListingHash().isEmpty())
+        .filter(job -> job.seal.getAtMs() < state.markers().copyAcceptedAtMs())
+        .filter(job -> state.readsOnlyCopies(request) && stillServes(job, request, true))
+        .flatMap(
+            job ->
+                refusal(
+                    Reason.CONFLICT,
+                    "job %s has published under the key '%s', but the bucket has been copied since, and for a job of Mayfly 0.3.0 or earlier nothing then shows whether its input has changed; give a new key only to run it again"
+                        .formatted(job.id(), request.getKey())));
+  }
+
+  /** The history would have returned this job, and kept its old rows from replacing newer ones. */
+  private Optional<Refusal> forgottenProblem(ReserveJob request, PublishedVersion newest) {
+    List<Result> own = lineage.of(SubmitKey.of(request));
+    if (own.isEmpty()) {
+      return Optional.empty();
+    }
+    Result last = own.getLast();
+    if (last.lost
+        || last.appends
+        || lineage.isStaging(last.path)
+        || state.job(last.job) != null
+        || last.work == 0
+        || last.work != Lineage.workOf(request, !lineage.readBy(request).isEmpty())) {
+      return Optional.empty();
+    }
+    return lineage
+        .at(request.getOutput(), readable(newest))
+        .filter(other -> lineage.firstOfItsKey(other).number > own.getFirst().number)
+        .flatMap(
+            other ->
+                refusal(
+                    Reason.EXPIRED,
+                    "job %s has already published under the key '%s', and has since left the history; a later job has published version %s of '%s', so give a new key only to replace that"
+                        .formatted(last.job, request.getKey(), other.version, other.path)));
   }
 
   private Optional<Refusal> restagedProblem(ReserveJob request) {

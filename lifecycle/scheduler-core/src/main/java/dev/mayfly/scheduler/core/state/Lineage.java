@@ -1,10 +1,14 @@
 package dev.mayfly.scheduler.core.state;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.mayfly.proto.KeepOutput;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.RowsTaken;
 import dev.mayfly.proto.SavedResult;
+import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.ManifestKey;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,6 +74,9 @@ final class Lineage {
 
     /** The marker in the key of its job's receipt, if one was due. */
     @Nullable Long receiptMarker;
+
+    /** See {@link #workOf}. Zero if that is not known. */
+    long work;
 
     private Result(
         long number, String job, String path, long version, SubmitKey key, Sources sources) {
@@ -137,6 +144,22 @@ final class Lineage {
   /** What a key's jobs have published, oldest first. */
   List<Result> of(SubmitKey key) {
     return byKey.getOrDefault(key, List.of());
+  }
+
+  /** A result without a key stands for itself. */
+  Result firstOfItsKey(Result result) {
+    return of(result.key).stream().findFirst().orElse(result);
+  }
+
+  /**
+   * Identifies a query and its files. Outputs that it reads have new files whenever their own
+   * forgotten jobs have run again, so such a query counts alone.
+   */
+  static long workOf(ReserveJob job, boolean readsOutputs) {
+    String work = job.getRequestHash() + " " + (readsOutputs ? "" : job.getListingHash());
+    return job.getListingHash().isEmpty()
+        ? 0
+        : ByteBuffer.wrap(Hashes.sha256().digest(work.getBytes(UTF_8))).getLong();
   }
 
   boolean hasDropped() {
@@ -301,6 +324,7 @@ final class Lineage {
             SubmitKey.of(job.reservation),
             job.sources);
     result.receiptMarker = job.seal.hasMarker() ? job.seal.getMarker() : null;
+    result.work = workOf(job.reservation, job.sources.numbers.length > 0);
     result.appends = base.isPresent() || job.reservation.hasReadVersion();
     base.ifPresent(
         first -> {
@@ -408,6 +432,7 @@ final class Lineage {
             .setGone(result.gone)
             .setRemovedBy(result.removedBy)
             .setFirstVersion(result.firstVersion == result.version ? 0 : result.firstVersion)
+            .setWork(result.work)
             .setLost(result.lost);
     Arrays.stream(result.sources.numbers).forEach(n -> saved.addSourcesBack(result.number - n));
     Optional.ofNullable(result.receiptMarker).ifPresent(saved::setReceiptMarker);
@@ -435,6 +460,7 @@ final class Lineage {
       result.removedBy = saved.getRemovedBy();
       result.firstVersion = saved.getFirstVersion() > 0 ? saved.getFirstVersion() : result.version;
       result.lost = saved.getLost();
+      result.work = saved.getWork();
       result.receiptMarker = saved.hasReceiptMarker() ? saved.getReceiptMarker() : null;
     }
   }

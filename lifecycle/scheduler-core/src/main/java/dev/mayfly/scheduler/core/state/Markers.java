@@ -29,6 +29,21 @@ public final class Markers {
   private boolean accepting;
   private long era;
 
+  /** When the latest copy of the bucket was accepted, by the store's clock if known. Or zero. */
+  private long copyAcceptedAtMs;
+
+  long copyAcceptedAtMs() {
+    return copyAcceptedAtMs;
+  }
+
+  /** Every later acceptance finds the same copy again, and must not move its end. */
+  Verdict acceptCopy(long copiedAtMs, long at) {
+    if (copiedAtMs > copyAcceptedAtMs) {
+      copyAcceptedAtMs = storedAtMs > 0 ? storedAtMs : at;
+    }
+    return Verdict.DONE;
+  }
+
   public long storedAtMs() {
     return storedAtMs;
   }
@@ -114,7 +129,8 @@ public final class Markers {
             .setStoredAtMs(storedAtMs)
             .setInherited(inherited)
             .setAccepting(accepting)
-            .setEra(era);
+            .setEra(era)
+            .setCopyAcceptedAtMs(copyAcceptedAtMs);
     for (MarkerKey marker : intended) {
       saved.addIntended(Marker.newBuilder().setCluster(marker.cluster()).setNonce(marker.nonce()));
     }
@@ -128,6 +144,7 @@ public final class Markers {
     inherited = saved.getInherited();
     accepting = saved.getAccepting();
     era = saved.getEra();
+    copyAcceptedAtMs = saved.getCopyAcceptedAtMs();
     saved.getIntendedList().forEach(this::intend);
   }
 }

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.scheduler.api.JobState;
 import java.util.Collection;
 import java.util.Collections;
@@ -61,6 +62,22 @@ public final class State {
   /** Whether a job has succeeded, and its result has been neither removed nor lost. */
   public boolean keepsResult(Job job) {
     return job.state == JobState.SUCCEEDED && lineage.of(job).filter(r -> r.gone).isEmpty();
+  }
+
+  /**
+   * Whether a request reads what a job has read. A tool that copies the bucket gives files other
+   * ETags, so those that came with a copy are known by their names and sizes.
+   */
+  boolean hasSameInput(Job job, ReserveJob request) {
+    return job.reservation.getInputHash().equals(request.getInputHash())
+        || (readsOnlyCopies(request)
+            && job.reservation.getListingHash().equals(request.getListingHash()));
+  }
+
+  /** Whether nothing that a request reads was stored since a copy of the bucket was accepted. */
+  boolean readsOnlyCopies(ReserveJob request) {
+    return !request.getListingHash().isEmpty()
+        && Math.max(0, request.getNewestInputAtMs()) < markers.copyAcceptedAtMs();
   }
 
   private void spendKeyOfAppend(Lineage.Result dropped) {

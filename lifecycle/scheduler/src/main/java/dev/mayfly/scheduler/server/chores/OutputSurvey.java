@@ -15,9 +15,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAccumulator;
 
 /** Finds out which versions at an output path have all their files. Thread-safe. */
 record OutputSurvey(ObjectStore store) {
+  /** The store's clock is not the leader's. */
+  private static final long CLOCKS_DIFFER_MS = 1000;
+
   /**
    * Looks at these jobs' versions and at tombstones, and at others until it has found a whole one.
    */
@@ -25,10 +29,11 @@ record OutputSurvey(ObjectStore store) {
     List<ManifestKey> whole = new ArrayList<>();
     List<ManifestKey> broken = new ArrayList<>();
     List<ManifestKey> unread = new ArrayList<>();
+    LongAccumulator copiedAtMs = new LongAccumulator(Math::max, 0);
     for (ManifestKey key : new Manifests(store).keys(path).reversed()) {
       if (whole.isEmpty() || key.isTombstone() || jobs.stream().anyMatch(key::isBy)) {
         try {
-          (key.isTombstone() || hasItsFiles(key) ? whole : broken).add(key);
+          (key.isTombstone() || hasItsFiles(key, copiedAtMs) ? whole : broken).add(key);
         } catch (NotAManifestException | DamagedObjectException mayYetBeRepaired) {
           // It is neither deleted nor published again.
         }
@@ -36,20 +41,25 @@ record OutputSurvey(ObjectStore store) {
         unread.add(key);
       }
     }
-    return new Event.Surveyed(whole, broken, unread);
+    return new Event.Surveyed(whole, broken, unread, copiedAtMs.get());
   }
 
-  private boolean hasItsFiles(ManifestKey key) throws IOException {
+  private boolean hasItsFiles(ManifestKey key, LongAccumulator copiedAtMs) throws IOException {
     Manifest manifest = new Manifests(store).read(key);
-    Map<String, Long> listed =
+    Map<String, ObjectInfo> listed =
         store.list(Layout.jobFolder(manifest.job())).stream()
-            .collect(toMap(ObjectInfo::key, ObjectInfo::size));
+            .collect(toMap(ObjectInfo::key, object -> object));
     for (Manifest.DataFile file : manifest.objects()) {
       // A store that is healing can leave an object out of a listing, so a miss is asked by name.
-      Long size = listed.get(file.key());
-      if ((size != null ? size : store.head(file.key()).map(ObjectInfo::size).orElse(-1L))
-          != file.size()) {
+      ObjectInfo found =
+          listed.containsKey(file.key())
+              ? listed.get(file.key())
+              : store.head(file.key()).orElse(null);
+      if (found == null || found.size() != file.size()) {
         return false;
+      }
+      if (found.storedAtMs() - CLOCKS_DIFFER_MS > manifest.sealedAt()) {
+        copiedAtMs.accumulate(found.storedAtMs());
       }
     }
     return true;

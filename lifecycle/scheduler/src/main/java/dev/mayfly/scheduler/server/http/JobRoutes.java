@@ -10,6 +10,7 @@ import dev.mayfly.protocol.OutputSites;
 import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -122,6 +123,7 @@ final class JobRoutes {
     Json.check(
         rows.isEmpty() || rows.size() == reads.size(),
         "rowsTaken needs one entry for each of reads");
+    InputListing listing = body.inputListing();
     return new ReserveRequest(
         body.key(),
         Json.text(body.requestHash(), "requestHash", KEY_CHARACTERS),
@@ -138,7 +140,12 @@ final class JobRoutes {
         body.plannedAfter() == null
             ? null
             : Json.text(body.plannedAfter(), "plannedAfter", 2 * KEY_CHARACTERS),
-        rows.stream().map(taken -> Json.required(taken, "an entry of rowsTaken")).toList());
+        rows.stream().map(taken -> Json.required(taken, "an entry of rowsTaken")).toList(),
+        listing == null
+            ? null
+            : new InputListing(
+                Json.text(listing.hash(), "inputListing's hash", KEY_CHARACTERS),
+                listing.newestAt()));
   }
 
   private static String outputRead(String read) {

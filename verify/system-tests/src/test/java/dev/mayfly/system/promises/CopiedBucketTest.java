@@ -1,0 +1,202 @@
+package dev.mayfly.system.promises;
+
+import static dev.mayfly.system.fixture.TestCluster.SCHEDULER;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.client.MayflyClient;
+import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Folders;
+import dev.mayfly.system.fixture.HttpProxy;
+import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.testports.KnownBug;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restore by a tool that copies objects gives them other ETags, and keeps every job. */
+class CopiedBucketTest {
+  @TempDir Path folder;
+  private TestCluster cluster;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = TestCluster.start(folder);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keptJobsAreReturnedUntilTheirInputChanges(boolean logIsLostToo) throws Exception {
+    put(1, "a.csv", 1);
+    cluster.store().put("in/2/a.csv", "n\n2\n".getBytes(UTF_8));
+    runTheNight();
+    List<String> jobs = jobs();
+
+    copyBucket();
+    if (logIsLostToo) {
+      loseLog();
+    }
+    mayfly("accept-loss").assertSucceeded();
+    runTheNight();
+    assertThat(jobs()).containsExactlyInAnyOrderElementsOf(jobs);
+    assertThat(cluster.lines("latest")).containsExactly("n", "2");
+
+    put(1, "a.csv", 7);
+    latest(1).assertSucceeded();
+    assertThat(cluster.lines("latest")).containsExactly("n", "7");
+    bill().assertFailedWith("is taken");
+  }
+
+  @Test
+  void lateDataFromBeforeTheCopyIsNoticedUnlessItKeptNamesAndSizes() throws Exception {
+    for (int day : List.of(1, 2)) {
+      put(day, "a.csv", day);
+      latest(day).assertSucceeded();
+    }
+    put(1, "b.csv", 10);
+    put(2, "a.csv", 7);
+    copyBucket();
+    mayfly("accept-loss").assertSucceeded();
+
+    latest(1).assertSucceeded();
+    assertThat(cluster.lines("latest")).containsExactly("n", "11");
+    latest(2).assertSucceeded();
+    List<String> latest = cluster.lines("latest");
+    KnownBug.shows(
+        "copied-bucket-reruns-kept-jobs", "11", () -> assertThat(latest).containsExactly("n", "7"));
+  }
+
+  @Test
+  void aLossWithoutACopyHidesNoChange() throws Exception {
+    put(1, "a.csv", 1);
+    latest(1).assertSucceeded();
+    put(1, "a.csv", 7);
+    loseLog();
+    mayfly("accept-loss").assertSucceeded();
+
+    latest(1).assertSucceeded();
+    assertThat(cluster.lines("latest")).containsExactly("n", "7");
+  }
+
+  @Test
+  void theJobsOfDoctorAreNotTakenForLost() throws Exception {
+    mayfly("doctor").assertSucceeded();
+    copyBucket();
+    List<String> manifests = manifests();
+    mayfly("accept-loss").assertSucceeded();
+
+    assertThat(cluster.client().api().jobs())
+        .extracting(JobStatus::state)
+        .containsOnly(JobState.SUCCEEDED);
+    assertThat(manifests()).isEqualTo(manifests);
+  }
+
+  @Test
+  void anAcceptanceMayOutlastTheWaitForALeader() throws Exception {
+    WaitLimits limits = new WaitLimits(Duration.ofSeconds(25), Duration.ZERO);
+    List<String> notices = new ArrayList<>();
+    try (HttpProxy storage = new HttpProxy();
+        MayflyClient admin =
+            MayflyClient.connect(cluster.nodes().profile(), limits, notices::add)) {
+      storage.interceptStorage(cluster);
+      put(1, "a.csv", 1);
+      latest(1).assertSucceeded();
+      loseLog();
+      mayfly("jobs").assertFailedWith("log is older");
+      long began = System.nanoTime();
+      long slowUntil = began + limits.outage().plusSeconds(5).toNanos();
+      storage.follow(
+          _ -> {
+            Thread.sleep(System.nanoTime() - slowUntil < 0 ? 2500 : 0);
+            return HttpProxy.Fate.PASS;
+          });
+
+      admin.api().acceptLoss();
+
+      assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(limits.outage());
+      assertThat(notices).anyMatch(notice -> notice.contains("still being accepted"));
+      assertThat(jobs()).hasSize(1);
+    }
+  }
+
+  /** Reads a file by its name, an output, and folders that two tools have stored. */
+  private void runTheNight() throws Exception {
+    bill().assertSucceeded();
+    sum("bill", "report", "--key=report").assertSucceeded();
+    latest(1).assertSucceeded();
+    latest(2).assertSucceeded();
+  }
+
+  private Command bill() throws Exception {
+    return sum("in/1/a.csv", "bill", "--key=bill");
+  }
+
+  private Command latest(int day) throws Exception {
+    return sum("in/" + day, "latest", "--replace", "--key=latest/" + day);
+  }
+
+  private Command sum(String from, String to, String... options) throws Exception {
+    String query =
+        "CREATE EXTERNAL TABLE t (n BIGINT) LOCATION '%s'; SELECT sum(n) AS n FROM t"
+            .formatted(from);
+    List<String> arguments = new ArrayList<>(List.of("sql", query, "--output=" + to, "--retry"));
+    arguments.addAll(List.of(options));
+    return mayfly(arguments.toArray());
+  }
+
+  private void put(int day, String name, int number) throws IOException {
+    cluster
+        .client()
+        .put(Files.writeString(folder.resolve(name), "n\n" + number + "\n"), "in/" + day);
+  }
+
+  private List<String> jobs() throws IOException {
+    return cluster.client().api().jobs().stream().map(JobStatus::id).toList();
+  }
+
+  private List<String> manifests() throws IOException {
+    return cluster.keys("").stream().filter(key -> key.contains("/manifest-")).toList();
+  }
+
+  private void copyBucket() throws Exception {
+    cluster.client().api().markBucket();
+    cluster.nodes().kill(SCHEDULER);
+    // Times that are less than a second apart count as the same.
+    Thread.sleep(Duration.ofMillis(1100));
+    for (String key : cluster.keys("")) {
+      byte[] bytes = cluster.store().get(key);
+      cluster.store().delete(List.of(key));
+      cluster.store().put(key, bytes);
+    }
+    cluster.nodes().start(SCHEDULER);
+    cluster.nodes().leader();
+  }
+
+  private void loseLog() throws IOException {
+    cluster.nodes().kill(SCHEDULER);
+    Folders.delete(cluster.nodes().folder(SCHEDULER));
+    cluster.nodes().start(SCHEDULER);
+    cluster.nodes().leader();
+  }
+
+  private Command mayfly(Object... arguments) throws Exception {
+    return Command.run(cluster.folder(), arguments);
+  }
+}
