@@ -110,3 +110,4 @@ It also found the simulator's narrower mutation `hasty_alarm` as strict as the o
 
 Seed 807041 once failed for want of a race, with every promise kept. Tasks split only when a slot would idle, and on a crowded machine none did. The scenario now seeks its missing races once slots are free.
 A model that did not write the change found the checker, the required counts and the first pass's limit unchanged, and saw that seed pass.
+On two shared cores at a load of 126, the new scenario failed once, past the time limit for its first pass. That limit was left as it is.

@@ -173,7 +173,8 @@ final class Requests {
 
   private void propose(Client client, LogRecord.Builder record) {
     String loss = vouching.loss();
-    if (loss != null) {
+    // A client gives up just because of the loss, and its path must be free once that has ended.
+    if (loss != null && !record.hasRelease()) {
       context.emit(new Effect.Refuse(client.request(), new Refusal(Refusal.Reason.STALE, loss)));
       return;
     }

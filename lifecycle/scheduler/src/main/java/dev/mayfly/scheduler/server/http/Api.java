@@ -90,10 +90,10 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("GET " + JOB, 0, evenBeforeALook(jobs::status)),
             new Route("POST /v1/jobs", ReserveRequest.MOST_BYTES, onLeader(jobs::reserve)),
             new Route("GET /v1/key", 0, onLeader(jobs::key)),
-            new Route("POST /v1/key/release", SMALL_BODY, onLeader(jobs::release)),
+            new Route("POST /v1/key/release", SMALL_BODY, answeredIfCurrent(jobs::release)),
             new Route("PUT " + JOB + "/plan", PLAN_BODY, onLeader(jobs::submit)),
             new Route("POST " + JOB + "/cancel", SMALL_BODY, onLeader(jobs::cancel)),
-            new Route("POST " + JOB + "/release", SMALL_BODY, onLeader(jobs::release)),
+            new Route("POST " + JOB + "/release", SMALL_BODY, answeredIfCurrent(jobs::release)),
             new Route("POST /v1/outputs/prune", SMALL_BODY, onLeader(jobs::prune)),
             new Route("POST /v1/puts", NAMES_BODY, onLeader(puts::begin)),
             new Route("POST " + PUT + "/sending", SMALL_BODY, evenIfStale(puts::sending)),
@@ -128,6 +128,18 @@ public final class Api implements RequestHandler, AutoCloseable {
         call -> {
           vouching.requireCurrent();
           return action.apply(call);
+        });
+  }
+
+  /** For a request that must take effect during a loss too, though nothing may be said of it. */
+  private Function<Call, Response> answeredIfCurrent(Function<Call, Object> action) {
+    return evenIfStale(
+        call -> {
+          try {
+            return action.apply(call);
+          } finally {
+            vouching.requireCurrent();
+          }
         });
   }
 
