@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -116,7 +117,7 @@ public final class ChoreRunner implements AutoCloseable {
         return new Event.Got(small(key, mostBytes));
       }
       case Effect.ListMarkers(var expected) -> {
-        return new Event.Dated(markers(expected));
+        return new Event.Dated(markers(store, expected));
       }
       case Effect.ListKeys(var prefix) -> {
         return new Event.Listed(store.list(prefix).stream().map(ObjectInfo::key).toList());
@@ -157,7 +158,8 @@ public final class ChoreRunner implements AutoCloseable {
   }
 
   /** A store that is healing can leave an object out of a listing, so a miss is asked by name. */
-  private Map<String, Long> markers(@Nullable MarkerKey expected) throws IOException {
+  static Map<String, Long> markers(ObjectStore store, @Nullable MarkerKey expected)
+      throws IOException {
     Map<String, Long> times = new HashMap<>();
     Consumer<ObjectInfo> note = marker -> times.put(marker.key(), marker.storedAtMs());
     try {
@@ -172,6 +174,8 @@ public final class ChoreRunner implements AutoCloseable {
     if (expected != null && !times.containsKey(expected.toString())) {
       store.head(expected.toString()).ifPresent(note);
       if (times.containsKey(expected.toString())) {
+        // Or the first listing was of another disk, whose markers must not seem to lie beside it.
+        times.keySet().retainAll(Set.of(expected.toString()));
         // Or a copy of it has just arrived, which only a listing's time would show.
         store.list(MarkerKey.PREFIX).forEach(note);
       }
