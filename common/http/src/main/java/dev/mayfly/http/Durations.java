@@ -7,7 +7,11 @@ import java.util.regex.Pattern;
 
 /** Durations as command lines and profiles spell them: 500ms, 1.5s, 10m, 6h, 7d. */
 public final class Durations {
-  private static final Pattern SPELLING = Pattern.compile("(\\d{1,9}(?:\\.\\d{1,9})?)(ms|s|m|h|d)");
+  private static final Pattern SPELLING =
+      Pattern.compile("(\\d{1,18}(?:\\.\\d{1,9})?)(ms|s|m|h|d)");
+
+  /** Leaves room to add a duration to a time in milliseconds. */
+  private static final Duration LONGEST = Duration.ofDays(1_000_000_000);
 
   private Durations() {}
 
@@ -32,8 +36,11 @@ public final class Durations {
           case "h" -> 3_600_000;
           default -> 86_400_000;
         };
-    return Duration.ofMillis(
-        new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(unitMillis)).longValue());
+    BigDecimal millis = new BigDecimal(matcher.group(1)).multiply(BigDecimal.valueOf(unitMillis));
+    if (millis.compareTo(BigDecimal.valueOf(LONGEST.toMillis())) > 0) {
+      throw new IllegalArgumentException("'" + text + "' is over " + LONGEST.toDays() + " days");
+    }
+    return Duration.ofMillis(millis.longValue());
   }
 
   /** Spells a duration so that {@link #parse} reads it back. */
