@@ -111,3 +111,20 @@ It also found the simulator's narrower mutation `hasty_alarm` as strict as the o
 Seed 807041 once failed for want of a race, with every promise kept. Tasks split only when a slot would idle, and on a crowded machine none did. The scenario now seeks its missing races once slots are free.
 A model that did not write the change found the checker, the required counts and the first pass's limit unchanged, and saw that seed pass.
 On two shared cores at a load of 126, the new scenario failed once, past the time limit for its first pass. That limit was left as it is.
+
+## Changed between `3fa8a234` and `d7c8215e`
+
+Two models that wrote none of these changes read them. They did not run the tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RetriedAppendTest.aFirstStepMayReadTheTotalAndAnOldLookup` | Its lookup gives no rows, where it gave unknown ones, as a join does | **Narrower.** On real processes a first step that joins an old lookup passed on four days of four |
+| `MinioNodesTest` (`a3c9527e`) | A put lets three nodes meet before the listing | No assertion changed. **But the put steers round a fault:** a listing in the first 10 s of a restart could show a half-deleted file |
+| `MinioFoldersTest` (`910d470c`) | Its restarts follow stops, and old contents have a new place | As strict, except that it no longer starts a node repeatedly after crashes alone |
+| `MinioNodesTest` (`cec00758`) | A refusal became a whole listing, and two marked cases are now required | Stricter. A key with only `s3:ListBucket` is no longer tried |
+| `MinioNodeLossTest` (`cec00758`) | Loses nodes 0 and 1 in turn, and lists the whole bucket | As strict |
+| `LocationsTest` | Two locations that had to resolve were swapped for easier ones | It hides no fault. They are now refused on purpose, which new cases require and the changelog says |
+| The simulator's `ManyDisks` | A fourth kind of disk | Stricter. That disk leaves out a manifest only where a receipt can tell. The choice changes what old seeds draw |
+| `FailureOwnerTest` | A marked case is now required, with exact counts | Stricter. It allows 23 lives where the mark asked for 21 |
+| `ShapeSurveyTest` | Removed | It hides nothing. It counted footers for an early stop that is gone |
+| `GuardsTest`, `SlowJoinTest`, `DriftingFilesTest`, `FullDiskTest` | More cases, and marked ones now required | As strict or stricter |
