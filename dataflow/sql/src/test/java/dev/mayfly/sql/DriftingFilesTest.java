@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -60,8 +61,12 @@ final class DriftingFilesTest {
   }
 
   private static byte[] file(String value) throws SQLException, IOException {
+    return fileOf(value + " AS c");
+  }
+
+  private static byte[] fileOf(String select) throws SQLException, IOException {
     Path file = folder.resolve("a.parquet");
-    duck.execute("COPY (SELECT %s AS c) TO '%s'".formatted(value, file));
+    duck.execute("COPY (SELECT %s) TO '%s' (ROW_GROUP_SIZE 4096)".formatted(select, file));
     return Files.readAllBytes(file);
   }
 
@@ -133,25 +138,43 @@ final class DriftingFilesTest {
       throws Exception {
     tester.put("t/0.parquet", file(nulls)).put("t/1.parquet", file(usual));
     assertThat(run(TABLE + "SELECT c->>'n' FROM t")).containsExactly("", value);
+
+    tester.put("t/0.parquet", withoutStatistics(file(nulls)));
+    assertThat(run(TABLE + "SELECT c->>'n' FROM t")).containsExactly("", value);
+    tester.put("t/1.parquet", withoutStatistics(file(usual)));
+    assertThat(run(TABLE + "SELECT c->>'n' FROM t")).containsExactly("", value);
   }
 
-  @Test
-  void aFieldOfOnlyNullsWithNoStatisticsDoesNotChangeOtherFiles() throws Exception {
-    tester.put("t/0.parquet", withoutStatistics(file("{'n': NULL::INTEGER}")));
-    tester.put("t/1.parquet", file("{'n': 5::DOUBLE}"));
-    List<String> values = run(TABLE + "SELECT c->>'n' FROM t");
-
-    KnownBug.shows(
-        "null-field-changes-other-files-values",
-        "\"5\"",
-        () -> assertThat(values).containsExactly("", "5.0"));
+  /** The one value is in the last row group of a late file. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          5::DOUBLE         | if(i = 9999, 5, NULL)                      | 5
+          [5::DOUBLE]       | if(i = 9999, [5], NULL)                    | [5]
+          DATE '2027-01-05' | if(i = 9999, TIMESTAMP '2027-01-05', NULL) | 2027-01-05 00:00:00
+          """)
+  void oneValueInFilesWithNoStatisticsMakesTheirTypeCount(String usual, String sparse, String value)
+      throws Exception {
+    String rows = "{'n': %s} AS c FROM range(%d) r (i)";
+    byte[] nulls = withoutStatistics(fileOf(rows.formatted(sparse, 1)));
+    for (int file = 10; file < 50; file++) {
+      tester.put("t/%d.parquet".formatted(file), nulls);
+    }
+    tester.put("t/48.parquet", withoutStatistics(fileOf(rows.formatted(sparse, 10_000))));
+    tester.put("t/99.parquet", file("{'n': " + usual + "}"));
+    assertThat(run(TABLE + "SELECT DISTINCT c->>'n' FROM t")).containsExactly("", value);
   }
 
   private static byte[] withoutStatistics(byte[] file) throws IOException {
     int length = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(file.length - 8);
     int start = file.length - 8 - length;
     FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(file, start, length));
-    footer.getRow_groups().getFirst().getColumns().getFirst().getMeta_data().unsetStatistics();
+    for (RowGroup group : footer.getRow_groups()) {
+      group.getColumns().forEach(chunk -> chunk.getMeta_data().unsetStatistics());
+    }
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     out.write(file, 0, start);
     Util.writeFileMetaData(footer, out);

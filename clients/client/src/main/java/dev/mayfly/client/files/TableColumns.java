@@ -3,6 +3,7 @@ package dev.mayfly.client.files;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
@@ -20,11 +21,14 @@ import dev.mayfly.manifest.Manifest;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Finds the columns of a table that lists none: those of its outputs' manifests and of its Parquet
@@ -53,12 +57,7 @@ public final class TableColumns {
         .anyMatch(file -> FileKind.of(file, options).syntax() != FileKind.Syntax.PARQUET)) {
       return Optional.empty();
     }
-    List<Source> sources =
-        new ArrayList<>(
-            Parallel.map(
-                StoredColumns.sample(plain),
-                Parallel.TRANSFERS,
-                file -> new Source(file.key(), StoredColumns.of(file, catalog::read))));
+    List<Source> sources = new ArrayList<>(footers(plain, catalog, _ -> false));
     List<String> folders =
         new ArrayList<>(plain.stream().map(InputFile::folder).distinct().toList());
     for (Manifest manifest : found.versions()) {
@@ -68,6 +67,10 @@ public final class TableColumns {
     if (sources.isEmpty() || sources.stream().anyMatch(source -> source.columns().isEmpty())) {
       return Optional.empty();
     }
+    Set<String> disputed = withSeveralTypes(sources);
+    if (!disputed.isEmpty()) {
+      Collections.copy(sources, footers(plain, catalog, name -> disputed.contains(key(name))));
+    }
     TableColumns table = new TableColumns();
     sources.forEach(table::add);
     table.addFolders(location, folders);
@@ -76,6 +79,25 @@ public final class TableColumns {
             table.byName.values().stream()
                 .map(known -> new Schema.Column(known.column().name(), known.column().type()))
                 .toList()));
+  }
+
+  private static List<Source> footers(
+      List<InputFile> files, StoreCatalog catalog, Predicate<String> disputed) throws IOException {
+    return Parallel.map(
+        StoredColumns.sample(files),
+        Parallel.TRANSFERS,
+        file -> new Source(file.key(), StoredColumns.of(file, catalog::read, disputed)));
+  }
+
+  /** A file with no statistics may give such a column a type, though it has only nulls there. */
+  private static Set<String> withSeveralTypes(List<Source> sources) {
+    Map<String, Set<Type>> types =
+        sources.stream()
+            .flatMap(source -> source.columns().stream())
+            .filter(Column::hasValues)
+            .collect(groupingBy(column -> key(column.name()), mapping(Column::type, toSet())));
+    types.values().removeIf(each -> each.size() == 1);
+    return types.keySet();
   }
 
   private static Source source(Manifest manifest) {

@@ -11,24 +11,47 @@ import dev.mayfly.formats.OutputFormat;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.storage.MemoryStore;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.Map;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class TableColumnsTest {
   private final MemoryStore store = new MemoryStore();
 
   private void parquet(String key, String columns, Object... values) throws IOException {
+    store.put(key, parquet(columns, Row.of(values)));
+  }
+
+  /** The new footer is shorter, and a reader stops at its end. */
+  private void parquetWithNoStatistics(String key, String column, @Nullable Object value)
+      throws IOException {
+    byte[] file = parquet(column, Row.of(value));
+    int end = file.length - 8;
+    int start = end - ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
+    FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(file, start, end - start));
+    footer.getRow_groups().getFirst().getColumns().getFirst().getMeta_data().unsetStatistics();
+    ByteArrayOutputStream shorter = new ByteArrayOutputStream();
+    Util.writeFileMetaData(footer, shorter);
+    store.put(key, ByteBuffer.wrap(file).put(start, shorter.toByteArray()).array());
+  }
+
+  private static byte[] parquet(String columns, Row row) throws IOException {
     Schema schema = Schema.parse(columns);
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     BatchWriter writer = OutputFormat.PARQUET.open(schema, bytes);
     Batch batch = new Batch(schema.types());
-    batch.append(Row.of(values));
+    batch.append(row);
     writer.write(batch);
     writer.finish();
-    store.put(key, bytes.toByteArray());
+    return bytes.toByteArray();
   }
 
   private Manifest publish(String path, int version, String columns, int files) throws IOException {
@@ -67,6 +90,16 @@ class TableColumnsTest {
         true);
     assertColumns("t", "id BIGINT, coupon VARCHAR, paid BOOLEAN, day DATE, hr VARCHAR, n BIGINT");
     assertColumns("t/day=2027-01-04/hr=*/n=1/*", "id INTEGER, coupon DOUBLE, hr VARCHAR");
+  }
+
+  @Test
+  void aColumnOfOnlyNullsGivesNoTypeEvenWithNoStatistics() throws IOException {
+    parquetWithNoStatistics("t/a.parquet", "id DOUBLE", null);
+    parquetWithNoStatistics("t/b.parquet", "id BIGINT", 1L);
+    parquetWithNoStatistics("t/c.parquet", "id VARCHAR", null);
+    assertColumns("t", "id BIGINT");
+    parquetWithNoStatistics("t/a.parquet", "id DOUBLE", 1.5);
+    assertColumns("t", "id DOUBLE");
   }
 
   @Test

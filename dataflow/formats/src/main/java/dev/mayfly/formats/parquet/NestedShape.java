@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,18 +91,15 @@ public final class NestedShape implements Serializable {
     }
   }
 
-  /** A leaf with only nulls has whatever type its writer fell back on, so that does not count. */
-  void add(Field field, Footer footer) {
-    Field element = field.listElement();
-    Field entry = field.mapEntry();
+  /** Adds a field's names, and the types of those of its leaves that count. */
+  void add(Field field, Predicate<Field> counts) {
+    Field inner = contentOf(field);
     if (field.children().isEmpty()) {
-      if (StoredColumns.mayHaveValues(field, footer)) {
-        add(StoredType.of(field.element()).widest());
+      if (counts.test(field)) {
+        add(typeOf(field));
       }
-    } else if (entry != null) {
-      add(entry.children().getLast(), footer);
-    } else if (element != null) {
-      add(element, footer);
+    } else if (inner != null) {
+      add(inner, counts);
     } else if (!field.isVariant()) {
       Map<String, List<String>> alike =
           field.children().stream().map(Field::name).collect(groupingBy(NestedShape::key));
@@ -113,9 +111,39 @@ public final class NestedShape implements Serializable {
         if (own.size() > 1) {
           spellings.distinct.add(child.name());
         }
-        spellings.own(child.name()).add(child, footer);
+        spellings.own(child.name()).add(child, counts);
       }
     }
+  }
+
+  /** Whether a leaf has a type that can change how those of other files are spelled. */
+  static boolean mayRespell(Field leaf) {
+    return isWhole(typeOf(leaf)) || typeOf(leaf).equals(Type.TIMESTAMP);
+  }
+
+  /** The leaves of a field that would respell values that it has met, if their types counted. */
+  Stream<Field> respelling(Field field) {
+    Field inner = contentOf(field);
+    if (field.children().isEmpty()) {
+      Type own = typeOf(field);
+      boolean differs = isWhole(own) ? number != null && !isWhole(number) : Type.DATE.equals(time);
+      return mayRespell(field) && differs ? Stream.of(field) : Stream.empty();
+    } else if (inner != null) {
+      return respelling(inner);
+    }
+    return field.isVariant()
+        ? Stream.empty()
+        : field.children().stream().flatMap(child -> member(child.name()).respelling(child));
+  }
+
+  private static Type typeOf(Field leaf) {
+    return leaf.element().isSetType() ? StoredType.of(leaf.element()).widest() : Type.VARCHAR;
+  }
+
+  /** The element of a list, or the value of a map. */
+  private static @Nullable Field contentOf(Field field) {
+    Field entry = field.mapEntry();
+    return entry == null ? field.listElement() : entry.children().getLast();
   }
 
   private static String key(String name) {
@@ -142,12 +170,11 @@ public final class NestedShape implements Serializable {
    */
   Optional<String> missedBy(List<JsonPath> given, Field field) {
     List<JsonPath> paths = field.isRepeated() ? NestedReader.inside(given, null) : given;
-    Field entry = field.mapEntry();
-    Field inner = entry == null ? field.listElement() : entry.children().getLast();
+    Field inner = contentOf(field);
     if (paths.isEmpty() || field.isVariant()) {
       return Optional.empty();
     } else if (inner != null) {
-      boolean bare = entry == null && inner.isRepeated();
+      boolean bare = field.mapEntry() == null && inner.isRepeated();
       return missedBy(bare ? paths : NestedReader.inside(paths, null), inner);
     }
     return field.children().stream()

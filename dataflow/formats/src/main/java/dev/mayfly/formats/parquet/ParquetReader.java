@@ -288,7 +288,7 @@ public final class ParquetReader implements RowReader {
       int at = leaf.field().chunk();
       if (at < units.size()
           && !units.get(at).isEmpty()
-          && StoredColumns.mayHaveValues(leaf.field(), footer)) {
+          && StoredValues.arePossible(leaf.field(), footer)) {
         String column = String.join(".", first.get(at).getMeta_data().getPath_in_schema());
         // Writers name a list's element differently.
         findings.unit(

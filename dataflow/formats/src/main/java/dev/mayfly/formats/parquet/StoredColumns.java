@@ -9,9 +9,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 
 /** What planning learns from the footers of a few Parquet files. */
@@ -42,8 +41,23 @@ public final class StoredColumns {
 
   /** Reads the file's footer. */
   public static List<Column> of(InputFile file, FileSource source) throws IOException {
+    return of(file, source, _ -> false);
+  }
+
+  /** Also reads pages of the columns with some names, if only those show whether they are null. */
+  public static List<Column> of(InputFile file, FileSource source, Predicate<String> disputed)
+      throws IOException {
     Footer footer = footer(file, source);
-    return footer.fields().stream().map(field -> column(field, footer)).toList();
+    Predicate<Field> hasValues =
+        leaf ->
+            disputed.test(leaf.name())
+                ? StoredValues.exist(leaf, footer, file, source)
+                : StoredValues.arePossible(leaf, footer);
+    try {
+      return footer.fields().stream().map(field -> column(field, hasValues)).toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   static Footer footer(InputFile file, FileSource source) throws IOException {
@@ -68,24 +82,12 @@ public final class StoredColumns {
     }
   }
 
-  private static Column column(Field field, Footer footer) {
+  private static Column column(Field field, Predicate<Field> hasValues) {
     SchemaElement element = field.element();
     if (field.isNested() || !element.isSetType()) {
       return new Column(element.getName(), Type.VARCHAR, true);
     }
-    return new Column(element.getName(), type(element), mayHaveValues(field, footer));
-  }
-
-  /** False if a leaf is known to hold only nulls. */
-  static boolean mayHaveValues(Field leaf, Footer footer) {
-    return leaf.element().isSetType()
-        && StoredType.of(leaf.element()).meaning() != StoredType.Meaning.ALWAYS_NULL
-        && footer.rowGroups().stream().anyMatch(group -> mayHaveValues(leaf, group));
-  }
-
-  private static boolean mayHaveValues(Field field, RowGroup group) {
-    ColumnMetaData chunk = group.getColumns().get(field.chunk()).getMeta_data();
-    return chunk == null || !StoredBounds.saysOnlyNulls(field, chunk);
+    return new Column(element.getName(), type(element), hasValues.test(field));
   }
 
   private static Type type(SchemaElement element) {

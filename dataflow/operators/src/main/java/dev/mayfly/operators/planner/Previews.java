@@ -107,12 +107,7 @@ final class Previews {
     ofTable.add(own);
     return () ->
         columns.stream()
-            .collect(Collectors.toMap(name -> name, name -> joined(name, own, ofTable)));
-  }
-
-  private static NestedShape joined(String column, ShapeSurvey own, List<ShapeSurvey> all) {
-    return NestedShape.of(
-        Stream.concat(Stream.of(own), all.stream()).map(each -> each.shapeOf(column)).toList());
+            .collect(Collectors.toMap(name -> name, name -> own.shapeOf(name, ofTable)));
   }
 
   /** Whether the first rows show that every column that a scan uses is in some file. */
