@@ -10,6 +10,7 @@ import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -63,6 +64,21 @@ class ManifestsTest {
     assertThat(manifests.versions("out")).containsExactly(third.key());
     assertThat(manifests.prune("out", 2)).containsExactly(first);
     assertThat(manifests.keys("out")).containsExactly(tombstone, third.key());
+  }
+
+  @Test
+  void aPruneRemovesAFileThatALateWritePutBack() throws IOException {
+    String file = publish("out", 1).files().getFirst().key();
+    publish("out", 2);
+    manifests.prune("out", 1);
+    store.put(file, FILE);
+
+    manifests.prune("out", 1);
+
+    KnownBug.shows(
+        "k29-late-write-puts-back-a-pruned-file",
+        file,
+        () -> assertThat(store.head(file)).isEmpty());
   }
 
   /** Leaders of different builds must write the same bytes for one seal. */

@@ -10,6 +10,7 @@ import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.testports.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -313,6 +314,21 @@ class FailureOwnerTest {
     }
 
     assertThat(rig.status(job).failure().message()).isEqualTo("it broke");
+  }
+
+  @Test
+  void aJobOutlastsAnOldBucketThatComesAndGoesTwiceBetweenTheLeadersLooks() {
+    String job = rig.submit(ANA, stage(1));
+    for (int visits = 0; visits < 2; visits++) {
+      awaitAttempt(job)
+          .fail(Failure.newBuilder().setCause(Failure.Cause.BAD_INPUT).setInputGone(true));
+      rig.passSeconds(1);
+    }
+
+    KnownBug.shows(
+        "k43-old-bucket-comes-and-goes-twice",
+        "FAILED",
+        () -> assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING));
   }
 
   @Test

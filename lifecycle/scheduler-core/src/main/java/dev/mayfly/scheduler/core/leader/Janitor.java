@@ -14,9 +14,12 @@ import dev.mayfly.scheduler.core.state.Job;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -33,6 +36,9 @@ final class Janitor {
   /** Clean-up is never urgent, so it leaves storage and the log to running jobs. */
   private static final int MOST_AT_ONCE = 8;
 
+  /** How long a sweep that storage refuses keeps its place while others wait. */
+  private static final long TURN_MS = 60_000;
+
   private final LeaderContext context;
   private final Chores chores;
   private final Vouching vouching;
@@ -40,6 +46,11 @@ final class Janitor {
   private final Set<Job> busy = new HashSet<>();
   private final Set<Job> sweptSinceEnd = new HashSet<>();
   private final Map<Job, Long> sweptWhileRunningAtMs = new HashMap<>();
+  private final Map<Job, Long> sweepingSinceMs = new LinkedHashMap<>();
+
+  /** Jobs whose sweeps lost their places, in the order in which they get them back. */
+  private final Set<Job> putBack = new LinkedHashSet<>();
+
   private long roundAtMs;
 
   /** Whether the last round left work undone. */
@@ -60,6 +71,7 @@ final class Janitor {
       return;
     }
     behind = false;
+    sweepingSinceMs.keySet().retainAll(busy);
     if (!vouching.trusted()) {
       return;
     }
@@ -72,10 +84,32 @@ final class Janitor {
       boolean overLimit = (job.state().ended() && excess-- > 0) || crowdedOut.contains(job);
       if (busy.size() >= MOST_AT_ONCE) {
         behind = true;
+        endFailingTurns();
         return;
       }
-      if (!busy.contains(job)) {
+      if (!busy.contains(job) && !putBack.contains(job)) {
         context.serve(job, () -> tend(job, overLimit));
+      }
+    }
+    putBack.stream().limit(MOST_AT_ONCE - busy.size()).toList().forEach(putBack::remove);
+  }
+
+  /** Takes a place for the job. The result says whether it still has that place. */
+  private BooleanSupplier beginTurn(Job job) {
+    Long began = context.nowMs();
+    busy.add(job);
+    sweepingSinceMs.put(job, began);
+    return () -> began.equals(sweepingSinceMs.get(job));
+  }
+
+  private void endFailingTurns() {
+    for (Map.Entry<Job, Long> turn : new LinkedHashMap<>(sweepingSinceMs).entrySet()) {
+      Job job = turn.getKey();
+      if (context.since(turn.getValue()) > TURN_MS && chores.problem(job).isPresent()) {
+        sweepingSinceMs.remove(job);
+        busy.remove(job);
+        sweptSinceEnd.remove(job);
+        putBack.add(job);
       }
     }
   }
@@ -129,15 +163,17 @@ final class Janitor {
   /** No listing shows the parts of an unfinished upload, but they can fill a store all the same. */
   private void sweep(Job job, Runnable then) {
     String folder = Layout.jobFolder(job.id());
+    BooleanSupplier turn = beginTurn(job);
     deleteUnder(
         job,
+        turn,
         folder,
         keys -> job.deadAmong(keys, context.state.lastToken()),
         () ->
             chores.run(
                 job,
                 new Effect.AbortUploads(folder, job.writerHasEnded(context.state.lastToken())),
-                () -> true,
+                turn,
                 _ -> then.run()));
   }
 
@@ -149,6 +185,7 @@ final class Janitor {
   private void forget(Job job) {
     deleteUnder(
         job,
+        beginTurn(job),
         job.stages().isEmpty() && job.state() != JobState.SUCCEEDED
             ? Layout.jobFolder(job.id())
             : Layout.logFolder(job.id()),
@@ -159,32 +196,35 @@ final class Janitor {
   }
 
   private void deleteUnder(
-      Job job, String prefix, Function<List<String>, List<String>> dead, Runnable then) {
-    busy.add(job);
+      Job job,
+      BooleanSupplier turn,
+      String prefix,
+      Function<List<String>, List<String>> dead,
+      Runnable then) {
     chores.run(
         job,
         new Effect.ListKeys(prefix),
-        () -> true,
+        turn,
         listed -> {
           List<String> keys = dead.apply(((Event.Listed) listed).keys());
           if (keys.isEmpty()) {
             then.run();
           } else {
-            vouching.mark(() -> deleteUnpublished(job, keys, then));
+            vouching.mark(() -> deleteUnpublished(job, turn, keys, then));
           }
         });
   }
 
   /** An object that a manifest names is not dead, whatever the log says. */
-  private void deleteUnpublished(Job job, List<String> keys, Runnable then) {
+  private void deleteUnpublished(Job job, BooleanSupplier turn, List<String> keys, Runnable then) {
     chores.run(
         job,
         new Effect.FindManifest(job.output(), job.id()),
-        () -> true,
+        turn,
         found -> {
           Set<String> published = ((Event.Found) found).files();
           List<String> dead = keys.stream().filter(key -> !published.contains(key)).toList();
-          chores.run(job, new Effect.Delete(dead), () -> true, _ -> then.run());
+          chores.run(job, new Effect.Delete(dead), turn, _ -> then.run());
         });
   }
 }
