@@ -49,9 +49,23 @@ on a busy machine. A worker's link moves 78 MB/s.
 A line of junk such as `x,y` under two typed columns was a bad record, and now fails the job, since a header
 looks the same. With `repeated_headers 'data'` it is set aside as before.
 
-**Still open, with no fix possible.** A header with new names can't be told from a row if the table declares
+**Files with byte order marks.** Spreadsheets start each export with one. So if a UTF-8 file's header has a mark, a later line of different words that has one too is refused,
+whatever the types. In a file that starts with none, a later mark more likely came with a pasted value, and stays text.
+A row of different words with a pasted mark, in a file that starts with one, now needs `repeated_headers 'data'`.
+`MisleadingFilesTest.aByteOrderMarkShowsALaterHeaderInAFileThatStartsWithOne` shows each case.
+
+**Still open, with no fix possible.** With no such mark, a header with new names can't be told from a row if the table declares
 fewer than two columns of other types than text. The bytes `name,city⏎bob,oslo⏎customer,town⏎` are both two
 joined exports and one export of two rows, and a reader must read the second. With one typed column,
 `name,qty⏎bob,1⏎customer,unknown⏎` is the same: its last line is the very record that `max_bad_records` is for. The rows after
 such a line fit the types either way, so they prove nothing. `DriftingFilesTest.aLaterHeaderWithOnlyNewNamesIsNoRowInATableOfText` and
 `aLaterHeaderWithOnlyNewNamesIsNoBadRecordInATableOfOneTypedColumn` are marked as expected to fail.
+
+Each other sign that was weighed is also found in ordinary files:
+
+| Refuse a line of different words if | An ordinary file that it would refuse |
+|---|---|
+| It is a bad record in the one typed column | Any with `bob,absent` under `name,score`, which `max_bad_records` promises to set aside |
+| A text or undeclared column had only numbers until then | Postcodes that are numbers until the first British row |
+| A number is in one text column before it, and in another after it | Pairs of search terms. If one term in twenty is a number, about one line in 500 has such neighbours. It would also miss a swap of two texts, such as `src` and `dst` |
+| A member of a gzip file starts there | A log whose writer appends a member for each batch of rows |

@@ -35,7 +35,21 @@ A line in which every field has a digit is a row, unless all of the header's nam
 | A name with digits must start as a known one does | `node,lat99,lat50` would pass after `host,p50,p99` |
 | Judge by the rows around the line | Swapped rows fit their types too, and the answer would depend on where tasks are cut |
 
+## Withheld values
+
+`bob,secret,hidden` was refused too. Such words can't just join those for a missing value, since `user,score,hidden` is a likely header.
+They make a row only if no typed column holds any other word. `MisleadingFilesTest.wordsForWithheldValuesAreNamesOnlyBesideAnotherName` shows both.
+
+## Still open
+
+That is a list of English words, and no rule about a line's form can replace it. Under `name,math,art`, the row `bob,absent,excused` and the header
+`who,crafts,algebra` have the same separators, and a lower-case word of the same length in each field. Either can stand between the same sound rows.
+Reading both gives a silent wrong answer for the header, so both are refused, by file and line. `web,E404,E500` under `host,p50,p99` is the same.
+`DriftingFilesTest.aRowWithOtherWordsInAllTypedColumnsIsNoHeader` is marked as expected to fail.
+
+Looking for the line's words in the file's other rows would clear some such lines. It was not built: it clears no word that occurs once,
+and each task that meets such a line would have to read the whole file, for the answer not to depend on the cuts.
+
 ## Cost
 
-A row whose typed fields hold only other words, as in `bob,secret,hidden` or `web,E404,E500`, is still refused, because a header looks the same.
 A header such as `ip4,p99,p50` after `host,p90,p95` is taken for a row, as in 0.3.0.

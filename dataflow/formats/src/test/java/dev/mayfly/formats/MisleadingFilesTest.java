@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
@@ -157,6 +158,28 @@ class MisleadingFilesTest {
     assertThat(table.with("a.csv", text.formatted("h2,E404,E500")).rows()).hasSize(1);
     assertThat(table.needing(0).rows()).containsExactly(Row.of("h1"), Row.of("h2"));
     assertRefused(table.with("b.csv", text.formatted("_c0,_c1,_c2")), "line 3", "a header");
+  }
+
+  @Test
+  void wordsForWithheldValuesAreNamesOnlyBesideAnotherName() throws IOException {
+    String text = "name,age,pay\nann,30,100\n%s\ncy,40,200\n";
+    MemoryTable table =
+        new MemoryTable("name VARCHAR, age INTEGER, pay INTEGER", "max_bad_records", "1");
+    assertThat(table.with("a.csv", text.formatted("bob,secret,hidden")).rows()).hasSize(2);
+    assertThat(table.needing(0).rows()).hasSize(3).contains(Row.of("bob"));
+    assertRefused(table.with("b.csv", text.formatted("user,score,hidden")), "line 3", "a header");
+  }
+
+  @Test
+  void aByteOrderMarkShowsALaterHeaderInAFileThatStartsWithOne() throws IOException {
+    String text = "\ufeffaccount,plan\na,free\n\ufefftier,customer\npaid,b\n";
+    for (int cut = 0; cut < text.length(); cut++) {
+      int at = cut;
+      assertThatThrownBy(() -> csv(text).rowsCutAt(at)).hasMessageContainingAll("line 3", "header");
+    }
+    assertThat(csv(text, "repeated_headers", "data").rows()).hasSize(3);
+    assertThat(csv(text.substring(1)).rows()).contains(Row.of("\ufefftier", "customer"));
+    assertThat(csv(text.replace("customer", "7")).rows()).contains(Row.of("\ufefftier", "7"));
   }
 
   @Test

@@ -286,6 +286,19 @@ final class DriftingFilesTest {
   }
 
   @Test
+  void aRowWithOtherWordsInAllTypedColumnsIsNoHeader() throws IOException {
+    tester.put("t/a.csv", "name,math,art\nann,1,2\nbob,absent,excused\ncy,3,4\n");
+    String script =
+        "CREATE EXTERNAL TABLE t (name VARCHAR, math INTEGER, art INTEGER) LOCATION 't';"
+            + " SELECT name FROM t";
+
+    KnownBug.shows(
+        "two-missing-words-fail-as-a-header",
+        "seems to be a header",
+        () -> assertThat(run(script)).containsExactly("ann", "bob", "cy"));
+  }
+
+  @Test
   void aFractionAmongWholeNumbersIsKept() throws Exception {
     put(2, "{'n': 9007199254740993}", "{'n': 5.5::DOUBLE}");
     assertThat(run(TABLE + "SELECT c->>'n' FROM t")).containsExactly("5.5", "9007199254740993");

@@ -52,6 +52,9 @@ public final class CsvReader extends TextReader {
   /** Whether it has the layout of Mayfly's own writer, to which no option for rows applies. */
   private boolean asWritten;
 
+  /** Whether its header follows a byte order mark, as that of a file joined to it then would. */
+  private boolean marksHeaders;
+
   private CsvHeader header;
   private CsvDialect dialect;
   private CsvTokenizer tokenizer;
@@ -103,6 +106,7 @@ public final class CsvReader extends TextReader {
     if (publishedHead != null && readPublishedHead(publishedHead)) {
       return;
     }
+    marksHeaders = options.header() && window.offset() > 0;
     int skipped = 0;
     while (skipped < options.skipRows() && window.skipLine()) {
       skipped++;
@@ -254,7 +258,14 @@ public final class CsvReader extends TextReader {
       refuseStrayQuotes(start, at, count);
     }
     return switch (falseRows.judge(window.bytes(), cuts, at, count)) {
-      case ROW -> keepMarkOfAValue(start, at);
+      case ROW -> {
+        if (marksHeaders
+            && cuts[at] >= start
+            && falseRows.mayBeNames(window.bytes(), cuts, at, count)) {
+          refuseOtherHeader(start);
+        }
+        yield keepMarkOfAValue(start, at);
+      }
       case EMPTY -> isEmptyRowData(start);
       case SAME_HEADER -> isHeaderData(start, true);
       case OTHER_HEADER -> isHeaderData(start, false);
@@ -292,7 +303,7 @@ public final class CsvReader extends TextReader {
             + " 'data' to read them as nulls.");
   }
 
-  /** A record that is bad anyway takes less to be a header, since the rows after it look sound. */
+  /** A record that is bad or marked takes less to be a header. The rows after it look sound. */
   private void refuseOtherHeader(int start) {
     var _ = isHeaderData(start, false);
   }

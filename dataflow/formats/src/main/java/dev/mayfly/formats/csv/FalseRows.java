@@ -48,6 +48,12 @@ final class FalseRows {
               + "|no (data|value)|not (available|applicable|set|known)"
               + "|unavailable|withheld|redacted|sold out|out of stock|timed out");
 
+  /** These may name a column, but hardly all typed columns at once. */
+  private static final Pattern WITHHELD =
+      Pattern.compile(
+          "secret|hidden|private|confidential|classified|restricted|masked|suppressed|censored"
+              + "|undisclosed");
+
   private static final Pattern FROM_FIRST_DIGIT = Pattern.compile("\\d.*", Pattern.DOTALL);
 
   private final List<String> names = new ArrayList<>();
@@ -193,19 +199,28 @@ final class FalseRows {
    * {@code bob,unknown}, so it counts only beside a name.
    */
   private boolean hasWordsForValues(byte[] bytes, int[] cuts, int at, int count) {
-    if (!mayLackValues(bytes, cuts, at, count)
-        || typed.anyHolds(field -> text(bytes, cuts, at + field))
+    if (!mayLackValues(bytes, cuts, at, count) || !mayBeNames(bytes, cuts, at, count)) {
+      return false;
+    }
+    List<String> values = texts(bytes, cuts, at, count);
+    List<String> words = typed.fields().mapToObj(values::get).filter(this::mayBeAName).toList();
+    if (IntStream.range(at, at + count).anyMatch(cut -> isName(bytes, cuts, cut))) {
+      return !words.isEmpty();
+    }
+    return words.size() > 1
+        && !areCodes(values)
+        && !words.stream().map(FalseRows::fold).allMatch(WITHHELD.asMatchPredicate());
+  }
+
+  /** Whether a whole record's fields all differ, and none is blank, a number or fits its type. */
+  boolean mayBeNames(byte[] bytes, int[] cuts, int at, int count) {
+    if (typed.anyHolds(field -> text(bytes, cuts, at + field))
         || hasANumber(bytes, cuts, at, count)) {
       return false;
     }
-    List<String> values =
-        IntStream.range(at, at + count).mapToObj(cut -> text(bytes, cuts, cut)).toList();
-    long words = typed.fields().filter(field -> mayBeAName(values.get(field))).count();
-    boolean named = IntStream.range(at, at + count).anyMatch(cut -> isName(bytes, cuts, cut));
+    List<String> values = texts(bytes, cuts, at, count);
     // Pandas gives its first column no name.
-    return words >= (named ? 1 : 2)
-        && (named || !areCodes(values))
-        && values.stream().skip(1).noneMatch(String::isBlank)
+    return values.stream().skip(1).noneMatch(String::isBlank)
         && values.stream().map(FalseRows::fold).distinct().count() == count;
   }
 
@@ -225,6 +240,10 @@ final class FalseRows {
 
   private boolean mayBeAName(String value) {
     return word.matcher(value).matches() && !NO_VALUE.matcher(fold(value)).matches();
+  }
+
+  private List<String> texts(byte[] bytes, int[] cuts, int at, int count) {
+    return IntStream.range(at, at + count).mapToObj(cut -> text(bytes, cuts, cut)).toList();
   }
 
   private String text(byte[] bytes, int[] cuts, int cut) {
