@@ -3,90 +3,79 @@ package dev.mayfly.client.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.task.InputFile;
-import dev.mayfly.client.Parallel;
 import dev.mayfly.protocol.Hashes;
-import dev.mayfly.scheduler.api.InputListing;
+import dev.mayfly.protocol.Layout;
+import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.storage.BucketKey;
-import dev.mayfly.storage.ObjectInfo;
-import dev.mayfly.storage.ObjectStore;
-import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Sums up the files that a plan reads, so that a retry shows whether they changed. Thread-safe. */
 final class FilesRead {
-  /** Each has a hash for each location. */
-  private final NavigableSet<String> byEtag = new ConcurrentSkipListSet<>();
+  /** A hash for each location. */
+  private final NavigableSet<String> locations = new ConcurrentSkipListSet<>();
 
-  private final NavigableSet<String> bySize = new ConcurrentSkipListSet<>();
-  private final Set<ObjectInfo> undated = ConcurrentHashMap.newKeySet();
-  private final LongAccumulator newestAt = new LongAccumulator(Math::max, 0);
+  private final NavigableMap<String, InputFile> byKey = new ConcurrentSkipListMap<>();
 
   void clear() {
-    List.of(byEtag, bySize, undated).forEach(Set::clear);
-    newestAt.reset();
+    locations.clear();
+    byKey.clear();
   }
 
-  /** Notes the files of a location. Only the cluster's own bucket is known to be copied. */
+  /** Notes the files of a location. */
   void found(List<InputFile> files) {
-    byEtag.add(hash(files.stream().map(file -> entry(file, file.etag()))));
-    bySize.add(
-        hash(
-            files.stream()
-                .map(
-                    file ->
-                        entry(
-                            file,
-                            BucketKey.parse(file.key()) == null ? file.size() : file.etag()))));
+    locations.add(hash(files.stream().map(FilesRead::entry)));
+    files.forEach(file -> byKey.put(file.key(), file));
   }
 
-  private static String entry(InputFile file, Object mark) {
-    return file.key() + "\0" + mark + "\0";
-  }
-
-  /** Notes the times of a table in the cluster's own bucket. */
-  void date(TableMembers members) {
-    members.versions().forEach(version -> newestAt.accumulate(version.sealedAt()));
-    for (ObjectInfo file : members.files()) {
-      if (file.modified().isEmpty()) {
-        undated.add(file);
-      } else {
-        newestAt.accumulate(file.storedAtMs());
-      }
-    }
+  private static String entry(InputFile file) {
+    return file.key() + "\0" + file.etag() + "\0";
   }
 
   /** The log holds such hashes from 0.3.0, so it must be computed in the same way. */
   String hash() {
-    return hash(byEtag.stream());
+    return hash(locations.stream());
   }
 
-  private static String hash(Stream<String> texts) {
+  static String hash(Stream<String> texts) {
     MessageDigest digest = Hashes.sha256();
     texts.forEach(text -> digest.update(text.getBytes(UTF_8)));
     return HexFormat.of().formatHex(digest.digest());
   }
 
-  /** Only a listing gives a time, so it lists each file that was asked for by its name. */
-  InputListing listing(ObjectStore store) throws IOException {
-    Parallel.map(List.copyOf(undated), Parallel.TRANSFERS, file -> storedAt(store, file))
-        .forEach(newestAt::accumulate);
-    return new InputListing(hash(bySize.stream()), newestAt.get());
+  /**
+   * Leaves out the files of these manifests, which the cluster compares by how they were made. Only
+   * its own bucket is known to be copied, and an output's key is only ever written once.
+   */
+  Fingerprint fingerprint(Set<String> manifests) {
+    Set<String> folders =
+        manifests.stream()
+            .map(key -> Layout.jobFolder(ManifestKey.parse(key).orElseThrow().job()))
+            .collect(Collectors.toSet());
+    List<InputFile> own = new ArrayList<>();
+    List<String> others = new ArrayList<>();
+    for (InputFile file : byKey.values()) {
+      if (BucketKey.parse(file.key()) != null) {
+        others.add(entry(file));
+      } else if (!file.isPublished()) {
+        own.add(file);
+      } else if (!folders.contains(jobFolderOf(file.key()))) {
+        others.add(file.key());
+      }
+    }
+    return new Fingerprint(own, others.stream());
   }
 
-  /** A file that has changed since it was pinned counts as new. */
-  private static long storedAt(ObjectStore store, ObjectInfo file) throws IOException {
-    return store.listSome(file.key()).stream()
-        .filter(file::equals)
-        .findFirst()
-        .map(ObjectInfo::storedAtMs)
-        .orElse(Long.MAX_VALUE);
+  private static String jobFolderOf(String key) {
+    return key.substring(0, key.indexOf('/', Layout.jobFolder("").length()) + 1);
   }
 }

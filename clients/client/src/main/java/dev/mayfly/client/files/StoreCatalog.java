@@ -14,6 +14,7 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.InputListing;
+import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.NoSuchObjectException;
@@ -184,9 +185,23 @@ public final class StoreCatalog implements Catalog {
     return filesRead.hash();
   }
 
-  /** What a copy of the bucket leaves of {@link #inputHash}. */
-  public InputListing inputListing() throws IOException {
-    return filesRead.listing(store);
+  /**
+   * Identifies the files that the plan reads. If those of a key's last result had the same names
+   * and bytes, it does so in the same words, whatever their ETags are now.
+   *
+   * @param hashesEtags whether the request is identified by its plan, which holds the ETags
+   */
+  public InputListing inputListing(KeyStatus key, boolean hashesEtags) throws IOException {
+    Fingerprint files = filesRead.fingerprint(outputsRead().keySet());
+    String earlier = key.listing();
+    if (earlier == null) {
+      return new InputListing(files.text(), false, false);
+    }
+    return switch (files.compare(earlier, key.copied(), store, notices)) {
+      case SAME -> new InputListing(earlier, false, hashesEtags && key.copied());
+      case CHANGED -> new InputListing(files.text(), false, false);
+      case UNKNOWN -> new InputListing(files.text(), true, hashesEtags);
+    };
   }
 
   @Override
@@ -238,7 +253,6 @@ public final class StoreCatalog implements Catalog {
     TableMembers members =
         new Resolver(store, hidden, output, () -> versionsRead.add(0L), notices)
             .resolve(location, name);
-    filesRead.date(members);
     List<InputFile> pinned = new ArrayList<>();
     members.files().forEach(file -> pinned.add(pin(file)));
     for (Manifest version : members.versions()) {
@@ -285,6 +299,11 @@ public final class StoreCatalog implements Catalog {
   }
 
   private InputStream readUnchecked(InputFile file, long offset, long length) throws IOException {
+    return readPinned(store, file, offset, length);
+  }
+
+  static InputStream readPinned(ObjectStore store, InputFile file, long offset, long length)
+      throws IOException {
     try {
       return BucketKey.read(store, file.key(), offset, length, file.etag());
     } catch (NoSuchObjectException | ObjectChangedException e) {

@@ -8,6 +8,7 @@ import dev.mayfly.client.UnavailableException;
 import dev.mayfly.client.files.StoreCatalog;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.manifest.Manifests;
+import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
@@ -162,6 +163,11 @@ public final class Submitter {
       StoreCatalog catalog,
       Consumer<String> reserved)
       throws IOException, ReservationEnded {
+    InputListing listing =
+        submission.key() == null
+            ? null
+            : catalog.inputListing(
+                submission.retry() ? known : KeyStatus.UNUSED, submission.source().isEmpty());
     String tryId = UUID.randomUUID().toString();
     Map<String, Catalog.RowsTaken> reads = catalog.outputsRead();
     ReserveRequest reservation =
@@ -180,7 +186,7 @@ public final class Submitter {
             List.copyOf(reads.keySet()),
             submission.key() == null ? null : known.stamp(),
             reads.values().stream().map(rows -> RowsTaken.valueOf(rows.name())).toList(),
-            submission.retry() ? catalog.inputListing() : null);
+            listing);
     // The leader may reserve the path although its answer never comes.
     openTries.put(tryId, key);
     try {

@@ -9,8 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param job the key's last job, or null if the history has none
  * @param requestHash that job's
  * @param standing whether that job has succeeded, and its result was neither removed nor lost
+ * @param listing the {@link InputListing#hash} of the key's last result, which outlasts the history
+ * @param copied whether the bucket has been copied since that was computed
  */
 public record KeyStatus(
-    String stamp, @Nullable JobStatus job, @Nullable String requestHash, boolean standing) {
-  public static final KeyStatus UNUSED = new KeyStatus("", null, null, false);
+    String stamp,
+    @Nullable JobStatus job,
+    @Nullable String requestHash,
+    boolean standing,
+    @Nullable String listing,
+    boolean copied) {
+  public static final KeyStatus UNUSED = new KeyStatus("", null, null, false, null, false);
 }

@@ -235,13 +235,7 @@ public final class SchedulerCore {
 
   /** What an analyst's submit key stands for. */
   public KeyStatus key(String analyst, String key) {
-    return state
-        .jobOf(analyst, key)
-        .map(
-            job ->
-                new KeyStatus(
-                    job.keyStamp(), report(job), job.requestHash(), state.keepsResult(job)))
-        .orElse(KeyStatus.UNUSED);
+    return state.statusOf(analyst, key, this::report);
   }
 
   /** Every job that is remembered, newest first. */

@@ -34,7 +34,7 @@ class FencingTest {
         .extracting(ObjectRef::getKey)
         .containsExactly(saved, last);
     rig.passSeconds(2);
-    assertThat(rig.objects).containsExactly(saved, last);
+    assertThat(rig.objectsButReceipts()).containsExactly(saved, last);
   }
 
   @Test

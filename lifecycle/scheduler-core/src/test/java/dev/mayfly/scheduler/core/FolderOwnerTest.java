@@ -70,7 +70,8 @@ class FolderOwnerTest {
     rig.failOver();
 
     assertThat(idOf(remove(ANA, "key", 1))).isEqualTo(removal);
-    assertThat(rig.objects).containsExactly("out/manifest-0000000002-removed-" + removal + ".json");
+    assertThat(rig.objectsButReceipts())
+        .containsExactly("out/manifest-0000000002-removed-" + removal + ".json");
     assertThat(rig.status(first).pruned()).isTrue();
 
     rig.published = PublishedVersion.newBuilder().setVersion(2).setRemoved(true).build();

@@ -78,7 +78,7 @@ class KeptDaysTest {
             List.of(reads),
             null,
             null,
-            new InputListing(input, 1)));
+            new InputListing(reads.length == 0 ? input : "no files", false, false)));
   }
 
   private String succeed(Effect reserved) {

@@ -58,6 +58,7 @@ class LastVersionTest {
     assertThat(earlier.job(job).orElseThrow().state()).isEqualTo(JobState.PUBLISHING);
 
     rig.storageFails = _ -> false;
+    rig.dropReceipts();
     rig.restartFrom(earlier.snapshot());
     rig.passSeconds(2);
     assertThat(rig.status(job).failure().message()).contains("no version left");

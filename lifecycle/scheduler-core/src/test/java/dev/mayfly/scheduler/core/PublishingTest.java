@@ -126,6 +126,6 @@ class PublishingTest {
     rig.failOver();
     rig.now = rig.now.plus(Duration.ofMinutes(12));
     rig.passSeconds(5);
-    assertThat(rig.objects).containsExactly(saved, last);
+    assertThat(rig.objectsButReceipts()).containsExactly(saved, last);
   }
 }

@@ -15,6 +15,7 @@ import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.Writing;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -156,6 +157,15 @@ final class Rig {
 
   JobStatus status(String job) {
     return core.job(job).orElseThrow();
+  }
+
+  List<String> objectsButReceipts() {
+    return objects.stream().filter(key -> !key.startsWith(ReceiptKey.PREFIX)).toList();
+  }
+
+  /** Leaves the bucket as 0.3.0 would have, which wrote none. */
+  void dropReceipts() {
+    objects.retainAll(objectsButReceipts());
   }
 
   Outcome lastCommitOutcome() {

@@ -120,6 +120,7 @@ class StaleInputsTest {
     flow.retry = false;
     flow.run("rebuild", null, "total", 0);
     flow.retry = true;
+    flow.rig.objects.removeIf(key -> key.endsWith("-" + flow.rig.manifests.getLast().job()));
     flow.restoreLog(backup);
 
     assertThat(flow.plan("late", Map.of("staged/1", SOME_ROWS, "total", ofTheTotal), "total"))

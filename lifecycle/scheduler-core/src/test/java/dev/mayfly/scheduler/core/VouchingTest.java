@@ -95,7 +95,7 @@ class VouchingTest {
     assertThat(rig.status(unfinished).failure().message()).contains("lost part of its history");
     rig.failOver();
     sweepForGood();
-    assertThat(rig.objects).containsExactly(file);
+    assertThat(rig.objectsButReceipts()).containsExactly(file);
     assertThat(rig.manifests).hasSize(1);
   }
 
@@ -114,7 +114,7 @@ class VouchingTest {
     sweepForGood();
     sweepForGood();
     assertThat(rig.core.job(job)).as("forgotten").isEmpty();
-    assertThat(rig.objects).containsExactly(file);
+    assertThat(rig.objectsButReceipts()).containsExactly(file);
   }
 
   @Test
@@ -134,7 +134,7 @@ class VouchingTest {
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
     sweepForGood();
     assertThat(rig.manifests).hasSize(1);
-    assertThat(rig.objects).containsExactly(file);
+    assertThat(rig.objectsButReceipts()).containsExactly(file);
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.RowsTaken;
@@ -33,6 +34,10 @@ final class Workflow {
   final Rig rig = new Rig(4);
   boolean retry = true;
   boolean nextJobFails;
+
+  /** How often a tool has given the files other ETags. */
+  int copies;
+
   @Nullable String alsoReads;
   RowsTaken ofTheOther = RowsTaken.UNKNOWN_ROWS;
   private final Map<String, Output> outputs = new HashMap<>();
@@ -65,6 +70,30 @@ final class Workflow {
 
   String plan(String key, Map<String, RowsTaken> reads, String to) {
     return plan(key, reads, to, List.of());
+  }
+
+  /** Runs a query of its own on some outputs, and on files that a client knows by this listing. */
+  String task(String key, String files, List<String> reads, String to, List<Integer> days) {
+    List<String> keys = reads.stream().map(this::newestKeyAt).toList();
+    String etags = files + copies + keys;
+    return run(
+        new ReserveRequest(
+            key,
+            key,
+            rig.now.toEpochMilli(),
+            to,
+            true,
+            null,
+            "try" + rig.nextNumber(),
+            true,
+            etags,
+            false,
+            0,
+            keys,
+            null,
+            null,
+            new InputListing(files, false, false)),
+        days);
   }
 
   private ReserveRequest request(

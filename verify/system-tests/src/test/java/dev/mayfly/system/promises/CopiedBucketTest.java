@@ -3,16 +3,20 @@ package dev.mayfly.system.promises;
 import static dev.mayfly.system.fixture.TestCluster.SCHEDULER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.api.plan.Output;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.client.submit.Submission;
+import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.sql.Sql;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Folders;
 import dev.mayfly.system.fixture.HttpProxy;
 import dev.mayfly.system.fixture.TestCluster;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -65,7 +69,7 @@ class CopiedBucketTest {
   }
 
   @Test
-  void lateDataFromBeforeTheCopyIsNoticedUnlessItKeptNamesAndSizes() throws Exception {
+  void lateDataAndCorrectionsFromBeforeTheCopyAreNoticed() throws Exception {
     for (int day : List.of(1, 2)) {
       put(day, "a.csv", day);
       latest(day).assertSucceeded();
@@ -78,9 +82,65 @@ class CopiedBucketTest {
     latest(1).assertSucceeded();
     assertThat(cluster.lines("latest")).containsExactly("n", "11");
     latest(2).assertSucceeded();
-    List<String> latest = cluster.lines("latest");
-    KnownBug.shows(
-        "copied-bucket-reruns-kept-jobs", "11", () -> assertThat(latest).containsExactly("n", "7"));
+    assertThat(cluster.lines("latest")).containsExactly("n", "7");
+  }
+
+  @Test
+  void anOldCopyHidesNoCorrectionAfterALossOfTheLog() throws Exception {
+    put(1, "a.csv", 1);
+    latest(1).assertSucceeded();
+    copyBucket();
+    mayfly("accept-loss").assertSucceeded();
+    put(2, "a.csv", 2);
+    latest(2).assertSucceeded();
+    put(2, "a.csv", 7);
+    loseLog();
+    mayfly("accept-loss").assertSucceeded();
+
+    latest(2).assertSucceeded();
+    assertThat(cluster.lines("latest")).containsExactly("n", "7");
+  }
+
+  @Test
+  void aDayWhoseFilesArePartlyPutAgainIsReturnedAndSoIsOneThatWasNoRetry() throws Exception {
+    put(1, "a.csv", 1);
+    // It has two parts.
+    String rows = "n\n" + "0000000000000001\n".repeat(1 << 20);
+    cluster.client().put(Files.writeString(folder.resolve("b.csv"), rows), "in/1");
+    put(2, "a.csv", 2);
+    mayfly("sql", sumOf("in/1"), "--output=latest", "--replace", "--key=latest/1")
+        .assertSucceeded();
+    latest(2).assertSucceeded();
+    copyBucket();
+    mayfly("accept-loss").assertSucceeded();
+    put(1, "a.csv", 1);
+
+    latest(1).assertSucceeded();
+    assertThat(cluster.lines("latest")).containsExactly("n", "2");
+  }
+
+  @Test
+  void aJobWithNoSourceIsRefusedUntilItsInputChanges() throws Exception {
+    for (int day : List.of(1, 2)) {
+      put(day, "a.csv", day);
+      withNoSource(day);
+    }
+    copyBucket();
+    mayfly("accept-loss").assertSucceeded();
+
+    assertThatThrownBy(() -> withNoSource(1)).hasMessageContainingAll("copied", "no source");
+    assertThat(cluster.lines("latest")).containsExactly("n", "2");
+    put(1, "a.csv", 7);
+    withNoSource(1);
+    assertThat(cluster.lines("latest")).containsExactly("n", "7");
+  }
+
+  private void withNoSource(int day) throws Exception {
+    Submission.Planning planning =
+        catalog -> Planner.plan(new Output(Sql.compile(sumOf("in/" + day)), "csv"), catalog);
+    Submission job = Submission.of("day", null, planning, "latest").replacing(true);
+    String id = cluster.submit(job.withKey("latest/" + day).retrying(true)).id();
+    assertThat(cluster.client().await(id).state()).isEqualTo(JobState.SUCCEEDED);
   }
 
   @Test
@@ -153,12 +213,15 @@ class CopiedBucketTest {
   }
 
   private Command sum(String from, String to, String... options) throws Exception {
-    String query =
-        "CREATE EXTERNAL TABLE t (n BIGINT) LOCATION '%s'; SELECT sum(n) AS n FROM t"
-            .formatted(from);
-    List<String> arguments = new ArrayList<>(List.of("sql", query, "--output=" + to, "--retry"));
+    List<String> arguments =
+        new ArrayList<>(List.of("sql", sumOf(from), "--output=" + to, "--retry"));
     arguments.addAll(List.of(options));
     return mayfly(arguments.toArray());
+  }
+
+  private static String sumOf(String location) {
+    return "CREATE EXTERNAL TABLE t (n BIGINT) LOCATION '%s'; SELECT sum(n) AS n FROM t"
+        .formatted(location);
   }
 
   private void put(int day, String name, int number) throws IOException {

@@ -97,7 +97,10 @@ final class Requests {
     Optional.ofNullable(body.inputListing())
         .ifPresent(
             listing ->
-                reservation.setListingHash(listing.hash()).setNewestInputAtMs(listing.newestAt()));
+                reservation
+                    .setListingHash(listing.hash())
+                    .setFilesUnsure(listing.filesUnsure())
+                    .setQueryUnsure(listing.queryUnsure()));
     if (body.rowsTaken() != null) {
       body.rowsTaken().forEach(rows -> reservation.addRowsTaken(logged(rows)));
     }

@@ -24,11 +24,13 @@ final class KeyRules {
   private final State state;
   private final Lineage lineage;
   private final AppendRules appends;
+  private final Sameness sameness;
 
   KeyRules(State state) {
     this.state = state;
     lineage = state.lineage;
     appends = new AppendRules(state);
+    sameness = new Sameness(state);
   }
 
   /** The job that answers a request, unless the request is for a new one. */
@@ -63,7 +65,17 @@ final class KeyRules {
   private Optional<Job> lastThatCounts(SubmitKey key) {
     return state.keys.jobs(key).reversed().stream()
         .filter(job -> job.state == JobState.SUCCEEDED || !job.state.ended())
-        .findFirst();
+        .findFirst()
+        .filter(job -> !hasForgottenSuccessor(job));
+  }
+
+  /** An old log has its own jobs in its history, and may have no room for all that it has lost. */
+  private boolean hasForgottenSuccessor(Job job) {
+    return job.state.ended()
+        && lineage.of(SubmitKey.of(job.reservation)).reversed().stream()
+            .takeWhile(result -> !result.job.equals(job.id()))
+            .anyMatch(later -> !later.lost && state.job(later.job) == null)
+        && lineage.of(job).isPresent();
   }
 
   /** The key's result that the plan would read back, and so apply twice. */
@@ -77,8 +89,12 @@ final class KeyRules {
   }
 
   private boolean stillServes(Job job, ReserveJob request) {
-    return stillServes(
-        job, request, !job.reservation.getContested() && state.hasSameInput(job, request));
+    // A source that was only made again is no reason to put an old day over a newer one.
+    boolean sameInput =
+        sameness.hasSameInput(job, request)
+            || (isSuperseded(job, request)
+                && lineage.of(job).filter(its -> sameness.doesSameWork(its, request)).isPresent());
+    return stillServes(job, request, sameInput && !job.reservation.getContested());
   }
 
   private boolean stillServes(Job job, ReserveJob request, boolean sameInput) {
@@ -142,43 +158,62 @@ final class KeyRules {
         .flatMap(result -> rerunProblem(result, reads, newest, request).stream())
         .findFirst()
         .or(() -> appends.problem(request, sourcesOf(request), newest))
-        .or(() -> unknownInputProblem(request))
+        .or(() -> unlistedProblem(request))
+        .or(() -> unsureProblem(request, newest))
         .or(() -> forgottenProblem(request, newest));
   }
 
   /** Up to 0.3.0, a job's input was known only by its ETags. */
-  private Optional<Refusal> unknownInputProblem(ReserveJob request) {
+  private Optional<Refusal> unlistedProblem(ReserveJob request) {
     return lastThatCounts(SubmitKey.of(request))
         .filter(
             job -> job.state == JobState.SUCCEEDED && job.reservation.getListingHash().isEmpty())
-        .filter(job -> job.seal.getAtMs() < state.markers().copyAcceptedAtMs())
-        .filter(job -> state.readsOnlyCopies(request) && stillServes(job, request, true))
+        .filter(job -> state.markers().wasCopiedSince(job.seal.getAtMs()))
+        .filter(job -> !request.getListingHash().isEmpty() && stillServes(job, request, true))
         .flatMap(
             job ->
-                refusal(
-                    Reason.CONFLICT,
-                    "job %s has published under the key '%s', but the bucket has been copied since, and for a job of Mayfly 0.3.0 or earlier nothing then shows whether its input has changed; give a new key only to run it again"
-                        .formatted(job.id(), request.getKey())));
+                copied(
+                    job.id(), request, "its input has changed, as Mayfly 0.3.0 kept only ETags"));
+  }
+
+  /** Running it could put an old day over a newer one, and returning it could hide a correction. */
+  private Optional<Refusal> unsureProblem(ReserveJob request, PublishedVersion newest) {
+    return sameness
+        .toCompareWith(SubmitKey.of(request))
+        .filter(last -> !last.lost && readable(newest) >= last.version)
+        .filter(last -> sameness.isInDoubt(last, request))
+        .flatMap(
+            last ->
+                copied(
+                    last.job,
+                    request,
+                    request.getFilesUnsure()
+                        ? "its files have changed, as their ETags can't be worked out from their"
+                            + " bytes"
+                        : "its code has changed, as it has no source"));
+  }
+
+  private static Optional<Refusal> copied(String job, ReserveJob request, String doubt) {
+    return refusal(
+        Reason.CONFLICT,
+        "job %s has published under the key '%s', but the bucket has been copied since, and nothing shows whether %s; give a new key only to run it again"
+            .formatted(job, request.getKey(), doubt));
   }
 
   /** The history would have returned this job, and kept its old rows from replacing newer ones. */
   private Optional<Refusal> forgottenProblem(ReserveJob request, PublishedVersion newest) {
-    List<Result> own = lineage.of(SubmitKey.of(request));
-    if (own.isEmpty()) {
-      return Optional.empty();
-    }
-    Result last = own.getLast();
-    if (last.lost
+    Result last = sameness.toCompareWith(SubmitKey.of(request)).orElse(null);
+    if (last == null
+        || last.lost
         || last.appends
         || lineage.isStaging(last.path)
         || state.job(last.job) != null
-        || last.work == 0
-        || last.work != Lineage.workOf(request, !lineage.readBy(request).isEmpty())) {
+        || !sameness.doesSameWork(last, request)) {
       return Optional.empty();
     }
     return lineage
         .at(request.getOutput(), readable(newest))
-        .filter(other -> lineage.firstOfItsKey(other).number > own.getFirst().number)
+        .filter(other -> lineage.firstOfItsKey(other).number > lineage.firstOfItsKey(last).number)
         .flatMap(
             other ->
                 refusal(

@@ -1,14 +1,10 @@
 package dev.mayfly.scheduler.core.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.mayfly.proto.KeepOutput;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.RowsTaken;
 import dev.mayfly.proto.SavedResult;
-import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.ManifestKey;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -75,8 +71,13 @@ final class Lineage {
     /** The marker in the key of its job's receipt, if one was due. */
     @Nullable Long receiptMarker;
 
-    /** See {@link #workOf}. Zero if that is not known. */
+    /** See {@link Sameness}. Zero if that is not known. */
     long work;
+
+    /** Its job's listing hash, or "", and when its key first sealed a result with that. */
+    String listing = "";
+
+    long listedAtMs;
 
     private Result(
         long number, String job, String path, long version, SubmitKey key, Sources sources) {
@@ -107,7 +108,7 @@ final class Lineage {
     private long bytes() {
       long names =
           (long) job.length() + path.length() + key.analyst().length() + key.key().length();
-      return names + (Long.BYTES + 1L) * sources.numbers.length;
+      return names + listing.length() + (Long.BYTES + 1L) * sources.numbers.length;
     }
   }
 
@@ -151,17 +152,6 @@ final class Lineage {
     return of(result.key).stream().findFirst().orElse(result);
   }
 
-  /**
-   * Identifies a query and its files. Outputs that it reads have new files whenever their own
-   * forgotten jobs have run again, so such a query counts alone.
-   */
-  static long workOf(ReserveJob job, boolean readsOutputs) {
-    String work = job.getRequestHash() + " " + (readsOutputs ? "" : job.getListingHash());
-    return job.getListingHash().isEmpty()
-        ? 0
-        : ByteBuffer.wrap(Hashes.sha256().digest(work.getBytes(UTF_8))).getLong();
-  }
-
   boolean hasDropped() {
     return !results.isEmpty() && results.firstEntry().getKey() > 1;
   }
@@ -187,7 +177,7 @@ final class Lineage {
         .min(Comparator.comparing(result -> result.lost));
   }
 
-  private Optional<Result> find(Version version) {
+  Optional<Result> find(Version version) {
     return version.job().isEmpty()
         ? at(version.path(), version.version())
         : at(version.path()).reversed().stream()
@@ -234,7 +224,13 @@ final class Lineage {
                 .or(
                     () ->
                         Optional.of(
-                            add(read.job(), read.path(), read.version(), NO_KEY, Sources.NONE))));
+                            addWithinBounds(
+                                next(
+                                    read.job(),
+                                    read.path(),
+                                    read.version(),
+                                    NO_KEY,
+                                    Sources.NONE)))));
   }
 
   private static Sources sources(
@@ -317,14 +313,15 @@ final class Lineage {
     }
     Optional<Result> base = base(job.sources.numbers, job.output());
     Result result =
-        add(
+        next(
             job.id(),
             job.output(),
             job.seal.getVersion(),
             SubmitKey.of(job.reservation),
             job.sources);
+    Sameness.describe(result, job, this);
+    addWithinBounds(result);
     result.receiptMarker = job.seal.hasMarker() ? job.seal.getMarker() : null;
-    result.work = workOf(job.reservation, job.sources.numbers.length > 0);
     result.appends = base.isPresent() || job.reservation.hasReadVersion();
     base.ifPresent(
         first -> {
@@ -386,9 +383,13 @@ final class Lineage {
     }
   }
 
-  private Result add(String job, String path, long version, SubmitKey key, Sources sources) {
+  private Result next(String job, String path, long version, SubmitKey key, Sources sources) {
     long number = results.isEmpty() ? 1 : results.lastEntry().getKey() + 1;
-    Result result = add(new Result(number, job, path, version, key, sources));
+    return new Result(number, job, path, version, key, sources);
+  }
+
+  private Result addWithinBounds(Result result) {
+    add(result);
     while (results.size() > MOST_RESULTS || bytes > MOST_BYTES) {
       Result oldest = results.pollFirstEntry().getValue();
       bytes -= oldest.bytes();
@@ -399,14 +400,13 @@ final class Lineage {
     return result;
   }
 
-  private Result add(Result result) {
+  private void add(Result result) {
     results.put(result.number, result);
     bytes += result.bytes();
     byPath.computeIfAbsent(result.path, _ -> new ArrayList<>(1)).add(result);
     if (!result.key.equals(NO_KEY)) {
       byKey.computeIfAbsent(result.key, _ -> new ArrayList<>(1)).add(result);
     }
-    return result;
   }
 
   private static @Nullable List<Result> withoutFirst(List<Result> all) {
@@ -433,6 +433,8 @@ final class Lineage {
             .setRemovedBy(result.removedBy)
             .setFirstVersion(result.firstVersion == result.version ? 0 : result.firstVersion)
             .setWork(result.work)
+            .setListingHash(result.listing)
+            .setListedAtMs(result.listedAtMs)
             .setLost(result.lost);
     Arrays.stream(result.sources.numbers).forEach(n -> saved.addSourcesBack(result.number - n));
     Optional.ofNullable(result.receiptMarker).ifPresent(saved::setReceiptMarker);
@@ -443,18 +445,15 @@ final class Lineage {
     for (SavedResult saved : all) {
       long number = saved.getNumber();
       Result result =
-          add(
-              new Result(
-                  number,
-                  saved.getJob(),
-                  saved.getPath(),
-                  saved.getVersion(),
-                  new SubmitKey(saved.getAnalyst(), saved.getKey()),
-                  new Sources(
-                      saved.getSourcesBackList().stream()
-                          .mapToLong(back -> number - back)
-                          .toArray(),
-                      saved.getRowsTakenList())));
+          new Result(
+              number,
+              saved.getJob(),
+              saved.getPath(),
+              saved.getVersion(),
+              new SubmitKey(saved.getAnalyst(), saved.getKey()),
+              new Sources(
+                  saved.getSourcesBackList().stream().mapToLong(back -> number - back).toArray(),
+                  saved.getRowsTakenList()));
       result.appends = saved.getAppends();
       result.gone = saved.getGone();
       result.removedBy = saved.getRemovedBy();
@@ -462,6 +461,9 @@ final class Lineage {
       result.lost = saved.getLost();
       result.work = saved.getWork();
       result.receiptMarker = saved.hasReceiptMarker() ? saved.getReceiptMarker() : null;
+      result.listing = saved.getListingHash();
+      result.listedAtMs = saved.getListedAtMs();
+      add(result);
     }
   }
 }

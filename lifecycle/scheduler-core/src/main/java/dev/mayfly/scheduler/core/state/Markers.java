@@ -29,18 +29,15 @@ public final class Markers {
   private boolean accepting;
   private long era;
 
-  /** When the latest copy of the bucket was accepted, by the store's clock if known. Or zero. */
-  private long copyAcceptedAtMs;
+  /** When a tool last copied the bucket, by the store's clock. Or zero. */
+  private long copiedAtMs;
 
-  long copyAcceptedAtMs() {
-    return copyAcceptedAtMs;
+  boolean wasCopiedSince(long atMs) {
+    return atMs < copiedAtMs;
   }
 
-  /** Every later acceptance finds the same copy again, and must not move its end. */
-  Verdict acceptCopy(long copiedAtMs, long at) {
-    if (copiedAtMs > copyAcceptedAtMs) {
-      copyAcceptedAtMs = storedAtMs > 0 ? storedAtMs : at;
-    }
+  Verdict acceptCopy(long atMs) {
+    copiedAtMs = Math.max(copiedAtMs, atMs);
     return Verdict.DONE;
   }
 
@@ -130,7 +127,7 @@ public final class Markers {
             .setInherited(inherited)
             .setAccepting(accepting)
             .setEra(era)
-            .setCopyAcceptedAtMs(copyAcceptedAtMs);
+            .setCopiedAtMs(copiedAtMs);
     for (MarkerKey marker : intended) {
       saved.addIntended(Marker.newBuilder().setCluster(marker.cluster()).setNonce(marker.nonce()));
     }
@@ -144,7 +141,7 @@ public final class Markers {
     inherited = saved.getInherited();
     accepting = saved.getAccepting();
     era = saved.getEra();
-    copyAcceptedAtMs = saved.getCopyAcceptedAtMs();
+    copiedAtMs = saved.getCopiedAtMs();
     saved.getIntendedList().forEach(this::intend);
   }
 }

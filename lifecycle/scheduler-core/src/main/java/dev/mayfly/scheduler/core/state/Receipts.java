@@ -19,12 +19,9 @@ public final class Receipts {
 
   private Receipts() {}
 
-  /** Only a retried job, or one that reads an output, can be a step of an append. */
+  /** Nobody reads a printed result again, and a tombstone speaks for itself. */
   static boolean isDue(Job job) {
-    ReserveJob request = job.reservation;
-    return (request.getRetry() || request.hasReadVersion() || job.sources.numbers.length > 0)
-        && !job.removes()
-        && !job.output().startsWith(Layout.PRINTED);
+    return !job.removes() && !job.output().startsWith(Layout.PRINTED);
   }
 
   /** Where a job's receipt goes, if its seal calls for one. */

@@ -3,6 +3,8 @@ package dev.mayfly.scheduler.core.state;
 import dev.mayfly.proto.LeaseRef;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.KeyStatus;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -11,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that survives a change of leader. */
@@ -64,20 +67,22 @@ public final class State {
     return job.state == JobState.SUCCEEDED && lineage.of(job).filter(r -> r.gone).isEmpty();
   }
 
-  /**
-   * Whether a request reads what a job has read. A tool that copies the bucket gives files other
-   * ETags, so those that came with a copy are known by their names and sizes.
-   */
+  /** Whether a request reads the very files and versions that a job has read. */
   boolean hasSameInput(Job job, ReserveJob request) {
-    return job.reservation.getInputHash().equals(request.getInputHash())
-        || (readsOnlyCopies(request)
-            && job.reservation.getListingHash().equals(request.getListingHash()));
+    return new Sameness(this).hasSameInput(job, request);
   }
 
-  /** Whether nothing that a request reads was stored since a copy of the bucket was accepted. */
-  boolean readsOnlyCopies(ReserveJob request) {
-    return !request.getListingHash().isEmpty()
-        && Math.max(0, request.getNewestInputAtMs()) < markers.copyAcceptedAtMs();
+  /** What an analyst's key stands for, given how to describe a job. */
+  public KeyStatus statusOf(String analyst, String key, Function<Job, JobStatus> report) {
+    Optional<Job> job = jobOf(analyst, key);
+    Optional<Lineage.Result> result = new Sameness(this).toCompareWith(new SubmitKey(analyst, key));
+    return new KeyStatus(
+        job.map(Job::keyStamp).orElse(""),
+        job.map(report).orElse(null),
+        job.map(Job::requestHash).orElse(null),
+        job.filter(this::keepsResult).isPresent(),
+        result.map(last -> last.listing).orElse(null),
+        result.filter(last -> markers.wasCopiedSince(last.listedAtMs)).isPresent());
   }
 
   private void spendKeyOfAppend(Lineage.Result dropped) {

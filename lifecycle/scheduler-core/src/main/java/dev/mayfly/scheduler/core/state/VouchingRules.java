@@ -40,7 +40,7 @@ final class VouchingRules {
       case INTEND -> state.markers().intend(vouch.getIntend());
       case CONFIRM -> state.markers().confirm(vouch.getConfirm(), vouch.getStoredAtMs());
       case ACCEPTING -> state.markers().setAccepting(vouch.getAccepting());
-      case COPIED_AT_MS -> state.markers().acceptCopy(vouch.getCopiedAtMs(), at);
+      case COPIED_AT_MS -> state.markers().acceptCopy(vouch.getCopiedAtMs());
       case SUSPECT -> Verdict.DONE;
       case ACCEPT_LOSS -> acceptLoss(vouch.getAcceptLoss(), at);
       case KEEP -> keep(vouch.getKeep());

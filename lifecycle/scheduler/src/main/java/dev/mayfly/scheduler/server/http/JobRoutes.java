@@ -145,7 +145,8 @@ final class JobRoutes {
             ? null
             : new InputListing(
                 Json.text(listing.hash(), "inputListing's hash", KEY_CHARACTERS),
-                listing.newestAt()));
+                listing.filesUnsure(),
+                listing.queryUnsure()));
   }
 
   private static String outputRead(String read) {
