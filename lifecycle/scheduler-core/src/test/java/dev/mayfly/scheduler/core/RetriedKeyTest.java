@@ -70,6 +70,20 @@ class RetriedKeyTest {
   }
 
   @Test
+  void aRetryOfAJobThatIsAboutToBeForgottenBarsNoOtherSubmit() {
+    String job = succeed(attempt("query", "monday", null));
+    rig.now = rig.now.plus(rig.settings.history()).minusSeconds(60);
+    rig.passSeconds(5);
+    var waiting = new ReserveRequest("other", "query", rig.now.toEpochMilli(), "other", true);
+    rig.passSeconds(1);
+    assertThat(idOf(rig.reserve(ANA, attempt("query", "monday", null)))).isEqualTo(job);
+
+    rig.passSeconds(120);
+    assertThat(rig.core.job(job)).isEmpty();
+    assertThat(rig.reserve(ANA, waiting)).isInstanceOf(Effect.Answer.class);
+  }
+
+  @Test
   void startsOneNewJobAfterAFailureAndNoneForALateCopyOfAnOldTry() {
     ReserveRequest first = attempt("query", "monday", null);
     ReserveRequest joiner = attempt("query", "monday", null);

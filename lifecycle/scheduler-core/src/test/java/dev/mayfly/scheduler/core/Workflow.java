@@ -35,6 +35,9 @@ final class Workflow {
   boolean retry = true;
   boolean nextJobFails;
 
+  /** Whether a {@link #task} is sent as 0.3.0 did: with no listing, and with paths for versions. */
+  boolean isEarlier;
+
   /** How often a tool has given the files other ETags. */
   int copies;
 
@@ -89,10 +92,10 @@ final class Workflow {
             etags,
             false,
             0,
-            keys,
+            isEarlier ? reads : keys,
             null,
             null,
-            new InputListing(files, false, false)),
+            isEarlier ? null : new InputListing(files, false, false)),
         days);
   }
 

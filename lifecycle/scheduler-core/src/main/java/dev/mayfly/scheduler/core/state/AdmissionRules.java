@@ -54,7 +54,7 @@ final class AdmissionRules {
     }
     Verdict verdict =
         keys.repeatedBy(request)
-            .map(earlier -> repeat(earlier, request, at))
+            .map(earlier -> repeat(earlier, request))
             .orElseGet(() -> reserveAnew(request, at));
     if (verdict.refusal() != null && !state.earlierRules) {
       state.closedTries.refused(request, verdict.refusal());
@@ -88,7 +88,7 @@ final class AdmissionRules {
     return Verdict.done(job);
   }
 
-  private Verdict repeat(Job earlier, ReserveJob request, long at) {
+  private Verdict repeat(Job earlier, ReserveJob request) {
     ReserveJob first = earlier.reservation;
     if (!first.getRequestHash().equals(request.getRequestHash())
         || !first.getOutput().equals(request.getOutput())) {
@@ -114,14 +114,6 @@ final class AdmissionRules {
     }
     if (earlier.state == JobState.RESERVED || request.getRetry()) {
       share(earlier, request);
-    }
-    // Once the job is forgotten, a late copy of this try must be refused as the first try's is.
-    long triedAtMs = request.getFirstTriedAtMs();
-    if (request.getRetry()
-        && !state.earlierRules
-        && triedAtMs > earlier.firstTriedAtMs()
-        && triedAtMs <= at + CLOCK_TOLERANCE.toMillis()) {
-      earlier.reservation = earlier.reservation.toBuilder().setFirstTriedAtMs(triedAtMs).build();
     }
     return Verdict.repeat(earlier);
   }

@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.SequencedMap;
 
 /**
- * The latest tries at a submit that were refused for good or given up. A copy of one may still be
- * on its way, and must not take a path or remove an output after its client has gone.
+ * The latest tries at a submit that were refused for good, given up or forgotten. A copy of one may
+ * still be on its way, and must not take a path or remove an output after its client has gone.
  */
 final class ClosedTries {
   private static final int MOST = 4096;
@@ -36,6 +36,17 @@ final class ClosedTries {
 
   void givenUp(SubmitKey key, String id) {
     close(key, id, "", new Refusal(Refusal.Reason.EXPIRED, "this try was given up; submit anew"));
+  }
+
+  /** The start of the history bars a job's first try, but those that joined it may be recent. */
+  void forgotten(Job job) {
+    var refusal =
+        new Refusal(
+            Refusal.Reason.EXPIRED,
+            "this try belongs to job " + job.id() + ", which has left the history; submit anew");
+    job.tries.keySet().stream()
+        .filter(id -> !id.isEmpty() && !id.equals(job.reservation.getTryId()))
+        .forEach(id -> close(SubmitKey.of(job.reservation), id, "", refusal));
   }
 
   private static String asked(ReserveJob request) {

@@ -30,7 +30,7 @@ final class KeyRules {
     this.state = state;
     lineage = state.lineage;
     appends = new AppendRules(state);
-    sameness = new Sameness(state);
+    sameness = new Sameness(lineage);
   }
 
   /** The job that answers a request, unless the request is for a new one. */
@@ -94,16 +94,13 @@ final class KeyRules {
         sameness.hasSameInput(job, request)
             || (isSuperseded(job, request)
                 && lineage.of(job).filter(its -> sameness.doesSameWork(its, request)).isPresent());
-    return stillServes(job, request, sameInput && !job.reservation.getContested());
-  }
-
-  private boolean stillServes(Job job, ReserveJob request, boolean sameInput) {
     boolean sameQuery = job.reservation.getRequestHash().equals(request.getRequestHash());
     return switch (job.state) {
       case RESERVED, RUNNING, PUBLISHING -> true;
       case FAILED, CANCELLED, ABANDONED -> false;
       case SUCCEEDED ->
-          ((sameQuery && sameInput) || appendedFromTheSameVersions(job, request))
+          ((sameQuery && sameInput && !job.reservation.getContested())
+                  || appendedFromTheSameVersions(job, request))
               && (state.keepsResult(job) || isSuperseded(job, request))
               && readable(PathRules.newestAt(state, request)) >= job.seal.getVersion();
     };
@@ -158,68 +155,7 @@ final class KeyRules {
         .flatMap(result -> rerunProblem(result, reads, newest, request).stream())
         .findFirst()
         .or(() -> appends.problem(request, sourcesOf(request), newest))
-        .or(() -> unlistedProblem(request))
-        .or(() -> unsureProblem(request, newest))
-        .or(() -> forgottenProblem(request, newest));
-  }
-
-  /** Up to 0.3.0, a job's input was known only by its ETags. */
-  private Optional<Refusal> unlistedProblem(ReserveJob request) {
-    return lastThatCounts(SubmitKey.of(request))
-        .filter(
-            job -> job.state == JobState.SUCCEEDED && job.reservation.getListingHash().isEmpty())
-        .filter(job -> state.markers().wasCopiedSince(job.seal.getAtMs()))
-        .filter(job -> !request.getListingHash().isEmpty() && stillServes(job, request, true))
-        .flatMap(
-            job ->
-                copied(
-                    job.id(), request, "its input has changed, as Mayfly 0.3.0 kept only ETags"));
-  }
-
-  /** Running it could put an old day over a newer one, and returning it could hide a correction. */
-  private Optional<Refusal> unsureProblem(ReserveJob request, PublishedVersion newest) {
-    return sameness
-        .toCompareWith(SubmitKey.of(request))
-        .filter(last -> !last.lost && readable(newest) >= last.version)
-        .filter(last -> sameness.isInDoubt(last, request))
-        .flatMap(
-            last ->
-                copied(
-                    last.job,
-                    request,
-                    request.getFilesUnsure()
-                        ? "its files have changed, as their ETags can't be worked out from their"
-                            + " bytes"
-                        : "its code has changed, as it has no source"));
-  }
-
-  private static Optional<Refusal> copied(String job, ReserveJob request, String doubt) {
-    return refusal(
-        Reason.CONFLICT,
-        "job %s has published under the key '%s', but the bucket has been copied since, and nothing shows whether %s; give a new key only to run it again"
-            .formatted(job, request.getKey(), doubt));
-  }
-
-  /** The history would have returned this job, and kept its old rows from replacing newer ones. */
-  private Optional<Refusal> forgottenProblem(ReserveJob request, PublishedVersion newest) {
-    Result last = sameness.toCompareWith(SubmitKey.of(request)).orElse(null);
-    if (last == null
-        || last.lost
-        || last.appends
-        || lineage.isStaging(last.path)
-        || state.job(last.job) != null
-        || !sameness.doesSameWork(last, request)) {
-      return Optional.empty();
-    }
-    return lineage
-        .at(request.getOutput(), readable(newest))
-        .filter(other -> lineage.firstOfItsKey(other).number > lineage.firstOfItsKey(last).number)
-        .flatMap(
-            other ->
-                refusal(
-                    Reason.EXPIRED,
-                    "job %s has already published under the key '%s', and has since left the history; a later job has published version %s of '%s', so give a new key only to replace that"
-                        .formatted(last.job, request.getKey(), other.version, other.path)));
+        .or(() -> new OldKeyRules(state).problem(request, readable(newest)));
   }
 
   private Optional<Refusal> restagedProblem(ReserveJob request) {

@@ -71,8 +71,10 @@ final class Lineage {
     /** The marker in the key of its job's receipt, if one was due. */
     @Nullable Long receiptMarker;
 
-    /** See {@link Sameness}. Zero if that is not known. */
+    /** See {@link Sameness}. Both are zero if they are not known. */
     long work;
+
+    long query;
 
     /** Its job's listing hash, or "", and when its key first sealed a result with that. */
     String listing = "";
@@ -88,6 +90,11 @@ final class Lineage {
       firstVersion = version;
       this.key = key;
       this.sources = sources;
+    }
+
+    /** False if it is known only from a job that read it. */
+    boolean isOfAKnownKey() {
+      return !key.equals(NO_KEY);
     }
 
     /** Notes the version of a tombstone above it. Zero stands for none. */
@@ -319,7 +326,7 @@ final class Lineage {
             job.seal.getVersion(),
             SubmitKey.of(job.reservation),
             job.sources);
-    Sameness.describe(result, job, this);
+    new Sameness(this).describe(result, job);
     addWithinBounds(result);
     result.receiptMarker = job.seal.hasMarker() ? job.seal.getMarker() : null;
     result.appends = base.isPresent() || job.reservation.hasReadVersion();
@@ -404,7 +411,7 @@ final class Lineage {
     results.put(result.number, result);
     bytes += result.bytes();
     byPath.computeIfAbsent(result.path, _ -> new ArrayList<>(1)).add(result);
-    if (!result.key.equals(NO_KEY)) {
+    if (result.isOfAKnownKey()) {
       byKey.computeIfAbsent(result.key, _ -> new ArrayList<>(1)).add(result);
     }
   }
@@ -433,6 +440,7 @@ final class Lineage {
             .setRemovedBy(result.removedBy)
             .setFirstVersion(result.firstVersion == result.version ? 0 : result.firstVersion)
             .setWork(result.work)
+            .setQuery(result.query)
             .setListingHash(result.listing)
             .setListedAtMs(result.listedAtMs)
             .setLost(result.lost);
@@ -460,6 +468,7 @@ final class Lineage {
       result.firstVersion = saved.getFirstVersion() > 0 ? saved.getFirstVersion() : result.version;
       result.lost = saved.getLost();
       result.work = saved.getWork();
+      result.query = saved.getQuery();
       result.receiptMarker = saved.hasReceiptMarker() ? saved.getReceiptMarker() : null;
       result.listing = saved.getListingHash();
       result.listedAtMs = saved.getListedAtMs();

@@ -17,24 +17,36 @@ import java.util.stream.Stream;
  * their files have the same names and bytes, and the outputs that they read came from the same
  * work. No time or ETag plays a part, so that holds through copies, lost logs and a forgotten
  * history. The client compares the files, and gives equal ones an equal listing hash.
+ *
+ * <p>A job that gave no listing, as none of 0.3.0 did, is known only by all the ETags that it read.
  */
 final class Sameness {
-  private final State state;
+  /** How the listing of such a job's result begins. */
+  private static final String BY_ETAGS = "=";
+
   private final Lineage lineage;
 
-  Sameness(State state) {
-    this.state = state;
-    lineage = state.lineage;
+  Sameness(Lineage lineage) {
+    this.lineage = lineage;
   }
 
   /** Notes the work of a job in its result, which the lineage does not hold yet. */
-  static void describe(Result result, Job job, Lineage lineage) {
+  void describe(Result result, Job job) {
     ReserveJob request = job.reservation;
-    if (request.getListingHash().isEmpty() || request.getContested()) {
+    boolean listed = !request.getListingHash().isEmpty();
+    if (request.getContested() || !(listed || request.getRetry())) {
       return;
     }
-    result.listing = request.getListingHash();
-    result.work = workOf(request, result.listing, sourcesOf(result, lineage));
+    List<String> sources = sourcesOf(result);
+    result.query = queryOf(request);
+    result.listing = listed ? request.getListingHash() : byEtags(request);
+    result.work =
+        lineage.of(result.key).reversed().stream()
+            .limit(1)
+            .filter(last -> doesSameWork(last, request, sources))
+            .mapToLong(last -> last.work)
+            .findFirst()
+            .orElseGet(() -> hash(result.query + "\0" + result.listing + "\0" + sources));
     result.listedAtMs =
         lineage.of(result.key).stream()
             .filter(earlier -> earlier.listing.equals(result.listing))
@@ -43,8 +55,8 @@ final class Sameness {
   }
 
   /**
-   * The result with whose files a retry is to compare its own. That can mean reading them, so a
-   * lost one counts only while something that was made from it stands.
+   * The result with which a retry is compared. That can mean reading its files, so a lost one
+   * counts only while something that was made from it stands.
    */
   Optional<Result> toCompareWith(SubmitKey key) {
     List<Result> newestFirst = lineage.of(key).reversed();
@@ -59,14 +71,22 @@ final class Sameness {
     return lineage.offspring(List.of(result)).stream().anyMatch(made -> !made.gone);
   }
 
+  static boolean isKnownByEtags(Result result) {
+    return result.listing.startsWith(BY_ETAGS);
+  }
+
   /** Whether a request reads the very files and versions that a job has read. */
   boolean hasSameInput(Job job, ReserveJob request) {
     return job.reservation.getInputHash().equals(request.getInputHash())
         || lineage
             .of(job)
-            .filter(its -> !its.listing.isEmpty() && its.listing.equals(request.getListingHash()))
+            .filter(its -> hasSameFiles(its, request))
             .filter(its -> Arrays.equals(its.sources.numbers, numbersRead(request)))
             .isPresent();
+  }
+
+  private static boolean hasSameFiles(Result result, ReserveJob request) {
+    return !result.listing.isEmpty() && result.listing.equals(request.getListingHash());
   }
 
   /** A version that the lineage does not know has the number zero. */
@@ -79,26 +99,49 @@ final class Sameness {
   }
 
   boolean doesSameWork(Result result, ReserveJob request) {
-    return result.work != 0
-        && result.work == workOf(request, request.getListingHash(), sourcesOf(request));
+    return doesSameWork(result, request, sourcesOf(request));
   }
 
-  /** Whether a request differs from a result only in what a copy of the bucket may have changed. */
-  boolean isInDoubt(Result result, ReserveJob request) {
-    if (!request.getQueryUnsure()) {
-      return request.getFilesUnsure()
-          && result.work == workOf(request, result.listing, sourcesOf(request));
-    }
-    Job job = state.job(result.job);
-    return !doesSameWork(result, request)
-        && sourcesOf(request).equals(sourcesOf(result, lineage))
-        && (job == null || !job.reservation.getInputHash().equals(request.getInputHash()));
+  private boolean doesSameWork(Result result, ReserveJob request, List<String> sources) {
+    return hasSameQuery(result, request)
+        && (result.listing.equals(byEtags(request))
+            || (hasSameFiles(result, request) && sources.equals(sourcesOf(result))));
   }
 
-  private static long workOf(ReserveJob job, String listing, List<String> sources) {
-    String work =
-        String.join("\0", job.getKey(), job.getRequestHash(), listing, sources.toString());
-    return ByteBuffer.wrap(Hashes.sha256().digest(work.getBytes(UTF_8))).getLong();
+  static boolean hasSameQuery(Result result, ReserveJob request) {
+    return result.query == queryOf(request);
+  }
+
+  /** Whether the outputs that a request reads came from the same work as a result's. */
+  boolean hasSameSources(Result result, ReserveJob request) {
+    return sourcesOf(request).equals(sourcesOf(result));
+  }
+
+  /** Whether a request reads outputs that are newer than a result, but were only made again. */
+  boolean readsOnlyRemakes(ReserveJob request, Result since) {
+    List<Result> newer =
+        lineage.numbered(numbersRead(request)).stream()
+            .filter(source -> source.number > since.number && source.isOfAKnownKey())
+            .toList();
+    return !newer.isEmpty() && newer.stream().allMatch(source -> wasMadeBefore(source, since));
+  }
+
+  private boolean wasMadeBefore(Result source, Result reader) {
+    return source.work != 0
+        && lineage.of(source.key).stream()
+            .anyMatch(first -> first.number < reader.number && first.work == source.work);
+  }
+
+  private static long queryOf(ReserveJob request) {
+    return hash(request.getKey() + "\0" + request.getRequestHash());
+  }
+
+  private static String byEtags(ReserveJob request) {
+    return BY_ETAGS + Long.toHexString(hash(request.getInputHash()));
+  }
+
+  private static long hash(String text) {
+    return ByteBuffer.wrap(Hashes.sha256().digest(text.getBytes(UTF_8))).getLong();
   }
 
   private List<String> sourcesOf(ReserveJob request) {
@@ -107,7 +150,7 @@ final class Sameness {
             .map(read -> lineage.find(read).map(Sameness::nameOf).orElseGet(() -> nameOf(read))));
   }
 
-  private static List<String> sourcesOf(Result result, Lineage lineage) {
+  private List<String> sourcesOf(Result result) {
     return inOrder(lineage.numbered(result.sources.numbers).stream().map(Sameness::nameOf));
   }
 

@@ -69,13 +69,16 @@ public final class State {
 
   /** Whether a request reads the very files and versions that a job has read. */
   boolean hasSameInput(Job job, ReserveJob request) {
-    return new Sameness(this).hasSameInput(job, request);
+    return new Sameness(lineage).hasSameInput(job, request);
   }
 
   /** What an analyst's key stands for, given how to describe a job. */
   public KeyStatus statusOf(String analyst, String key, Function<Job, JobStatus> report) {
     Optional<Job> job = jobOf(analyst, key);
-    Optional<Lineage.Result> result = new Sameness(this).toCompareWith(new SubmitKey(analyst, key));
+    Optional<Lineage.Result> result =
+        new Sameness(lineage)
+            .toCompareWith(new SubmitKey(analyst, key))
+            .filter(last -> !Sameness.isKnownByEtags(last));
     return new KeyStatus(
         job.map(Job::keyStamp).orElse(""),
         job.map(report).orElse(null),
@@ -158,6 +161,8 @@ public final class State {
     keys.forget(job);
     if (earlierRules) {
       EarlierKeys.forgotten(this, job);
+    } else {
+      closedTries.forgotten(job);
     }
     forgottenUntilMs = Math.max(forgottenUntilMs, job.firstTriedAtMs());
   }

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** The jobs of each submit key, and the keys of appends that are otherwise forgotten. */
 final class SubmitKeys {
@@ -29,6 +31,10 @@ final class SubmitKeys {
   /** The forgotten job that has already appended under a key. */
   Optional<String> spentBy(SubmitKey key) {
     return Optional.ofNullable(spent.get(key)).map(SpentKey::getJob);
+  }
+
+  Set<String> spentJobs() {
+    return spent.values().stream().map(SpentKey::getJob).collect(Collectors.toSet());
   }
 
   void add(Job job) {
