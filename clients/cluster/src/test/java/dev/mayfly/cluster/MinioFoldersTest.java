@@ -170,6 +170,18 @@ class MinioFoldersTest {
   }
 
   @Test
+  void startsAfterCrashesLeaveTheDisksAlone() throws IOException {
+    for (Path disk : disks) {
+      folders.prepare(List.of(disk));
+      folders.prepare(List.of(disk));
+    }
+    folders.prepare(disks);
+    folders.prepare(disks);
+
+    assertThat(disks).allMatch(disk -> Files.exists(disk.resolve(FORMAT)));
+  }
+
+  @Test
   void aStopCountsAsAStartDoes() throws IOException {
     Path disk = disks.getFirst();
     folders.stopped(List.of(disk));
