@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.Patience;
 import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.SigV4;
 import dev.mayfly.storage.StorageSettings;
@@ -13,6 +14,7 @@ import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.UrlText;
 import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -57,10 +59,39 @@ final class Minio {
     for (int node = 0; node < nodes; node++) {
       start(node);
     }
+    awaitStarted();
     S3Store store =
         new S3Store(Fixtures.settings(endpoints.toArray(URI[]::new)).withKind(StoreKind.MINIO));
     store.ensureBucket();
     return store;
+  }
+
+  /**
+   * A node locks MinIO's own files as it starts, which may be after the others serve. If it is
+   * killed then, no node can start for two minutes.
+   */
+  private void awaitStarted() throws IOException {
+    Instant deadline = Instant.now().plus(Patience.DEFAULT.total());
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      for (URI node : endpoints) {
+        while (!isHealthy(http, node)) {
+          assertThat(Instant.now()).as("the start of %s", node).isBefore(deadline);
+          Thread.sleep(100);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while MinIO started");
+    }
+  }
+
+  private static boolean isHealthy(HttpClient http, URI node) throws InterruptedException {
+    var request = HttpRequest.newBuilder(node.resolve("/minio/health/cluster")).build();
+    try {
+      return http.send(request, BodyHandlers.discarding()).statusCode() == 200;
+    } catch (IOException notYet) {
+      return false;
+    }
   }
 
   void start(int node) throws IOException {
