@@ -10,6 +10,8 @@ another node then stopped, a `put` did not end.
 **Fix.** The start is refused in that case, before anything is moved, and says to empty the folder. Moving it beside the folder frees nothing, since a rename stays on its
 file system. Deleting it unasked would destroy what the operator may need if the other folders prove to be the wrong ones.
 
-**Test.** `MinioFoldersTest.anOldDiskThatHasNoRoomToHealIsLeftAsItIs`.
+At first the second copy only had to fit, and a disk that was 49% full healed to 6 MiB free. Now it must also leave what [`doctor` asks for](doctor-passes-a-full-or-healing-disk.md).
 
-**Cost.** `up` starts nothing until that folder is emptied, where 0.3.0 believed the copy. `doctor` still does not name a MinIO disk that is full or healing.
+**Test.** `MinioFoldersTest.anOldDiskThatHasNoRoomToHealIsLeftAsItIs` and `anOldDiskThatHealingWouldAllButFillIsLeftAsItIs`.
+
+**Cost.** `up` starts nothing until that folder is emptied, where 0.3.0 believed the copy.

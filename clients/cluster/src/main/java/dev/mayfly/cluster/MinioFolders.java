@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import dev.mayfly.client.Parallel;
+import dev.mayfly.storage.StorageNodes;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
@@ -162,7 +163,7 @@ record MinioFolders(List<Path> disks) {
         needed += tree.mapToLong(path -> Math.ceilDiv(path.toFile().length(), block) * block).sum();
       }
     }
-    if (needed >= drive.getUsableSpace()) {
+    if (StorageNodes.isFull(drive.getUsableSpace() - needed, drive.getTotalSpace())) {
       throw new IOException(
           "MinIO was not started, since %s is a copy or is older than the other storage folders, and its disk has no room to rebuild it beside the %d MiB that it holds. Put the current folder back, or move or delete everything in this one, with %s, and start it again"
               .formatted(disk, needed >> 20, SYSTEM));

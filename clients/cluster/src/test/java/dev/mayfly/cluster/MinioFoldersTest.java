@@ -3,6 +3,8 @@ package dev.mayfly.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
@@ -75,6 +77,22 @@ class MinioFoldersTest {
 
     assertThatThrownBy(() -> folders.prepare(disks)).hasMessageContaining("no room");
     assertThat(part).exists();
+  }
+
+  @Test
+  void anOldDiskThatHealingWouldAllButFillIsLeftAsItIs() throws IOException {
+    restore(0);
+    Path disk = disks.getFirst();
+    Path part = disk.resolve("mayfly/t/a.csv/part.1");
+    create(part);
+    long free = Files.getFileStore(disk).getUsableSpace();
+    try (var sparse = new RandomAccessFile(part.toFile(), "rw")) {
+      sparse.setLength(free - (32 << 20));
+    }
+
+    Throwable refusal = catchThrowable(() -> folders.prepare(disks));
+    assumeTrue(Files.getFileStore(disk).getUsableSpace() - free < 32 << 20, "others freed room");
+    assertThat(refusal).hasMessageContaining("no room");
   }
 
   @Test

@@ -22,6 +22,13 @@ import java.util.regex.Pattern;
  */
 record MinioDisks(List<ErasureSet> sets, SortedMap<String, Boolean> nodes) {
   private static final Pattern NODE = Pattern.compile("\"https?://([^/\"]+)/");
+  private static final Pattern NAME = Pattern.compile("\"([^\"]*)\".*?\"state\":\"([^\"]*)\"");
+  private static final String DISK = "\\{\"endpoint\":";
+  private static final String HEALING = "\"healing\":true";
+
+  /** With fewer, MinIO refuses writes. */
+  private static final int FEWEST_INODES = 1_000;
+
   private static final Pattern PLACE =
       Pattern.compile("(?s).*\"pool_index\":(\\d+),\"set_index\":(\\d+)");
 
@@ -62,7 +69,7 @@ record MinioDisks(List<ErasureSet> sets, SortedMap<String, Boolean> nodes) {
     Map<String, Integer> answering = new HashMap<>();
     Map<String, Integer> healing = new HashMap<>();
     SortedMap<String, Boolean> nodes = new TreeMap<>();
-    for (String disk : json.split("\\{\"endpoint\":", -1)) {
+    for (String disk : json.split(DISK, -1)) {
       boolean answers = disk.contains("\"state\":\"ok\"");
       Matcher node = NODE.matcher(disk);
       if (node.lookingAt()) {
@@ -72,7 +79,7 @@ record MinioDisks(List<ErasureSet> sets, SortedMap<String, Boolean> nodes) {
       if (answers && place.lookingAt()) {
         String set = place.group(1) + "/" + place.group(2);
         answering.merge(set, 1, Integer::sum);
-        healing.merge(set, disk.contains("\"healing\":true") ? 1 : 0, Integer::sum);
+        healing.merge(set, disk.contains(HEALING) ? 1 : 0, Integer::sum);
       }
     }
     List<ErasureSet> sets = new ArrayList<>();
@@ -88,6 +95,35 @@ record MinioDisks(List<ErasureSet> sets, SortedMap<String, Boolean> nodes) {
       }
     }
     return Optional.of(new MinioDisks(sets, nodes));
+  }
+
+  /** Names each disk in such an answer that is away, healing or full. */
+  static List<String> troubles(String json) {
+    List<String> troubles = new ArrayList<>();
+    for (String disk : json.split(DISK, -1)) {
+      Matcher named = NAME.matcher(disk);
+      if (!named.lookingAt()) {
+        continue;
+      }
+      String name = named.group(1);
+      long free = number(disk, "availspace");
+      if (!named.group(2).equals("ok")) {
+        troubles.add(name + " is " + named.group(2));
+      } else if (StorageNodes.isFull(free, number(disk, "totalspace"))) {
+        troubles.add(name + " is full, with " + (free >> 20) + " MiB free");
+      } else if (number(disk, "used_inodes") > 0 && number(disk, "free_inodes") < FEWEST_INODES) {
+        troubles.add(name + " is out of inodes");
+      } else if (disk.contains(HEALING)) {
+        troubles.add(name + " is still healing");
+      }
+    }
+    return troubles;
+  }
+
+  /** MinIO leaves out a zero. */
+  private static long number(String json, String field) {
+    Matcher number = Pattern.compile("\"" + field + "\":(\\d{1,18})").matcher(json);
+    return number.find() ? Long.parseLong(number.group(1)) : 0;
   }
 
   private static List<Integer> numbers(String json, String field) {

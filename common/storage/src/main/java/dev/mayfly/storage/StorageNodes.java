@@ -19,6 +19,9 @@ public final class StorageNodes {
   private static final Pattern SERVER =
       Pattern.compile("\\{\"state\":\"(?:online|initializing)\",\"endpoint\":\"([^\"]*)\"");
 
+  private static final long ENOUGH_FREE_BYTES = 256 << 20;
+  private static final int ENOUGH_FREE_SHARE = 8;
+
   private StorageNodes() {}
 
   /** The endpoints that neither answer nor refuse a request that asks for no work. */
@@ -37,20 +40,7 @@ public final class StorageNodes {
    * @return whether that could be asked, which takes MinIO and a key with {@code admin:ServerInfo}
    */
   public static boolean requireSyncing(StorageSettings settings) throws IOException {
-    if (settings.kind().isTrusted()) {
-      return false;
-    }
-    S3Transport transport = new S3Transport(settings, PATIENT);
-    String info;
-    try {
-      Reply bucket = transport.call(S3Store.listing("_mayfly/").parameter("max-keys", "1")).reply();
-      boolean isMinio = transport.nodes() > 1 || bucket.header("server").startsWith("MinIO");
-      info = isMinio ? transport.call(S3Request.minioAdmin("info")).text() : "";
-    } catch (S3Exception refused) {
-      return false;
-    } finally {
-      transport.close();
-    }
+    String info = askMinio(settings, S3Request.minioAdmin("info"));
     List<String> careless = new ArrayList<>();
     String[] servers = info.split("(?=\\{\"state\":)", -1);
     for (String server : servers) {
@@ -67,5 +57,41 @@ public final class StorageNodes {
               + " restart it with MINIO_FS_OSYNC=on");
     }
     return servers.length > 1;
+  }
+
+  /**
+   * Throws if a disk of MinIO's is away, healing or full, and so protects no data.
+   *
+   * @return whether that could be asked, which takes MinIO and a key with {@code admin:StorageInfo}
+   */
+  public static boolean requireSoundDisks(StorageSettings settings) throws IOException {
+    String info = askMinio(settings, MinioDisks.request());
+    List<String> troubles = MinioDisks.troubles(info);
+    if (!troubles.isEmpty()) {
+      throw new IOException(String.join("; ", troubles) + ". Stop no other node meanwhile");
+    }
+    return MinioDisks.parse(info).isPresent();
+  }
+
+  /** Whether a disk has too little room to go on taking its share of the writes. */
+  public static boolean isFull(long freeBytes, long totalBytes) {
+    return freeBytes < Math.min(ENOUGH_FREE_BYTES, totalBytes / ENOUGH_FREE_SHARE);
+  }
+
+  /** Empty if the store is not MinIO, or this key may not ask. */
+  private static String askMinio(StorageSettings settings, S3Request question) throws IOException {
+    if (settings.kind().isTrusted()) {
+      return "";
+    }
+    S3Transport transport = new S3Transport(settings, PATIENT);
+    try {
+      Reply bucket = transport.call(S3Store.listing("_mayfly/").parameter("max-keys", "1")).reply();
+      boolean isMinio = transport.nodes() > 1 || bucket.header("server").startsWith("MinIO");
+      return isMinio ? transport.call(question).text() : "";
+    } catch (S3Exception refused) {
+      return "";
+    } finally {
+      transport.close();
+    }
   }
 }

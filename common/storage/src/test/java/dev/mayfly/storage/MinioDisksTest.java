@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -50,6 +51,27 @@ class MinioDisksTest {
     MinioDisks disks = MinioDisks.parse(json).orElseThrow();
     assertThat(disks.doubt().isEmpty()).isEqualTo(counts);
     assertThat(disks.allAnswer()).isEqualTo(!sets.contains("d"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "ok      | 'availspace':300000000,'used_inodes':9,'free_inodes':1000 |",
+        "ok      | 'availspace':300000000,'healing':true  | is still healing",
+        "ok      | 'availspace':6291456                   | is full, with 6 MiB free",
+        "ok      | 'healing':true                         | is full, with 0 MiB free",
+        "ok      | 'availspace':300000000,'used_inodes':9 | is out of inodes",
+        "offline | 'major':0                              | is offline"
+      },
+      quoteCharacter = '`')
+  void aDiskInTroubleIsNamed(String state, String fields, @Nullable String trouble) {
+    String json =
+        "{'Disks':[{'endpoint':'http://a:1/d','state':'%s','totalspace':9000000000,%s}]}"
+            .formatted(state, fields);
+
+    assertThat(MinioDisks.troubles(json.replace('\'', '"')))
+        .isEqualTo(trouble == null ? List.of() : List.of("http://a:1/d " + trouble));
   }
 
   /** Of the four, only the second answers. The hashes were worked out with another XXH64. */

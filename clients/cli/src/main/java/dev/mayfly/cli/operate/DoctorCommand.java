@@ -68,7 +68,11 @@ public final class DoctorCommand extends ReportingCommand {
         check("api " + url.getAuthority(), () -> member(settled(client, url)));
       }
       StorageSettings bucket = StorageSettings.fromEnvironment(profile.environment());
-      boolean storage = check("storage", () -> storage(client, bucket));
+      List<String> silent = StorageNodes.silent(bucket);
+      if (bucket.kind() == StoreKind.MINIO && silent.isEmpty()) {
+        check("storage disks", () -> disks(bucket));
+      }
+      boolean storage = check("storage", () -> storage(client, silent));
       if (storage) {
         check("bucket versions", () -> versions(bucket));
         if (bucket.kind() == StoreKind.MINIO) {
@@ -150,8 +154,13 @@ public final class DoctorCommand extends ReportingCommand {
         : "not checked: it needs MinIO, and a key with admin:ServerInfo";
   }
 
-  private static String storage(MayflyClient client, StorageSettings bucket) throws IOException {
-    List<String> silent = StorageNodes.silent(bucket);
+  private static String disks(StorageSettings bucket) throws IOException {
+    return StorageNodes.requireSoundDisks(bucket)
+        ? "none of MinIO's is away, healing or full"
+        : "not checked: it needs MinIO, and a key with admin:StorageInfo";
+  }
+
+  private static String storage(MayflyClient client, List<String> silent) throws IOException {
     if (!silent.isEmpty()) {
       throw new IOException(
           "no answer from "
