@@ -87,6 +87,18 @@ public final class LocalCluster implements AutoCloseable {
     return local && !Nodes.anyRuns(folder);
   }
 
+  /** Waits for any {@link #down} that is under way, and throws if one has ended this cluster. */
+  public void requireNotShutDown() throws IOException {
+    NodeLocks.holding(
+        folder,
+        topology.nodes(),
+        () -> {
+          if (isShutDown(folder)) {
+            throw new IOException("another command has stopped the cluster in " + folder);
+          }
+        });
+  }
+
   /** What commands take as {@code --cluster}. */
   public Path folder() {
     return folder;

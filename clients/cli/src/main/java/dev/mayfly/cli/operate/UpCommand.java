@@ -120,6 +120,7 @@ public final class UpCommand extends ReportingCommand {
     if (isCurrent()) {
       lines.add("ready in " + folder() + ", for up to " + Amounts.count(spec.workers(), "worker"));
     }
+    cluster.requireNotShutDown();
     report(nodes, lines);
     return true;
   }

@@ -56,6 +56,22 @@ class RacingStartsTest {
     }
   }
 
+  /** A frozen node keeps {@code down} busy for seconds after the others have ended. */
+  @Test
+  void theLastCheckOfUpWaitsForADownThatHasOvertakenIt(@TempDir Path parent) throws Exception {
+    try (TestCluster cluster = TestCluster.start(parent)) {
+      LocalCluster nodes = cluster.nodes();
+      nodes.requireNotShutDown();
+      nodes.pause("platform");
+      var down = new FutureTask<>(() -> outcome(() -> LocalCluster.open(nodes.folder()).down()));
+      Thread.startVirtualThread(down);
+      Eventually.until("down has begun", () -> nodes.nodes().stream().anyMatch(node -> !node.up()));
+
+      assertThat(outcome(nodes::requireNotShutDown)).contains("has stopped the cluster");
+      var _ = down.get();
+    }
+  }
+
   private static String outcome(Start start) {
     try {
       start.run();
