@@ -125,12 +125,21 @@ final class Wire {
   /** Sends a request and returns its answer. It calls {@code moved} as a long request advances. */
   byte[] call(PeerCall call, byte[] request, Runnable moved) throws IOException {
     send(call.ordinal(), request, moved);
-    while (true) {
-      Frame frame = receive(MAX_FRAME_BYTES);
-      if (frame.kind() != ARRIVING) {
-        return frame.body();
+    try {
+      while (true) {
+        Frame frame = receive(MAX_FRAME_BYTES);
+        if (frame.kind() != ARRIVING) {
+          return frame.body();
+        }
+        moved.run();
       }
-      moved.run();
+    } catch (IOException e) {
+      // That is how 0.3.0, which knows five calls, refuses another.
+      if ("Index %s out of bounds for length 5".formatted(call.ordinal()).equals(e.getMessage())) {
+        throw new IOException(
+            "it runs 0.3.0 or earlier; stop every scheduler, and start all on one release", e);
+      }
+      throw e;
     }
   }
 
