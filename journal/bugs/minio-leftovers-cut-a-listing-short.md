@@ -29,11 +29,14 @@ a job. The test now lets each node come back.
 
 For such a key the client also takes each endpoint for a node, and works out the hash from those. If no shorter prefix will do, it waits and then fails.
 
-**Still open:** that key's listing of the whole bucket, or of the only folder that it may list. MinIO offers it no walk that is sure, and to wait would fail one outage
-in four, so it takes the capped one, as 0.3.0 did. So do nodes behind a load balancer, and the manual asks for neither. The disks' state can be 10 s old.
+At first its listing of the whole bucket, or of the only folder that it may list, took the capped walk, as 0.3.0 did, so as not to fail in one outage of four.
+That could be short, so it now waits too. No reply shows that a disk reached its cap, and each longer prefix may pick the same node again.
+
+**Still open:** such a key behind a load balancer, which the manual advises against. It can't tell which node is down. To refuse whenever a disk is away would
+also refuse a single MinIO process for good, since its health check gives the same answer. The disks' state can be 10 s old.
 
 **Test.** `MinioContractTest.whatDisksKeptOfDeletedFilesDoesNotEndAListing`, and `MinioNodesTest`, which stops each of
-four processes in turn, and also the one that keeps a short name. That test's last part, with a key that may only read, is expected to fail.
+four processes in turn, and also the one that keeps a short name. That test's last part, with a key that may only read and one address for all nodes, is expected to fail.
 
 **Cost.** While a disk is away, a table is walked twice. With one of four nodes down, a key without `admin:InspectData` can't list a table with a
-name of one letter one time in 64.
+name of one letter one time in 64, nor the whole bucket one time in four.

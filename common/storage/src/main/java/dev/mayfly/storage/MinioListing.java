@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MinioListing {
   private static final String TAG = "[minio_cache:v2,";
+  private static final String QUORUM_KEY = "_mayfly/quorum";
   private static final Pattern DOTS = Pattern.compile("(?U)(^|/)\\s*\\.\\.?\\s*\\z");
 
   /** Each has a chance of one in the number of nodes to belong to a given one. */
@@ -64,11 +65,14 @@ final class MinioListing {
 
   private final S3Transport transport;
   private final String prefix;
-  private final @Nullable String quorumKey;
+  private final String quorumBucket;
   private final Finder finder;
   private final NavigableMap<String, ObjectInfo> found = new ConcurrentSkipListMap<>(Keys::compare);
 
-  /** The listed objects that may have expired, or that two pages describe differently. */
+  /**
+   * The listed objects that may have expired or been deleted, or that two pages describe
+   * differently.
+   */
   private final Set<String> doubtful = new HashSet<>();
 
   /** Read with the first object. */
@@ -76,16 +80,17 @@ final class MinioListing {
 
   private boolean rulesAreHidden;
 
-  MinioListing(S3Transport transport, String prefix, @Nullable String quorumKey, Finder finder) {
+  MinioListing(S3Transport transport, String prefix, String quorumBucket, Finder finder) {
     this.transport = transport;
     this.prefix = prefix;
-    this.quorumKey = quorumKey;
+    this.quorumBucket = quorumBucket;
     this.finder = finder;
   }
 
   List<ObjectInfo> firstPage() throws IOException {
-    var _ = fetch(request(prefix, ""));
-    return List.copyOf(found.values());
+    S3Request request = request(prefix, "");
+    var _ = fetch(request);
+    return request.mayShowDeleted ? withoutTheGone() : List.copyOf(found.values());
   }
 
   List<ObjectInfo> all() throws IOException {
@@ -105,6 +110,10 @@ final class MinioListing {
       new Listing(transport, prefix).all().forEach(unexpired -> leftOut.remove(unexpired.key()));
       doubtful.addAll(leftOut);
     }
+    return withoutTheGone();
+  }
+
+  private List<ObjectInfo> withoutTheGone() throws IOException {
     AtOnce.failing(List.copyOf(doubtful), this::lookUp).forEach(found::remove);
     return List.copyOf(found.values());
   }
@@ -157,10 +166,6 @@ final class MinioListing {
           return;
         }
       }
-      if (counted.isEmpty() && (prefix.isEmpty() || !kept.isEmpty())) {
-        // Such a key could otherwise not list the bucket, or its own folder, in one outage of four.
-        return;
-      }
       Set<String> names;
       try {
         names = MinioDiskNames.startingWith(transport, prefix, disks, retries);
@@ -199,7 +204,7 @@ final class MinioListing {
       branchTo(name.replaceFirst("__XLDIR__/$", "/")).ifPresent(branches::add);
     }
     for (String branch : branches) {
-      new MinioListing(transport, branch, quorumKey, finder)
+      new MinioListing(transport, branch, quorumBucket, finder)
           .all()
           .forEach(object -> found.put(object.key(), object));
     }
@@ -294,6 +299,7 @@ final class MinioListing {
   private S3Request request(String within, String marker) {
     S3Request request = S3Store.underPrefix(within);
     request.quorumKeys = quorumKeys();
+    request.quorumBucket = quorumBucket;
     request.listsObjects = true;
     return marker.isEmpty() ? request : request.parameter("marker", marker);
   }
@@ -301,9 +307,7 @@ final class MinioListing {
   /** A deleted object that is listed among the engine's own does no harm. */
   private List<String> quorumKeys() {
     boolean everySet = transport.nodes() > SMALLEST_SET && !prefix.startsWith("_mayfly/");
-    return quorumKey == null
-        ? List.of()
-        : IntStream.range(0, everySet ? SAMPLED_KEYS : 1).mapToObj(i -> quorumKey + i).toList();
+    return IntStream.range(0, everySet ? SAMPLED_KEYS : 1).mapToObj(i -> QUORUM_KEY + i).toList();
   }
 
   private Page fetch(S3Request request) throws IOException {
@@ -316,7 +320,8 @@ final class MinioListing {
       if (object.key().startsWith(prefix)) {
         last = object.key();
         ObjectInfo earlier = found.put(last, object);
-        if (earlier == null ? mayHaveExpired(last, entry) : !earlier.equals(object)) {
+        if (request.mayShowDeleted
+            || (earlier == null ? mayHaveExpired(last, entry) : !earlier.equals(object))) {
           doubtful.add(last);
         }
       }

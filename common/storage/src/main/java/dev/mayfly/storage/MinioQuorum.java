@@ -21,7 +21,10 @@ final class MinioQuorum {
 
   private static final long COUNT_NANOS = 10_000_000_000L;
 
-  /** About ten seconds. A store that has lost its quorum for longer can still be read. */
+  /**
+   * About ten seconds. A store that has lost its quorum for longer can still be read, but each key
+   * that it lists must be looked up.
+   */
   private static final int MOST_FAILURES_OF_A_LISTING = 12;
 
   private static final String WRITE_HEALTH = "minio/health/cluster";
@@ -94,6 +97,7 @@ final class MinioQuorum {
     } else if (severalNodes || reply.header("server").startsWith("MinIO")) {
       // A node that can't reach a set fails most listings, and now and then just leaves it out.
       request.disksWereAway = judgeListing(reply.endpoint, retries);
+      request.mayShowDeleted = !insists(retries);
       disksAreAway = request.disksWereAway;
       if (request.disksWereAway && request.restsOnOldCheck) {
         request.restsOnOldCheck = false;
@@ -178,16 +182,20 @@ final class MinioQuorum {
     confirmed.remove(endpoint);
     List<String> keys = request.quorumKeys;
     // The checks only read the retries, so they may share them.
-    var _ = AtOnce.failing(keys, key -> check(endpoint, key, retries));
+    var _ = AtOnce.failing(keys, key -> check(endpoint, request.quorumBucket, key, retries));
     confirmed.put(endpoint, new Confirmed(keys, askedAt));
   }
 
   /** Returns whether the node began an upload. Only its lack of disks is a failure. */
-  private boolean check(Endpoint endpoint, String key, Retries retries) throws IOException {
+  private boolean check(Endpoint endpoint, @Nullable String bucket, String key, Retries retries)
+      throws IOException {
     try {
       S3Request begin = new S3Request("POST", key).parameter("uploads", "");
+      begin.ownPath = bucket == null ? null : "/" + bucket + "/" + key;
       String id = Xml.required(ask(endpoint, begin, retries).text(), "UploadId");
-      var _ = ask(endpoint, new S3Request("DELETE", key).parameter("uploadId", id), retries);
+      S3Request abort = new S3Request("DELETE", key).parameter("uploadId", id);
+      abort.ownPath = begin.ownPath;
+      var _ = ask(endpoint, abort, retries);
       return true;
     } catch (S3Exception refusal) {
       // A store that is full, or that this caller may only read, can still be listed and pruned.

@@ -30,11 +30,17 @@ final class S3Request {
   /** The request counts on MinIO only at a node that could write each of these keys. */
   List<String> quorumKeys = List.of();
 
+  /** The bucket of those keys, if it is not the request's. */
+  @Nullable String quorumBucket;
+
   /** Whether it lists objects, and so counts on MinIO only at a node that reaches every set. */
   boolean listsObjects;
 
   /** Set once a listing is answered: whether that MinIO node lacked any disk. */
   boolean disksWereAway;
+
+  /** Set once a listing is answered: whether it had given up waiting for a node that can write. */
+  boolean mayShowDeleted;
 
   /** Whether the store has answered any try with an error that may pass. */
   boolean wasPutOff;

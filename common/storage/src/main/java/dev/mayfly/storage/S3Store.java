@@ -28,19 +28,19 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   private final CheckedReads checkedReads;
   private final Map<String, S3Store> others = new ConcurrentHashMap<>();
 
-  /** Null for another's bucket, in which not even an upload is begun. */
-  private final @Nullable String listingQuorumKey;
+  /** Where a listing checks MinIO's quorum. In another's bucket not even an upload is begun. */
+  private final String ownBucket;
 
   public S3Store(StorageSettings settings) {
     this(settings, Patience.DEFAULT);
   }
 
   public S3Store(StorageSettings settings, Patience patience) {
-    this(settings, patience, "_mayfly/quorum");
+    this(settings, patience, settings.bucket());
   }
 
-  private S3Store(StorageSettings settings, Patience patience, @Nullable String listingQuorumKey) {
-    this.listingQuorumKey = listingQuorumKey;
+  private S3Store(StorageSettings settings, Patience patience, String ownBucket) {
+    this.ownBucket = ownBucket;
     this.settings = settings;
     this.patience = patience;
     this.transport = new S3Transport(settings, patience);
@@ -98,7 +98,8 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   public S3Store bucket(String name) {
     return name.equals(settings.bucket())
         ? this
-        : others.computeIfAbsent(name, _ -> new S3Store(settings.withBucket(name), patience, null));
+        : others.computeIfAbsent(
+            name, _ -> new S3Store(settings.withBucket(name), patience, ownBucket));
   }
 
   @Override
@@ -239,14 +240,14 @@ public final class S3Store implements ObjectStore, AutoCloseable {
   public List<ObjectInfo> list(String prefix) throws IOException {
     return transport.kind.isTrusted()
         ? new Listing(transport, prefix).all()
-        : new MinioListing(transport, prefix, listingQuorumKey, this::head).all();
+        : new MinioListing(transport, prefix, ownBucket, this::head).all();
   }
 
   @Override
   public List<ObjectInfo> listSome(String prefix) throws IOException {
     return transport.kind.isTrusted()
         ? new Listing(transport, prefix).firstPage()
-        : new MinioListing(transport, prefix, listingQuorumKey, this::head).firstPage();
+        : new MinioListing(transport, prefix, ownBucket, this::head).firstPage();
   }
 
   @Override

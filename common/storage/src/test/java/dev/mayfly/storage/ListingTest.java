@@ -43,7 +43,7 @@ class ListingTest {
     var settings = new StorageSettings(List.of(uri), "b", new Credentials("a", "s"));
     try (var store = new S3Store(settings.withKind(StoreKind.S3));
         var careful = new S3Store(settings)) {
-      assertThat(careful.bucket("other").list("t/").stream().map(ObjectInfo::key).toList())
+      assertThat(careful.list("t/").stream().map(ObjectInfo::key).toList())
           .isEqualTo(List.copyOf(keys));
       assertThat(store.list("t/").stream().map(ObjectInfo::key).toList())
           .isEqualTo(List.copyOf(keys));
@@ -68,6 +68,12 @@ class ListingTest {
   }
 
   private void answer(HttpExchange exchange) throws IOException {
+    if (exchange.getRequestMethod().equals("POST")) {
+      try (exchange) {
+        exchange.sendResponseHeaders(403, -1);
+      }
+      return;
+    }
     Map<String, String> query = new HashMap<>();
     UrlText.parseQuery(exchange.getRequestURI().getRawQuery())
         .forEach(pair -> query.put(pair.getKey(), pair.getValue()));

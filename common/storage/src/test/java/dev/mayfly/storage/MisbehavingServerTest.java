@@ -56,6 +56,7 @@ class MisbehavingServerTest {
   private final Set<InetSocketAddress> connections = ConcurrentHashMap.newKeySet();
   private volatile String mark = "";
   private volatile String serverName = "AmazonS3";
+  private volatile boolean mayOnlyRead;
   private StoreKind kind = StoreKind.S3;
   private HttpServer server;
   private S3Store store;
@@ -225,6 +226,7 @@ class MisbehavingServerTest {
   void aListingCountsOnlyAtANodeThatCanReadEveryErasureSet(int endpoints, String name)
       throws IOException {
     beCareful();
+    mayOnlyRead = true;
     serverName = name;
     int[] ports = new int[endpoints];
     Arrays.fill(ports, server.getAddress().getPort());
@@ -235,7 +237,7 @@ class MisbehavingServerTest {
     ok(whole, "", "", "<LifecycleConfiguration/>");
 
     try (var nodes = client(Duration.ofSeconds(10), ports)) {
-      assertThat(nodes.bucket("other").listSome("")).hasSize(1);
+      assertThat(nodes.listSome("")).hasSize(1);
     }
     assertThat(script).isEmpty();
   }
@@ -436,7 +438,8 @@ class MisbehavingServerTest {
               .getFirst();
       exchange.getResponseHeaders().add("x-amz-meta-mayfly-upload", mark);
       exchange.getResponseHeaders().add("server", serverName);
-      Scripted next = script.remove();
+      boolean isDenied = mayOnlyRead && exchange.getRequestMethod().equals("POST");
+      Scripted next = isDenied ? new Scripted(403, "") : script.remove();
       Thread.sleep(next.delay());
       // An object must come with its length. The other replies are chunked, as S3's may be.
       int length = next.body().equals(OBJECT) ? OBJECT.length() : 0;

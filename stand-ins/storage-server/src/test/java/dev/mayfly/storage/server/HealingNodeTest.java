@@ -37,8 +37,7 @@ class HealingNodeTest {
     URI uri = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
     var settings = Fixtures.settings(uri, uri).withKind(StoreKind.MINIO);
     try (var store = new S3Store(settings, Fixtures.BRIEF)) {
-      // In another bucket, a listing begins no upload.
-      Throwable refusal = catchThrowable(() -> store.bucket("other").listSome("sales/"));
+      Throwable refusal = catchThrowable(() -> store.listSome("sales/"));
       assertThat(counts.get()).isPositive();
       assertThat(refusal).hasMessageContaining("still healing");
     } finally {
@@ -51,6 +50,10 @@ class HealingNodeTest {
       URI asked = exchange.getRequestURI();
       if (asked.getPath().startsWith("/minio/health/")) {
         exchange.sendResponseHeaders(asked.getQuery() == null ? 200 : 412, -1);
+        return;
+      }
+      if (exchange.getRequestMethod().equals("POST")) {
+        exchange.sendResponseHeaders(403, -1);
         return;
       }
       String body = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>";

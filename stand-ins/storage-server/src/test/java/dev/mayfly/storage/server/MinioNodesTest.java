@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.LostUploadException;
 import dev.mayfly.storage.NodeWatch;
+import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.Patience;
 import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.StorageNodes;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.testports.KnownBug;
@@ -93,12 +95,17 @@ final class MinioNodesTest {
       try (var client = new S3Store(limited);
           var brief = new S3Store(limited, Fixtures.BRIEF)) {
         assertThat(Fixtures.keys(client, NESTED)).containsExactly(NESTED + "day=9/0");
-        assertThatThrownBy(() -> brief.list("g/"))
-            .hasMessageContainingAll(
-                minio.endpoints.get(1).getAuthority() + " is away", "admin:InspectData");
+        for (String prefix : List.of("g/", "")) {
+          assertThatThrownBy(() -> brief.list(prefix))
+              .hasMessageContainingAll(
+                  minio.endpoints.get(1).getAuthority() + " is away", "admin:InspectData");
+        }
       }
     }
-    try (var unableToAsk = new S3Store(mayOnlyRead)) {
+    // One address stands for all nodes, as a load balancer's does.
+    var front = minio.endpoints.subList(0, 1);
+    try (var unableToAsk =
+        new S3Store(new StorageSettings(front, Fixtures.BUCKET, mayOnlyRead.credentials()))) {
       List<String> listed = Fixtures.keys(unableToAsk, "");
       KnownBug.shows(
           "minio-leftovers-cut-a-listing-short",
@@ -188,15 +195,65 @@ final class MinioNodesTest {
     start(4);
     store.put("t/a", new byte[1]);
     crashHalfwayThroughADelete("t/a");
-    // A listing does not wait long for the three to meet, and two of them would show one copy.
-    store.put("met", new byte[1]);
-    assertThat(minio.stored(2, "t/a/xl.meta")).exists();
     assertThat(store.list("t/")).isEmpty();
+    assertThat(minio.stored(2, "t/a/xl.meta")).exists();
     var _ = store.deleteAgain(List.of("t/a"), ObjectStore.Gate.OPEN);
     minio.start(1);
     minio.awaitEveryDisk();
 
     assertThat(store.list("t/")).isEmpty();
+  }
+
+  @Test
+  void aDiskThatIsAwayIsNamed() throws Exception {
+    start(4);
+    assertThat(StorageNodes.requireSoundDisks(store.settings())).isTrue();
+    minio.kill(2);
+
+    assertThatThrownBy(() -> StorageNodes.requireSoundDisks(store.settings()))
+        .hasMessageStartingWith(minio.endpoints.get(2).toString())
+        .hasMessageContaining("disk2 is offline");
+  }
+
+  /** Two disks list a file of which only one has a copy. */
+  @Test
+  void aDeletedFileIsNotListedWhileTwoNodesAreDown() throws Exception {
+    start(4);
+    List<String> live = put(store, "t/");
+    List<String> tidy = put(store, "u/");
+    minio.leave(0, live.getFirst(), "t/deleted", 1);
+    minio.kill(2);
+    minio.kill(3);
+    assertThat(Fixtures.keys(store, "u/")).isEqualTo(tidy);
+
+    var all = new FutureTask<>(() -> Fixtures.keys(store, "t/"));
+    var some = new FutureTask<>(() -> store.listSome("t/").stream().map(ObjectInfo::key).toList());
+    List.of(all, some).forEach(Thread::startVirtualThread);
+    assertThatThrownBy(() -> all.get(25, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+    minio.start(2);
+    assertThat(all.get()).isEqualTo(live);
+    assertThat(some.get()).isEqualTo(live);
+  }
+
+  /** The first node passes its health check at once, but takes up to 15 s to use a third disk. */
+  @Test
+  void aDeletedFileIsNotListedInAnotherBucketWhileNodesMeet() throws Exception {
+    start(4);
+    List<String> live = put(store, "t/");
+    minio.leave(0, live.getFirst(), "t/deleted", 1);
+    var first = minio.endpoints.subList(0, 1);
+    try (var home = new S3Store(new StorageSettings(first, "home", Fixtures.KEYS))) {
+      home.ensureBucket();
+      minio.stopAll();
+      minio.start(0);
+      minio.start(1);
+      home.ensureBucket();
+      // It looks for more disks once in its first second.
+      Thread.sleep(1_000);
+      minio.start(2);
+
+      assertThat(Fixtures.keys(home.bucket(Fixtures.BUCKET), "t/")).isEqualTo(live);
+    }
   }
 
   /** Each request that finishes a delete arrives again, once the name has become a folder's. */
