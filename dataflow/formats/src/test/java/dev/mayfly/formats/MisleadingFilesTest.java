@@ -244,6 +244,32 @@ class MisleadingFilesTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          VARCHAR | `  "key": 1,`
+          VARCHAR | `Main Street,`
+          VARCHAR | `  , price`
+          VARCHAR | `{"a": 1, "b": 2}`
+          BIGINT  | `    11,`
+          """)
+  void linesOfJsonOrOfAListAreOneValue(String type, String line) throws IOException {
+    String value = "[\n" + (line + "\n").repeat(20) + "end\n]";
+    MemoryTable table = new MemoryTable("id " + type + ", body VARCHAR");
+    table.with("a.csv", "id,body\n1,\"" + value.replace("\"", "\"\"") + "\"\n");
+    assertThat(table.needing(1).rows()).containsExactly(Row.of(value));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2,", "  2,socks", "2,\"\""})
+  void paddedOrEmptyFieldsDoNotHideStrayQuotes(String row) {
+    String text = "id,query\n1,\"red shoes\n" + (row + "\n").repeat(5) + "cut\n3,tv 55\"\n";
+    assertRefused(new MemoryTable("id INTEGER, query VARCHAR").with("a.csv", text), "'none'");
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "7,plan,region,0.5",

@@ -71,7 +71,7 @@ final class StrayQuotes {
         later.stream()
             .limit(inner)
             .filter(line -> separator.split(line, -1).length == width && fitsTypes(line))
-            .filter(this::hasATypedValue)
+            .filter(this::isSignOfARow)
             .count();
     return isMost(sound, inner);
   }
@@ -83,10 +83,21 @@ final class StrayQuotes {
         : some >= LEAST_TYPED_ROWS && 2 * some >= lines;
   }
 
-  /** An empty field fits any type, so it is no sign of a row. */
-  private boolean hasATypedValue(String line) {
-    String[] values = separator.split(line, -1);
-    return typed.isEmpty() || typed.fields().anyMatch(field -> !values[field].isBlank());
+  /**
+   * An empty field fits any type, so it is no sign of a row. Nor is an indented item of a list, or
+   * a line in which a writer has doubled quotes.
+   */
+  private boolean isSignOfARow(String line) {
+    List<String> values = List.of(separator.split(line, -1));
+    boolean indented = !values.getFirst().equals(values.getFirst().stripLeading());
+    String doubled = String.valueOf((char) dialect.quote()).repeat(2);
+    if ((indented && values.getLast().isBlank())
+        || values.stream().anyMatch(value -> value.contains(doubled) && !value.equals(doubled))) {
+      return false;
+    }
+    return typed.isEmpty()
+        ? values.stream().filter(not(String::isBlank)).count() > 1
+        : typed.fields().anyMatch(field -> !values.get(field).isBlank());
   }
 
   private boolean fitsTypes(String line) {

@@ -1,0 +1,18 @@
+# Indented JSON in a CSV value was taken for rows
+
+**Found by** a tester of the clients, a model. No release had it.
+
+**How it showed.** Python's `csv.writer` wrote `id,payload`, with a payload from `json.dumps(..., indent=2)`. The job failed with "a quoted value runs over lines
+that each look like a row". A query of several lines, or an address whose lines end in commas, did the same.
+
+**Cause.** The rule for [stray quotes beside a bad line](stray-quotes-swallow-rows-beside-a-bad-line.md) counted a line that ends in a comma as a row of two fields.
+
+**Fix.** Three kinds of line are no longer a sign of rows: one that is indented and ends in a separator, one with doubled quotes inside a field,
+and, where every column is text, one with fewer than two fields that are not blank.
+
+Ignoring every line that ends in a separator would be simpler. But `1001,` is a usual row of a table whose comments are mostly empty, and such rows would then be lost between stray quotes.
+
+**Test.** `MisleadingFilesTest.linesOfJsonOrOfAListAreOneValue`, and `paddedOrEmptyFieldsDoNotHideStrayQuotes` for the other side.
+
+**Cost.** Rows of those three kinds go unnoticed between two stray quotes if a bad line lies among them, as in 0.3.0. With no bad line they are still refused.
+A list of numbers with no indent, after a column of numbers, has the same bytes as rows, and needs `quote` to be set.
