@@ -20,6 +20,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
@@ -168,13 +169,27 @@ final class DriftingFilesTest {
     assertThat(run(TABLE + "SELECT DISTINCT c->>'n' FROM t")).containsExactly("", value);
   }
 
-  private static byte[] withoutStatistics(byte[] file) throws IOException {
+  /** Pyarrow gives an empty table one row group, with no statistics. */
+  @Test
+  void aRowGroupOfNoRowsDoesNotChangeOtherFiles() throws Exception {
+    byte[] empty =
+        withGroups(
+            withoutStatistics(file("{'n': 1}")),
+            group -> group.setNum_rows(0).getColumns().getFirst().getMeta_data().setNum_values(0));
+    tester.put("t/0.parquet", empty).put("t/1.parquet", file("{'n': 5::DOUBLE}"));
+    assertThat(run(TABLE + "SELECT c->>'n' FROM t")).containsExactly("5.0");
+  }
+
+  static byte[] withoutStatistics(byte[] file) throws IOException {
+    return withGroups(
+        file, group -> group.getColumns().forEach(chunk -> chunk.getMeta_data().unsetStatistics()));
+  }
+
+  private static byte[] withGroups(byte[] file, Consumer<RowGroup> change) throws IOException {
     int length = ByteBuffer.wrap(file).order(ByteOrder.LITTLE_ENDIAN).getInt(file.length - 8);
     int start = file.length - 8 - length;
     FileMetaData footer = Util.readFileMetaData(new ByteArrayInputStream(file, start, length));
-    for (RowGroup group : footer.getRow_groups()) {
-      group.getColumns().forEach(chunk -> chunk.getMeta_data().unsetStatistics());
-    }
+    footer.getRow_groups().forEach(change);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     out.write(file, 0, start);
     Util.writeFileMetaData(footer, out);

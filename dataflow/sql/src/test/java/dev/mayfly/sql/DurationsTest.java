@@ -58,14 +58,28 @@ final class DurationsTest {
     assertThat(run("sum(d)")).containsExactly("101");
   }
 
+  @Test
+  void aFileOfOnlyNullsAgreesWithAnyEvenWithNoStatistics() throws Exception {
+    put("a", SECONDS, "90");
+    tester.put("t/b.parquet", DriftingFilesTest.withoutStatistics(file(NANOSECONDS, "NULL")));
+    assertThat(run("sum(d)")).containsExactly("90");
+
+    tester.put("t/b.parquet", DriftingFilesTest.withoutStatistics(file(NANOSECONDS, "1")));
+    assertThatThrownBy(() -> run("sum(d)")).hasMessageContaining("nanoseconds in t/b.parquet");
+  }
+
   private void put(String name, String schema, String value) throws Exception {
-    Path file = folder.resolve(name);
+    tester.put("t/" + name + ".parquet", file(schema, value));
+  }
+
+  private byte[] file(String schema, String value) throws Exception {
+    Path file = folder.resolve("a");
     try (DuckDb duck = new DuckDb(List.of())) {
       duck.execute(
           "COPY (SELECT {'a': 1::BIGINT, 'd': %1$s::BIGINT} AS c, %1$s::BIGINT AS d) TO '%2$s' (FORMAT parquet, KV_METADATA {'ARROW:schema': '%3$s'})"
               .formatted(value, file, schema.replace("\n", "")));
     }
-    tester.put("t/" + name + ".parquet", Files.readAllBytes(file));
+    return Files.readAllBytes(file);
   }
 
   private List<String> run(String items) throws Exception {

@@ -101,7 +101,7 @@ public final class TableColumns {
   }
 
   private static Source source(Manifest manifest) {
-    boolean hasValues = !manifest.files().isEmpty();
+    boolean hasValues = manifest.rows() > 0;
     return new Source(
         "'" + manifest.path() + "'",
         manifest.columns().stream()

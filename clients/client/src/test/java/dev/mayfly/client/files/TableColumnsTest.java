@@ -54,7 +54,7 @@ class TableColumnsTest {
     return bytes.toByteArray();
   }
 
-  private Manifest publish(String path, int version, String columns, int files) throws IOException {
+  private Manifest publish(String path, int version, String columns, int rows) throws IOException {
     String job = "j" + store.list("").size();
     String key = "_mayfly/jobs/" + job + "/1-w/0.csv";
     store.put(key, new byte[1]);
@@ -70,7 +70,7 @@ class TableColumnsTest {
             Schema.parse(columns).columns().stream()
                 .map(each -> new Manifest.Column(each.name(), each.type().toString()))
                 .toList(),
-            List.of(new Manifest.DataFile(key, 1, 0, 0)).subList(0, files));
+            List.of(new Manifest.DataFile(key, 1, rows, 0)));
     new Manifests(store).write(manifest);
     return manifest;
   }

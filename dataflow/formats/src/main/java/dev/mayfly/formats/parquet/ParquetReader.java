@@ -288,7 +288,7 @@ public final class ParquetReader implements RowReader {
       int at = leaf.field().chunk();
       if (at < units.size()
           && !units.get(at).isEmpty()
-          && StoredValues.arePossible(leaf.field(), footer)) {
+          && StoredValues.exist(leaf.field(), footer, range.file(), range.source())) {
         String column = String.join(".", first.get(at).getMeta_data().getPath_in_schema());
         // Writers name a list's element differently.
         findings.unit(

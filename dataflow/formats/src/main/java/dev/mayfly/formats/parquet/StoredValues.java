@@ -47,6 +47,7 @@ final class StoredValues {
       return Stream.empty();
     }
     return footer.rowGroups().stream()
+        .filter(group -> group.getNum_rows() > 0)
         .filter(
             group -> {
               var chunk = group.getColumns().get(leaf.chunk()).getMeta_data();
