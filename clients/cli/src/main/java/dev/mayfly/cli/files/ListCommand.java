@@ -8,6 +8,7 @@ import dev.mayfly.client.files.FolderContents;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -29,11 +30,19 @@ public final class ListCommand extends ReadingCommand {
         lines.add("");
       }
       lines.addAll(outputs(contents.outputs()));
-      if (lines.isEmpty() && !path.matches("/*")) {
+      if (lines.isEmpty() && contents.unreadable().isEmpty() && !path.matches("/*")) {
         throw new IOException(
             "there is no file, folder or output '" + path + "' in the cluster's bucket");
       }
       report(contents, lines);
+      if (!contents.unreadable().isEmpty()) {
+        throw new IOException(
+            contents.unreadable().entrySet().stream()
+                .map(
+                    each ->
+                        "the output '%s' is left out: %s".formatted(each.getKey(), each.getValue()))
+                .collect(Collectors.joining("\n")));
+      }
       return true;
     }
   }

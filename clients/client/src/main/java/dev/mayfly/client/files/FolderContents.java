@@ -3,6 +3,7 @@ package dev.mayfly.client.files;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
+import dev.mayfly.manifest.NotAManifestException;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.OutputPaths;
@@ -14,14 +15,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * What a folder of the bucket holds, as people think of it.
  *
  * @param inputs the files directly in it, and its subfolders that hold files, in key order
  * @param outputs every output path at or under it, in key order
+ * @param unreadable the output paths that are not among those, since their newest manifests can't
+ *     be read, each with the reason
  */
-public record FolderContents(List<Input> inputs, List<Output> outputs) {
+public record FolderContents(
+    List<Input> inputs, List<Output> outputs, Map<String, String> unreadable) {
   /** A file, or all the files in a folder, whose path then ends in a slash. */
   public record Input(String path, long files, long bytes) {}
 
@@ -61,17 +66,26 @@ public record FolderContents(List<Input> inputs, List<Output> outputs) {
             (a, b) -> new Input(path, a.files + b.files, a.bytes + b.bytes));
       }
     }
+    Map<String, String> unreadable = new ConcurrentSkipListMap<>();
     // An output may have been removed since the listing.
     List<Optional<Output>> outputs =
         Parallel.map(
             List.copyOf(versions.entrySet()),
             Parallel.TRANSFERS,
-            path ->
-                new Manifests(store)
+            path -> {
+              try {
+                return new Manifests(store)
                     .newest(path.getKey())
-                    .map(newest -> describe(newest, path.getValue())));
+                    .map(newest -> describe(newest, path.getValue()));
+              } catch (NotAManifestException e) {
+                unreadable.put(path.getKey(), String.valueOf(e.getMessage()));
+                return Optional.empty();
+              }
+            });
     return new FolderContents(
-        List.copyOf(inputs.values()), outputs.stream().flatMap(Optional::stream).toList());
+        List.copyOf(inputs.values()),
+        outputs.stream().flatMap(Optional::stream).toList(),
+        unreadable);
   }
 
   /** The output at a path, or else every output under it. There must be one. */

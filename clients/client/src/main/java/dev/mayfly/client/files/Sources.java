@@ -1,5 +1,7 @@
 package dev.mayfly.client.files;
 
+import dev.mayfly.client.Parallel;
+import dev.mayfly.client.Threads;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
@@ -8,6 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 
 /**
  * The local files of one put. Storage may need any of them again, so a pipe is first copied to a
@@ -22,11 +26,30 @@ final class Sources implements Closeable {
     }
     Path copy = Files.createTempFile("mayfly-put-", "");
     copies.add(copy);
-    try (InputStream in = Files.newInputStream(file);
-        OutputStream out = Files.newOutputStream(copy)) {
-      var _ = Transfers.copy(in, out);
+    try (OutputStream out = Files.newOutputStream(copy)) {
+      drain(file, out);
     }
     return Replacement.Content.of(copy);
+  }
+
+  /** No interrupt ends a wait for a pipe's writer, so that is left to a thread of its own. */
+  private static void drain(Path pipe, OutputStream out) throws IOException {
+    FutureTask<Long> reading =
+        new FutureTask<>(
+            () -> {
+              try (InputStream in = Files.newInputStream(pipe)) {
+                return Transfers.copy(in, out);
+              }
+            });
+    Threads.start(reading);
+    try {
+      var _ = reading.get();
+    } catch (ExecutionException e) {
+      throw Parallel.rethrown(e);
+    } catch (InterruptedException e) {
+      reading.cancel(true);
+      throw Parallel.interrupted();
+    }
   }
 
   @Override

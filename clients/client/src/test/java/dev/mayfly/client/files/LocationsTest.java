@@ -202,6 +202,18 @@ class LocationsTest {
   }
 
   @Test
+  void aDamagedNewestManifestIsNamedAndTheRestIsListed() throws IOException {
+    publish("daily/1", 1);
+    publish("daily/2", 1);
+    String damaged = publish("daily/2", 2).key().toString();
+    store.put(damaged, new byte[] {'{'});
+
+    FolderContents contents = FolderContents.of(store, "daily");
+    assertThat(contents.outputs()).map(FolderContents.Output::path).containsExactly("daily/1");
+    assertThat(contents.unreadable().get("daily/2")).contains(damaged);
+  }
+
+  @Test
   void anOutputThatIsRemovedDuringAListingIsLeftOut() throws IOException {
     publish("daily/1", 1);
     Manifest going = publish("daily/2", 1);

@@ -8,6 +8,8 @@ import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -66,6 +68,24 @@ class ReplacementTest {
         .containsExactly(new Uploads.Uploaded("t/pipe", 2));
     assertThat(uploads).hasValue(2);
     assertThat(memory.get("t/pipe")).containsExactly(1, 2);
+  }
+
+  @Test
+  @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anInterruptEndsAPutFromAPipeThatHasStalled(@TempDir Path folder) throws Exception {
+    Path pipe = folder.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    var put = new FutureTask<>(() -> Uploads.put(memory, pipe, "t"));
+    Thread putting = Thread.ofPlatform().daemon().start(put);
+
+    try (OutputStream writer = Files.newOutputStream(pipe)) {
+      // More than a pipe holds, so the put is reading when this returns.
+      writer.write(new byte[1 << 20]);
+      Thread.sleep(200);
+      putting.interrupt();
+      assertThatThrownBy(put::get).hasCauseInstanceOf(InterruptedIOException.class);
+    }
+    assertThat(memory.list("")).isEmpty();
   }
 
   private void replaceLosing(int lost) throws IOException {
