@@ -12,5 +12,5 @@ Comparing the times of seals was weighed, but a clock that is wrong would then c
 
 **Test.** `ChangedDiskTest.aJobOfAnotherHistoryIsLostThoughTheDiskHasAHigherVersion` and the two after it; the forked disk of the simulator's `ManyDisks`.
 
-**What is open.** A job with no `--retry` that reads no output has no receipt. If the disk's own version of that number was pruned too, it still shows as succeeded and pruned. Its key never runs again in either
-case, so only its state is wrong. A receipt for every job would close this, at one more write before each manifest. `ChangedDiskTest.soIsOneThatLeftNoReceiptThoughItsRivalWasPruned` is marked as expected to fail.
+**Cost.** At first only a job that could be a step of an append left a receipt, so another job still showed as succeeded if its rival had been pruned. Now every job with an output leaves one
+(`ChangedDiskTest.soIsOneThatWasNoRetry`). That is one more write before each manifest, which was not timed. A lost log also gets all those jobs back.

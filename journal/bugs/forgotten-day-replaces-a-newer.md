@@ -7,8 +7,7 @@ Both exited 0. With the defaults, that takes a repeat of days over a week old.
 
 **Cause.** Only the keys of appends outlasted the history. The manual states that limit for `--key`, but it also says that repeating the commands after a loss rebuilds only what was lost.
 
-**Fix.** Each remembered result has 8 bytes that identify its query and files. A forgotten key is refused if those are the same and a later key's result is the newest at its path.
-For a job that reads outputs, the query alone counts, since its forgotten sources will just have been made again.
+**Fix.** Each remembered result identifies [its work](../what-makes-two-inputs-the-same.md). A forgotten key is refused if that is the same and a later key's result is the newest at its path.
 
 | Other option | |
 |---|---|
@@ -18,4 +17,4 @@ For a job that reads outputs, the query alone counts, since its forgotten source
 
 **Test.** `KeptDaysTest`.
 
-**Cost.** Such a day needs a new key to run again, which it did not in 0.3.0. Results of 0.3.0 have no such bytes, and run again as before.
+**Cost.** Such a day needs a new key to run again, which it did not in 0.3.0.

@@ -7,7 +7,7 @@ then reserved the path anew, and held it with no client.
 
 **Cause.** Requests from before the start of the history are refused, and that start went by the time of each job's first try alone.
 
-**Fix.** A retry that joins a job moves that time to its own, within the tolerance for clocks.
+**Fix.** A job that is forgotten closes the tries that joined it. Moving its time to theirs was tried first, and [refused other submits](retry-of-an-old-job-refuses-waiting-submits.md).
 
 **Test.** `RetriedKeyTest.aLateCopyOfATryThatJoinedAForgottenJobStartsNoOther`.
 
