@@ -2,6 +2,7 @@ package dev.mayfly.client.files;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.CheckedInput;
@@ -10,6 +11,7 @@ import dev.mayfly.api.task.Speeds;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.formats.OutputFormat;
 import dev.mayfly.manifest.Manifest;
+import dev.mayfly.protocol.ColumnRecords;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.ClusterStatus;
@@ -173,6 +175,16 @@ public final class StoreCatalog implements Catalog {
   /** The keys of the manifests that the plan reads, as a reservation names them. */
   public SequencedMap<String, RowsTaken> outputsRead() {
     return outputsRead.keys();
+  }
+
+  /** Where the result's columns come from, as a reservation says it, if the plan reads outputs. */
+  public Optional<String> columns() {
+    return outputsRead.columns().map(ColumnRecords::encode);
+  }
+
+  @Override
+  public void willRun(Plan written, Plan rewritten) {
+    outputsRead.planned(written, rewritten);
   }
 
   @Override

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowsTaken for each of {@code reads}, which of its rows reach the result. Without it, all
  *     are unknown
  * @param inputListing lets a retry find its input unchanged in a copy of the bucket
+ * @param columns where the result's columns come from, as a {@code ColumnRecord} in Base64
  */
 public record ReserveRequest(
     String key,
@@ -42,7 +43,8 @@ public record ReserveRequest(
     @Nullable List<String> reads,
     @Nullable String plannedAfter,
     @Nullable List<RowsTaken> rowsTaken,
-    @Nullable InputListing inputListing) {
+    @Nullable InputListing inputListing,
+    @Nullable String columns) {
   public static final int MOST_READS = 4096;
 
   /** The most bytes of a request's JSON. */
@@ -79,6 +81,7 @@ public record ReserveRequest(
         reads,
         plannedAfter,
         rowsTaken,
+        null,
         null);
   }
 

@@ -71,6 +71,7 @@ final class TableUses {
             tables.byLocation.getOrDefault(scan.location(), UNKNOWN_ROWS));
       }
     }
+    catalog.willRun(written, rewritten);
   }
 
   /** Passes a step's use on to its inputs. Every step that reads it has come before. */

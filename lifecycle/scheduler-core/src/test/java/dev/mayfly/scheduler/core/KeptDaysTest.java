@@ -78,7 +78,8 @@ class KeptDaysTest {
             List.of(reads),
             null,
             null,
-            new InputListing(reads.length == 0 ? input : "no files", false, false)));
+            new InputListing(reads.length == 0 ? input : "no files", false, false),
+            null));
   }
 
   private String succeed(Effect reserved) {

@@ -8,6 +8,7 @@ import dev.mayfly.scheduler.api.RowsTaken;
 import dev.mayfly.testports.KnownBug;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -271,6 +272,17 @@ class RetriedAppendTest {
     flow.alsoReads = null;
 
     assertThat(copy(2)).isEqualTo(DONE);
+  }
+
+  /** These are the levels of {@code total LEFT JOIN lookup}. DailyUpdatesTest adds a filter. */
+  @Test
+  void orJoinTheTwo() {
+    flow.run("lookup/0", "total", "lookup");
+    append(1);
+    flow.plan(
+        "add/2", Map.of("total", RowsTaken.ALL_ROWS, "lookup", RowsTaken.UNKNOWN_ROWS), staged(2));
+
+    assertThat(flow.plan("copy/2", Map.of(staged(2), RowsTaken.ALL_ROWS), "total")).isEqualTo(DONE);
   }
 
   private void startThroughTheStagingPath() {

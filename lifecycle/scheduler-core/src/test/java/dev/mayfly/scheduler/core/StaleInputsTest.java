@@ -127,39 +127,6 @@ class StaleInputsTest {
         .isEqualTo(ofTheTotal == ALL_ROWS ? DONE : "failed");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"appended", "upserted", "staged"})
-  void aTableMayGetNewRowsBetweenItsUseAndItsUpdate(String how) {
-    Map<String, RowsTaken> update = new HashMap<>(Map.of("total", CHANGED_ROWS));
-    for (int day = 1; day <= 3; day++) {
-      flow.plan("orders/" + day, Map.of("total", UNKNOWN_ROWS), "orders/" + day);
-      if (how.equals("staged")) {
-        stage(day, "staged/" + day);
-        copy(day, "staged/" + day);
-      } else {
-        RowsTaken kept = how.equals("appended") ? ALL_ROWS : SOME_ROWS;
-        assertThat(flow.plan("new/" + day, Map.of("total", kept), "total")).isEqualTo(DONE);
-      }
-      update.put("orders/" + day, UNKNOWN_ROWS);
-
-      assertThat(flow.plan("update/" + day, update, "total")).isEqualTo(DONE);
-    }
-  }
-
-  @Test
-  void orBeFilteredThroughAStagingPathMeanwhile() {
-    flow.plan("orders/1", Map.of("total", UNKNOWN_ROWS), "orders/1");
-    flow.plan("stage/1", Map.of("total", SOME_ROWS), "staged/1");
-    copy(1, "staged/1");
-    String update =
-        flow.plan("update/1", Map.of("total", CHANGED_ROWS, "orders/1", UNKNOWN_ROWS), "total");
-
-    KnownBug.shows(
-        "table-with-two-daily-updates-is-refused-every-day",
-        "would lose rows",
-        () -> assertThat(update).isEqualTo(DONE));
-  }
-
   private String update(int day) {
     var reads = Map.of("total", CHANGED_ROWS, "staged/" + day, UNKNOWN_ROWS);
     return flow.plan("update/" + day, reads, "total");
@@ -180,12 +147,8 @@ class StaleInputsTest {
   void norOneThatWasMadeInPlace() {
     flow.plan("stage/1", Map.of("total", SOME_ROWS), "staged/1");
     flow.plan("direct", Map.of("total", CHANGED_ROWS), "total");
-    String late = update(1);
 
-    KnownBug.shows(
-        "late-update-by-left-join-drops-a-day",
-        "would lose rows",
-        () -> assertThat(late).contains("would lose rows"));
+    assertThat(update(1)).contains("would lose rows");
   }
 
   @Test

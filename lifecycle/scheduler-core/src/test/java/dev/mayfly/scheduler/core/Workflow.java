@@ -5,9 +5,11 @@ import static dev.mayfly.scheduler.core.Rig.idOf;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.ColumnRecord;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.ColumnRecords;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobState;
@@ -43,6 +45,10 @@ final class Workflow {
 
   @Nullable String alsoReads;
   RowsTaken ofTheOther = RowsTaken.UNKNOWN_ROWS;
+
+  /** What the next job says of its columns. */
+  @Nullable ColumnRecord nextColumns;
+
   private final Map<String, Output> outputs = new HashMap<>();
 
   List<Integer> days(String path) {
@@ -95,7 +101,8 @@ final class Workflow {
             isEarlier ? reads : keys,
             null,
             null,
-            isEarlier ? null : new InputListing(files, false, false)),
+            isEarlier ? null : new InputListing(files, false, false),
+            null),
         days);
   }
 
@@ -106,6 +113,8 @@ final class Workflow {
       String to,
       List<String> reads,
       @Nullable List<RowsTaken> taken) {
+    String columns = nextColumns == null ? null : ColumnRecords.encode(nextColumns);
+    nextColumns = null;
     return new ReserveRequest(
         key,
         query,
@@ -122,7 +131,9 @@ final class Workflow {
         0,
         reads,
         null,
-        taken);
+        taken,
+        null,
+        columns);
   }
 
   private String run(ReserveRequest request, List<Integer> days) {

@@ -201,7 +201,7 @@ class KeyedSubmitTest {
             + " SELECT n FROM s WHERE batch = ";
     task(copy + 2, "batches", 2).assertSucceeded();
 
-    task(copy + 1, "batches", 1).assertFailedWith("picks rows among");
+    task(copy + 1, "batches", 1).assertFailedWith("would lose rows");
     assertThat(cluster.lines("batches")).contains("2");
   }
 

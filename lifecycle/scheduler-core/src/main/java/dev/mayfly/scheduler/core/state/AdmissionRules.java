@@ -140,7 +140,7 @@ final class AdmissionRules {
               .setListingHash(by.getListingHash())
               .setContested(true)
               .build();
-      job.sources = state.lineage.note(state.lineage.readBy(by));
+      job.readAs(state.lineage.note(state.lineage.readBy(by)), by);
     }
     return refusal;
   }

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.ColumnRecord;
 import dev.mayfly.proto.KeepOutput;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.RowsTaken;
@@ -55,6 +56,9 @@ final class Lineage {
     final SubmitKey key;
 
     final Sources sources;
+
+    /** It says nothing once {@link ResultColumns} has no room for it. */
+    ColumnRecord columns = ColumnRecord.getDefaultInstance();
 
     /** It is a step on the way from one version of a path to a later one, or is the later one. */
     boolean appends;
@@ -141,6 +145,7 @@ final class Lineage {
   private final SequencedMap<Long, Result> results = new LinkedHashMap<>();
   private final Map<String, List<Result>> byPath = new HashMap<>();
   private final Map<SubmitKey, List<Result>> byKey = new HashMap<>();
+  private final ResultColumns columns = new ResultColumns();
   private final Consumer<Result> dropped;
   private long bytes;
 
@@ -202,6 +207,11 @@ final class Lineage {
           .map(Version::of)
           .or(() -> newestAt(read))
           .ifPresent(version -> versions.merge(version, rows, MOST));
+    }
+    if (request.getColumns().getSourcesList().stream().anyMatch(its -> its.getPicksCount() > 0)) {
+      Set<Result> unread =
+          StoredValues.passedOver(request.getColumns(), numbered(known(versions).numbers));
+      versions.keySet().removeIf(read -> find(read).filter(unread::contains).isPresent());
     }
     Version own = new Version(request.getOutput(), request.getReadVersion(), "");
     if (own.version() > 0 && versions.keySet().stream().noneMatch(own::isNumberedAs)) {
@@ -329,6 +339,9 @@ final class Lineage {
     new Sameness(this).describe(result, job);
     addWithinBounds(result);
     result.receiptMarker = job.seal.hasMarker() ? job.seal.getMarker() : null;
+    columns.keep(
+        result,
+        StoredValues.withCopied(job.reservation.getColumns(), numbered(job.sources.numbers)));
     result.appends = base.isPresent() || job.reservation.hasReadVersion();
     base.ifPresent(
         first -> {
@@ -402,6 +415,7 @@ final class Lineage {
       bytes -= oldest.bytes();
       byPath.computeIfPresent(oldest.path, (_, all) -> withoutFirst(all));
       byKey.computeIfPresent(oldest.key, (_, all) -> withoutFirst(all));
+      columns.drop(oldest);
       dropped.accept(oldest);
     }
     return result;
@@ -446,6 +460,9 @@ final class Lineage {
             .setLost(result.lost);
     Arrays.stream(result.sources.numbers).forEach(n -> saved.addSourcesBack(result.number - n));
     Optional.ofNullable(result.receiptMarker).ifPresent(saved::setReceiptMarker);
+    if (result.columns.getNamesCount() > 0) {
+      saved.setColumns(result.columns);
+    }
     return saved.build();
   }
 
@@ -462,6 +479,7 @@ final class Lineage {
               new Sources(
                   saved.getSourcesBackList().stream().mapToLong(back -> number - back).toArray(),
                   saved.getRowsTakenList()));
+      columns.keep(result, saved.getColumns());
       result.appends = saved.getAppends();
       result.gone = saved.getGone();
       result.removedBy = saved.getRemovedBy();

@@ -7,6 +7,7 @@ import static dev.mayfly.proto.RowsTaken.SOME_ROWS;
 import static dev.mayfly.proto.RowsTaken.UNKNOWN_ROWS;
 import static java.util.function.Predicate.not;
 
+import dev.mayfly.proto.ColumnRecord;
 import dev.mayfly.proto.RowsTaken;
 import dev.mayfly.scheduler.core.state.Lineage.Result;
 import java.util.ArrayDeque;
@@ -32,6 +33,7 @@ import java.util.stream.Stream;
 final class StaleInputs {
   private final Lineage lineage;
   private final Result newest;
+  private final LostUpdates updates;
   private final Set<Result> current;
   private final Set<Result> withItsRows;
   private final Set<Result> withThePathsRows;
@@ -40,9 +42,10 @@ final class StaleInputs {
   private final boolean readsTheSamePaths;
   private final List<Sources> steps = new ArrayList<>();
 
-  StaleInputs(Lineage lineage, Result newest, Sources job) {
+  StaleInputs(Lineage lineage, Result newest, Sources job, ColumnRecord columns) {
     this.lineage = lineage;
     this.newest = newest;
+    updates = new LostUpdates(lineage, newest, new ColumnTrace.Step(job, columns));
     current = lineage.offspring(List.of(newest));
     withItsRows = lineage.offspring(List.of(newest), UNKNOWN_ROWS);
     withThePathsRows = lineage.offspring(lineage.at(newest.path), UNKNOWN_ROWS);
@@ -109,7 +112,7 @@ final class StaleInputs {
       return old(step.numbers).stream().filter(not(lastRound::contains));
     }
     return old(step.giving(UNKNOWN_ROWS)).stream()
-        .filter(input -> !behindIt.contains(input) && !isLookup(step, input));
+        .filter(input -> !behindIt.contains(input) && !isHarmless(step, input));
   }
 
   /** The inputs of the steps that led from the version before to the newest. */
@@ -117,33 +120,20 @@ final class StaleInputs {
     return lineage.base(newest.sources.numbers, newest.path).map(this::readSince).orElse(Set.of());
   }
 
-  /** Whether an old input is only joined, and nothing that it has missed was staged as it was. */
-  private boolean isLookup(Sources step, Result input) {
-    if (step.takenFrom(input.number) != UNKNOWN_ROWS || input.path.equals(newest.path)) {
-      return false;
-    }
-    return lineage
-        .base(new long[] {input.number}, newest.path)
-        .filter(
-            base ->
-                isNewEdition(input, base)
-                    || (takes(step, CHANGED_ROWS, withItsRows) && wasNotUpdatedInSteps(base)))
-        .isPresent();
+  private boolean isHarmless(Sources step, Result input) {
+    return !input.path.equals(newest.path)
+        && lineage
+            .base(new long[] {input.number}, newest.path)
+            .filter(
+                base -> isNewEdition(step, input, base) || !updates.mayComeFrom(step, input, base))
+            .isPresent();
   }
 
-  private boolean isNewEdition(Result input, Result base) {
-    return readSince(base).stream()
-        .anyMatch(read -> read.path.equals(input.path) && read.number < input.number);
-  }
-
-  /** Whether the newest version only adds rows to this one, or was made from it in place. */
-  private boolean wasNotUpdatedInSteps(Result base) {
-    Set<Result> since = lineage.offspring(List.of(base), UNKNOWN_ROWS);
-    return lineage.offspring(List.of(base), ALL_ROWS).contains(newest)
-        || (since.contains(newest)
-            && since.stream()
-                .filter(behindIt::contains)
-                .allMatch(step -> step.path.equals(newest.path)));
+  /** Whether it is only joined, and an earlier version of it has gone into the newest. */
+  private boolean isNewEdition(Sources step, Result input, Result base) {
+    return step.takenFrom(input.number) == UNKNOWN_ROWS
+        && readSince(base).stream()
+            .anyMatch(read -> read.path.equals(input.path) && read.number < input.number);
   }
 
   private Set<Result> readSince(Result base) {
@@ -161,20 +151,21 @@ final class StaleInputs {
   List<Result> rivals() {
     Map<Result, Result> originals = originals();
     Set<Result> whole = lineage.offspring(lineage.at(newest.path), ALL_ROWS);
+    Set<Result> everyRow = lineage.offspring(lineage.at(newest.path), CHANGED_ROWS);
     List<Sources> history =
         Stream.concat(behindIt.stream(), Stream.of(newest)).map(made -> made.sources).toList();
     Map<Result, Result> rivals = new HashMap<>();
     Stream.concat(history.stream(), steps.stream())
-        .forEach(step -> pair(pickedBy(step).filter(whole::contains), originals, rivals));
+        .forEach(
+            step -> {
+              pair(pickedBy(step).filter(whole::contains), originals, rivals);
+              // Two that are joined may hold different columns.
+              pair(filteredBy(step).filter(everyRow::contains), originals, rivals);
+            });
     // Copies of a part may be the parts of one day. The next day then reads a current input too.
     steps.stream()
         .filter(step -> !takes(step, NO_ROWS, current))
-        .forEach(
-            step ->
-                pair(
-                    pickedBy(step).filter(copy -> step.takenFrom(copy.number) == SOME_ROWS),
-                    originals,
-                    rivals));
+        .forEach(step -> pair(filteredBy(step), originals, rivals));
     return steps.stream()
         .flatMap(this::pickedBy)
         .flatMap(copy -> Stream.ofNullable(rivals.get(copy)).map(rival -> List.of(copy, rival)))
@@ -186,6 +177,10 @@ final class StaleInputs {
     return old(step.giving(UNKNOWN_ROWS)).stream()
         .filter(copy -> !copy.path.equals(newest.path))
         .filter(copy -> step.takenFrom(copy.number).compareTo(SOME_ROWS) <= 0);
+  }
+
+  private Stream<Result> filteredBy(Sources step) {
+    return pickedBy(step).filter(copy -> step.takenFrom(copy.number) == SOME_ROWS);
   }
 
   private static void pair(

@@ -110,8 +110,9 @@ final class VouchingRules {
     if (job == null) {
       job = remade(recall, sources, Math.min(at, receipt.getSeal().getAtMs()));
     } else {
-      job.sources = sources;
+      job.readAs(sources, receipt.getReservation());
       succeed(job, receipt.getSeal(), at);
+      job.dropSources();
     }
     job.pruned = recall.getPruned();
     state.lineage.of(job).ifPresent(result -> result.remove(recall.getRemovedBy()));
@@ -137,7 +138,7 @@ final class VouchingRules {
     job.swept = true;
     job.sources = sources;
     noteResult(job);
-    job.sources = Sources.NONE;
+    job.dropSources();
     state.add(job);
     if (recall.getForgotten()) {
       state.forget(job);

@@ -4,6 +4,7 @@ import static dev.mayfly.scheduler.server.http.Call.await;
 
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.ColumnRecords;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.OutputSites;
@@ -123,6 +124,10 @@ final class JobRoutes {
     Json.check(
         rows.isEmpty() || rows.size() == reads.size(),
         "rowsTaken needs one entry for each of reads");
+    Json.check(
+        body.columns() == null || ColumnRecords.parse(body.columns()).isPresent(),
+        "columns must be a ColumnRecord in Base64, of %d bytes at most"
+            .formatted(ColumnRecords.MOST_BYTES));
     InputListing listing = body.inputListing();
     return new ReserveRequest(
         body.key(),
@@ -146,7 +151,8 @@ final class JobRoutes {
             : new InputListing(
                 Json.text(listing.hash(), "inputListing's hash", KEY_CHARACTERS),
                 listing.filesUnsure(),
-                listing.queryUnsure()));
+                listing.queryUnsure()),
+        body.columns());
   }
 
   private static String outputRead(String read) {

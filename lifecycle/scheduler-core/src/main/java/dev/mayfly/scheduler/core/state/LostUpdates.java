@@ -1,0 +1,103 @@
+package dev.mayfly.scheduler.core.state;
+
+import static dev.mayfly.proto.RowsTaken.CHANGED_ROWS;
+import static dev.mayfly.proto.RowsTaken.SOME_ROWS;
+import static dev.mayfly.protocol.Passage.COMBINED;
+import static dev.mayfly.protocol.Passage.COMPUTED;
+import static dev.mayfly.protocol.Passage.EXTREME;
+import static dev.mayfly.protocol.Passage.REPLACED;
+import static dev.mayfly.protocol.Passage.SUMMARY;
+import static dev.mayfly.protocol.Passage.TESTED;
+
+import dev.mayfly.protocol.Passage;
+import dev.mayfly.scheduler.core.state.ColumnTrace.Step;
+import dev.mayfly.scheduler.core.state.Lineage.Result;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Judges a job that takes rows from a table's newest version, and also from an input that was made
+ * from an older one. That is harmless unless the table's old values come back through the input, in
+ * the place of newer ones.
+ */
+final class LostUpdates {
+  private final Lineage lineage;
+  private final Result newest;
+  private final Step job;
+  private final Set<Result> fromTheTable;
+  private final boolean keepsEveryRow;
+
+  /** All that has been made from the newest version. */
+  private final Set<Result> steps;
+
+  /** From the newest version to the job. */
+  private final ColumnTrace current;
+
+  /** From each older version to the newest. */
+  private final Map<Result, ColumnTrace> since = new HashMap<>();
+
+  LostUpdates(Lineage lineage, Result newest, Step job) {
+    this.lineage = lineage;
+    this.newest = newest;
+    this.job = job;
+    fromTheTable = lineage.offspring(lineage.at(newest.path));
+    keepsEveryRow =
+        lineage.numbered(job.sources().giving(CHANGED_ROWS)).stream()
+            .anyMatch(lineage.offspring(List.of(newest), CHANGED_ROWS)::contains);
+    steps = lineage.offspring(List.of(newest));
+    steps.remove(newest);
+    current = ColumnTrace.TABLE.extend(lineage, newest::equals, steps, job);
+  }
+
+  /** Whether the job could undo a change by what a step takes from an input made from a version. */
+  boolean mayComeFrom(Sources step, Result input, Result base) {
+    ColumnTrace held =
+        ColumnTrace.TABLE.extend(
+            lineage, version -> version.path.equals(newest.path), fromTheTable, Step.of(input));
+    ColumnTrace old = held.extend(lineage, input::equals, steps, job);
+    boolean givesRows = step.takenFrom(input.number).compareTo(SOME_ROWS) >= 0;
+    for (int column : old.columns()) {
+      for (Passage back : old.returned(column).toList()) {
+        if ((!keepsEveryRow && displaces(column, back, givesRows))
+            || (overwrites(column, back) && hasChanged(column, base))) {
+          return true;
+        }
+      }
+    }
+    // An inner join with the table's old keys leaves out the rows that it has gained since.
+    return !keepsEveryRow
+        && held.all().anyMatch(way -> !way.passage().hasAny(SUMMARY))
+        && current.all().allMatch(way -> way.passage().hasAny(TESTED));
+  }
+
+  /** Whether rows with an old value may stand in for current rows that are dropped. */
+  private boolean displaces(int column, Passage back, boolean givesRows) {
+    return back.hasAny(SUMMARY)
+        ? givesRows && current.kept(column).allMatch(way -> way.hasAny(TESTED))
+        : givesRows || current.kept(column).allMatch(way -> way.hasAny(TESTED, REPLACED));
+  }
+
+  /** The greater of a current value and a plain copy of an old one undoes nothing. */
+  private boolean overwrites(int column, Passage back) {
+    return current
+        .kept(column)
+        .allMatch(
+            way ->
+                way.hasAny(COMPUTED) || (way.hasAny(EXTREME) && back.hasAny(COMBINED, COMPUTED)));
+  }
+
+  /** Rows that were only added or deleted leave the others' values as they were. */
+  private boolean hasChanged(int column, Result base) {
+    return since
+        .computeIfAbsent(base, _ -> traceFrom(base))
+        .kept(column)
+        .allMatch(way -> way.hasAny(REPLACED, COMBINED, EXTREME, COMPUTED));
+  }
+
+  private ColumnTrace traceFrom(Result base) {
+    return ColumnTrace.TABLE.extend(
+        lineage, base::equals, lineage.offspring(List.of(base)), Step.of(newest));
+  }
+}

@@ -1,0 +1,126 @@
+package dev.mayfly.scheduler.core;
+
+import static dev.mayfly.protocol.ColumnRecords.name;
+import static dev.mayfly.scheduler.api.RowsTaken.ALL_ROWS;
+import static dev.mayfly.scheduler.api.RowsTaken.CHANGED_ROWS;
+import static dev.mayfly.scheduler.api.RowsTaken.SOME_ROWS;
+import static dev.mayfly.scheduler.api.RowsTaken.UNKNOWN_ROWS;
+import static dev.mayfly.scheduler.core.Workflow.DONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.proto.ColumnRecord;
+import dev.mayfly.proto.ColumnSource;
+import dev.mayfly.protocol.ColumnRecords;
+import dev.mayfly.protocol.Passage;
+import dev.mayfly.scheduler.api.RowsTaken;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the state keeps of results' columns. DailyUpdatesTest has the records of real queries. */
+class RecordedColumnsTest {
+  private final Workflow flow = new Workflow();
+
+  @BeforeEach
+  void startTheTotal() {
+    flow.run("start", null, "total", 0);
+  }
+
+  /** Every result has the columns {@code region} and {@code spent}. */
+  private static ColumnRecord.Builder record() {
+    return ColumnRecord.newBuilder().addNames(name("region")).addNames(name("spent"));
+  }
+
+  private static ColumnSource.Builder giving(String column, Passage passage) {
+    return ColumnSource.newBuilder()
+        .addFrom(name(column))
+        .addTo(column.equals("region") ? 0 : 1)
+        .addPassage(passage.bits());
+  }
+
+  private String run(
+      String key, Map<String, RowsTaken> reads, String to, ColumnRecord.Builder says) {
+    flow.nextColumns = says.build();
+    return flow.plan(key, reads, to);
+  }
+
+  private void loadOrders(int day, String column) {
+    String path = "orders/" + day;
+    run(
+        path,
+        Map.of("total", UNKNOWN_ROWS),
+        path,
+        record().addSources(giving(column, Passage.TESTED)));
+  }
+
+  /** Replaces {@code spent} with that of the orders. */
+  private String update(int days) {
+    Map<String, RowsTaken> reads = new HashMap<>(Map.of("total", CHANGED_ROWS));
+    IntStream.rangeClosed(1, days).forEach(day -> reads.put("orders/" + day, UNKNOWN_ROWS));
+    return run(
+        "update/" + days,
+        reads,
+        "total",
+        record()
+            .addSources(giving("spent", Passage.TESTED))
+            .addSources(giving("region", Passage.UNTOUCHED).addPaths(ColumnRecords.hash("total"))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"appended", "upserted", "staged", "filtered"})
+  void aTableMayChangeInAnyWayBetweenItsUseAndItsUpdate(String how) {
+    RowsTaken kept = List.of("appended", "staged").contains(how) ? ALL_ROWS : SOME_ROWS;
+    for (int day = 1; day <= 3; day++) {
+      loadOrders(day, "region");
+      if (List.of("staged", "filtered").contains(how)) {
+        flow.plan("stage/" + day, Map.of("total", kept), "staged/" + day);
+        assertThat(flow.plan("copy/" + day, Map.of("staged/" + day, ALL_ROWS), "total"))
+            .isEqualTo(DONE);
+      } else {
+        assertThat(flow.plan("new/" + day, Map.of("total", kept), "total")).isEqualTo(DONE);
+      }
+
+      assertThat(update(day)).isEqualTo(DONE);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"region", "spent"})
+  void aSnapshotAndTheReceiptsKeepTheRecords(String column) {
+    byte[] backup = flow.rig.core.snapshot();
+    loadOrders(1, column);
+    flow.plan("direct", Map.of("total", CHANGED_ROWS), "total");
+    flow.restoreLog(backup);
+    flow.rig.restartFrom(flow.rig.core.snapshot());
+
+    assertThat(update(1)).contains(column.equals("region") ? DONE : "would lose rows");
+  }
+
+  @Test
+  void theOldestRecordsMakeRoomAndTheirResultsAreThenGuardedAsUnknown() {
+    loadOrders(1, "region");
+    flow.plan("direct", Map.of("total", CHANGED_ROWS), "total");
+    ColumnRecord.Builder wide = ColumnRecord.newBuilder();
+    IntStream.rangeClosed(1, 4000).forEach(wide::addNames);
+    for (int job = 0; job < 400; job++) {
+      run("wide/" + job, Map.of("total", SOME_ROWS), "wide", wide);
+    }
+
+    assertThat(flow.rig.core.snapshot()).hasSizeBetween(4_000_000, 5_000_000);
+    assertThat(update(1)).contains("would lose rows");
+  }
+
+  @Test
+  void aWayThatLeadsToNoColumnIsNoRecord() {
+    ColumnRecord.Builder record = record().addSources(giving("spent", Passage.UNTOUCHED));
+    assertThat(ColumnRecords.parse(ColumnRecords.encode(record.build()))).isPresent();
+
+    assertThat(ColumnRecords.parse(ColumnRecords.encode(record.clearNames().build()))).isEmpty();
+    assertThat(ColumnRecords.parse("not Base64")).isEmpty();
+  }
+}

@@ -1,0 +1,166 @@
+package dev.mayfly.system.updates;
+
+import static dev.mayfly.system.updates.Run.DONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.testports.KnownBug;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Every {@link Shape} is never refused while its days run in turn, and never loses one. */
+@Execution(ExecutionMode.CONCURRENT)
+class DailyUpdatesTest {
+  private static final int SEEDS = Integer.getInteger("mayfly.updates.seeds", 1);
+  private static final int DAYS = 3;
+
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  static Stream<Shape> sound() {
+    return Shape.sound();
+  }
+
+  static Stream<Shape> racing() {
+    return Shape.racing();
+  }
+
+  static Stream<Shape> all() {
+    return Stream.concat(sound(), racing());
+  }
+
+  /** On the first day the chains take turns, and on the second one runs within the other. */
+  @ParameterizedTest
+  @MethodSource("sound")
+  void noTaskIsRefusedWhileEachDayEndsBeforeTheNextBegins(Shape shape) throws IOException {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Random random = randomOf(shape, seed);
+      Run run = new Run(cluster, shape, "seed " + seed);
+      for (int day = 1; day <= DAYS; day++) {
+        List<Integer> turns = new ArrayList<>();
+        for (int chain = 0; chain < shape.chains().size(); chain++) {
+          turns.addAll(Collections.nCopies(shape.chains().get(chain).size(), chain));
+        }
+        if (seed > 0 || day > 2) {
+          Collections.shuffle(turns, random);
+        } else if (day == 1) {
+          Collections.swap(turns, 1, shape.chains().getFirst().size() % turns.size());
+        } else {
+          Collections.rotate(turns.subList(1, turns.size()), -1);
+        }
+        int[] next = new int[shape.chains().size()];
+        for (int chain : turns) {
+          run.mustPass(chain, day, next[chain]++);
+        }
+      }
+    }
+  }
+
+  /** A chain that is refused or has ended runs again from its first task. */
+  @ParameterizedTest
+  @MethodSource("all")
+  void inAnyOrderEachDayThatEndedIsThereOnce(Shape shape) throws IOException {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Random random = randomOf(shape, seed);
+      Run run = new Run(cluster, shape, "seed " + seed);
+      run.prepare(DAYS);
+      int[][] next = new int[shape.chains().size()][1 + DAYS];
+      for (int turn = 0; turn < 16; turn++) {
+        int chain = random.nextInt(next.length);
+        int day = 1 + random.nextInt(DAYS);
+        boolean done = run.step(chain, day, next[chain][day]).equals(DONE);
+        next[chain][day] = done ? (next[chain][day] + 1) % shape.chains().get(chain).size() : 0;
+      }
+    }
+  }
+
+  /** The order in which every lost day was first seen. */
+  @ParameterizedTest
+  @MethodSource("sound")
+  void aDayThatIsOvertakenLosesNothingAndArrivesOnceItRunsAgain(Shape shape) throws IOException {
+    Run run = overtaken(shape);
+    int steps = shape.chains().getFirst().size();
+    int step = 1;
+    while (step < steps && run.step(0, 1, step).equals(DONE)) {
+      step++;
+    }
+    run.mustPass(0, 1);
+    run.mustPass(0, 3);
+  }
+
+  @ParameterizedTest
+  @MethodSource("racing")
+  void aChainMayRunWithinAnotherOnlyIfItsChangeSurvives(Shape shape) throws IOException {
+    Run run = new Run(cluster, shape, "within");
+    run.mustPass(0, 1, 0);
+    run.mustPass(1, 1);
+
+    boolean changesTheColumn = shape.marks().getLast() == Shape.Mark.HIGH;
+    assertThat(run.step(0, 1, 1)).contains(changesTheColumn ? "would lose rows" : DONE);
+    run.mustPass(0, 1);
+  }
+
+  @Test
+  void aCopyThatPicksAmongCopiesOfEveryRowInAnyOtherWayIsRefused() throws IOException {
+    assertThat(overtaken(Shape.pickedByARange(false)).step(0, 1, 1)).contains("picks rows among");
+  }
+
+  @Test
+  void soIsOneThatPicksAmongFilteredCopies() throws IOException {
+    Run run = overtaken(Shape.pickedByARange(true));
+
+    KnownBug.shows(
+        "copy-that-filters-a-stored-column-drops-a-day",
+        "lost or doubled a day",
+        () -> assertThat(run.step(0, 1, 1)).contains("picks rows among"));
+  }
+
+  @Test
+  void anInnerJoinWithYesterdaysKeysIsNotRefused() throws IOException {
+    Run run = new Run(cluster, Shape.joiningAnOldLookup("INNER"), "in turn");
+    run.mustPass(1, 1);
+    run.mustPass(0, 1);
+
+    KnownBug.shows(
+        "append-with-yesterdays-lookup-is-refused", "would lose rows", () -> run.mustPass(0, 2));
+  }
+
+  /** Day 1 has begun, day 2 has run whole, and day 3 has begun. */
+  private static Run overtaken(Shape shape) throws IOException {
+    Run run = new Run(cluster, shape, "overtaken");
+    run.prepare(DAYS);
+    run.mustPass(0, 1, 0);
+    for (int chain = 0; chain < shape.chains().size(); chain++) {
+      run.mustPass(chain, 2);
+    }
+    run.mustPass(0, 3, 0);
+    return run;
+  }
+
+  private static Random randomOf(Shape shape, int seed) {
+    return new Random(31L * shape.name().hashCode() + seed);
+  }
+}
