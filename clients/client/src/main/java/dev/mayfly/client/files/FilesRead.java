@@ -13,8 +13,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -24,17 +26,19 @@ final class FilesRead {
   /** A hash for each location. */
   private final NavigableSet<String> locations = new ConcurrentSkipListSet<>();
 
-  private final NavigableMap<String, InputFile> byKey = new ConcurrentSkipListMap<>();
+  private final Queue<Found> found = new ConcurrentLinkedQueue<>();
+
+  private record Found(String location, List<InputFile> files) {}
 
   void clear() {
     locations.clear();
-    byKey.clear();
+    found.clear();
   }
 
   /** Notes the files of a location. */
-  void found(List<InputFile> files) {
+  void found(String location, List<InputFile> files) {
     locations.add(hash(files.stream().map(FilesRead::entry)));
-    files.forEach(file -> byKey.put(file.key(), file));
+    found.add(new Found(location, files));
   }
 
   private static String entry(InputFile file) {
@@ -53,12 +57,19 @@ final class FilesRead {
   }
 
   /**
-   * Leaves out the files of these manifests, which the cluster compares by how they were made. Only
-   * its own bucket is known to be copied, and an output's key is only ever written once.
+   * Covers the files that the plan's scans read, but for those of the outputs that its reservation
+   * names, which the cluster compares by how they were made. Only its own bucket is known to be
+   * copied, and an output's key is only ever written once.
    */
-  Fingerprint fingerprint(Set<String> manifests) {
+  Fingerprint fingerprint(OutputsRead scans) {
+    NavigableMap<String, InputFile> byKey = new TreeMap<>();
+    for (Found table : found) {
+      table.files().stream()
+          .filter(file -> scans.reach(table.location(), file))
+          .forEach(file -> byKey.put(file.key(), file));
+    }
     Set<String> folders =
-        manifests.stream()
+        scans.keys().keySet().stream()
             .map(key -> Layout.jobFolder(ManifestKey.parse(key).orElseThrow().job()))
             .collect(Collectors.toSet());
     List<InputFile> own = new ArrayList<>();

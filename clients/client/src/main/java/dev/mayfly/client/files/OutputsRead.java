@@ -100,6 +100,11 @@ final class OutputsRead {
     return keys.stream().filter(key -> paths.test(key.path())).toList();
   }
 
+  /** Whether a scan of a location may read one of its files. */
+  boolean reach(String location, InputFile file) {
+    return scanned.getOrDefault(location, Scans.UNKNOWN).paths().test(file.folder());
+  }
+
   private static boolean reads(Predicate<InputFile> inFolder, String path) {
     try {
       return inFolder.test(new InputFile(path + "/any", 0, ""));

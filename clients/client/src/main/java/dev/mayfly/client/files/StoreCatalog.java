@@ -204,7 +204,7 @@ public final class StoreCatalog implements Catalog {
    * @param hashesEtags whether the request is identified by its plan, which holds the ETags
    */
   public InputListing inputListing(KeyStatus key, boolean hashesEtags) throws IOException {
-    Fingerprint files = filesRead.fingerprint(outputsRead().keySet());
+    Fingerprint files = filesRead.fingerprint(outputsRead);
     String earlier = key.listing();
     if (earlier == null) {
       return new InputListing(files.text(), false, false);
@@ -244,7 +244,7 @@ public final class StoreCatalog implements Catalog {
           store, state -> new StoreCatalog(this, state, notices).table(location, hidden));
     }
     Table table = find(snapshot, location, hidden);
-    filesRead.found(table.files());
+    filesRead.found(location, table.files());
     return table;
   }
 

@@ -143,6 +143,40 @@ class CopiedBucketTest {
     assertThat(cluster.client().await(id).state()).isEqualTo(JobState.SUCCEEDED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDayIsKnownByTheFoldersThatItsFilterReads(boolean ofOutputs) throws Exception {
+    for (int day : List.of(1, 2)) {
+      storeFolder(ofOutputs, day, day);
+      filtered(day).assertSucceeded();
+    }
+    filtered(1).assertSucceeded();
+    filtered(2).assertSucceeded();
+    assertThat(cluster.lines("latest")).containsExactly("n", "2");
+
+    storeFolder(ofOutputs, 1, 7);
+    filtered(1).assertSucceeded();
+    assertThat(cluster.lines("latest")).containsExactly("n", "7");
+  }
+
+  private void storeFolder(boolean asOutput, int day, int number) throws Exception {
+    String path = "days/day=" + day;
+    if (asOutput) {
+      mayfly("sql", "SELECT " + number + " AS n", "--output=" + path, "--replace")
+          .assertSucceeded();
+    } else {
+      cluster.client().put(Files.writeString(folder.resolve("a.csv"), "n\n" + number + "\n"), path);
+    }
+  }
+
+  private Command filtered(int day) throws Exception {
+    String query =
+        "CREATE EXTERNAL TABLE t (n BIGINT, day BIGINT) LOCATION 'days'; SELECT n FROM t WHERE day"
+            + " = "
+            + day;
+    return mayfly("sql", query, "--output=latest", "--replace", "--retry", "--key=latest/" + day);
+  }
+
   @Test
   void aLossWithoutACopyHidesNoChange() throws Exception {
     put(1, "a.csv", 1);
