@@ -13,4 +13,4 @@ jobs, because it would be added to their age and their cost.
 
 **Test.** `MemberClockTest`.
 
-**Cost.** None. A leader whose clock is wrong when it takes over still judges deadlines by it.
+**Cost.** At first [it refused submits](woken-leader-refuses-every-submit.md) while it held a step back. A leader whose clock is wrong when it takes over still judges deadlines by it.

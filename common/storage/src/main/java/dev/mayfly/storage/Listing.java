@@ -11,6 +11,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,21 @@ final class Listing {
     }
     objects.sort((left, right) -> Keys.compare(left.key(), right.key()));
     return objects;
+  }
+
+  /** Holds one page at a time. */
+  void browse(Consumer<String> keys) throws IOException {
+    try {
+      for (Stretch rest = new Stretch("", null, null); rest != null; ) {
+        Page page = fetch(rest);
+        page.objects().forEach(object -> keys.accept(object.key()));
+        rest = page.rest();
+      }
+    } catch (S3Exception refused) {
+      if (!refused.isDenial()) {
+        throw refused;
+      }
+    }
   }
 
   private void complete(Page first, List<ObjectInfo> objects) throws IOException {

@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +75,14 @@ public interface ObjectStore {
   /** Lists as many of those as one request gives, which may be none although there are some. */
   default List<ObjectInfo> listSome(String prefix) throws IOException {
     return list(prefix);
+  }
+
+  /**
+   * Shows the keys of a bucket that may be too large to hold. Unlike {@link #list}, it may miss
+   * some on MinIO, and it ends where the store denies it.
+   */
+  default void browse(Consumer<String> keys) throws IOException {
+    list("").forEach(object -> keys.accept(object.key()));
   }
 
   /** Whether an object leaves the folder of the same name out of all listings, as on MinIO. */

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -248,6 +249,11 @@ public final class S3Store implements ObjectStore, AutoCloseable {
     return transport.kind.isTrusted()
         ? new Listing(transport, prefix).firstPage()
         : new MinioListing(transport, prefix, ownBucket, this::head).firstPage();
+  }
+
+  @Override
+  public void browse(Consumer<String> keys) throws IOException {
+    new Listing(transport, "").browse(keys);
   }
 
   @Override

@@ -115,6 +115,9 @@ public sealed interface Effect {
   /** Lists the keys under a prefix. */
   record ListKeys(String prefix) implements StorageWork {}
 
+  /** Lists the paths at which the bucket has a manifest. A store may leave some out. */
+  record ListOutputs() implements StorageWork {}
+
   /** Deletes objects. */
   record Delete(List<String> keys) implements StorageWork {}
 

@@ -67,9 +67,15 @@ public sealed interface Event {
    *
    * @param body with its output path normalised
    * @param seen the newest manifest at that path in storage
+   * @param machineMs the machine's own clock, if the core's may lag it
    */
-  record Reserve(long request, Caller caller, ReserveRequest body, PublishedVersion seen)
-      implements Event {}
+  record Reserve(
+      long request, Caller caller, ReserveRequest body, PublishedVersion seen, long machineMs)
+      implements Event {
+    public Reserve(long request, Caller caller, ReserveRequest body, PublishedVersion seen) {
+      this(request, caller, body, seen, 0);
+    }
+  }
 
   /** Starts a reserved job. */
   record Submit(long request, Caller caller, String job, JobSpec spec, String inputHash)

@@ -229,6 +229,20 @@ class AdmissionTest {
   }
 
   @Test
+  void aClientsClockIsJudgedByTheMachinesWhileTheLeaderHoldsBackAStep() {
+    long machineMs = rig.now.plus(Duration.ofHours(8)).toEpochMilli();
+    var level = new ReserveRequest("level", "hash", machineMs, "a", false);
+    var ahead = new ReserveRequest("ahead", "hash", machineMs + 16 * 60_000, "b", false);
+
+    assertThat(rig.request(n -> new Event.Reserve(n, ANA, level, rig.published, machineMs)))
+        .isNotInstanceOf(Effect.Refuse.class);
+    assertThat(
+            refusalOf(rig.request(n -> new Event.Reserve(n, ANA, ahead, rig.published, machineMs)))
+                .message())
+        .contains("15 minutes ahead");
+  }
+
+  @Test
   void aKeyMeansTheSameAfterASnapshotThoughItsLaterJobWasForgottenFirst() {
     long ahead = rig.now.plus(Duration.ofMinutes(14)).toEpochMilli();
     ReserveRequest terminated = new ReserveRequest("key", "hash", ahead, "daily", true, 0L, "old");

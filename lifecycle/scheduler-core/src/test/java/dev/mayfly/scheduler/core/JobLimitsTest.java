@@ -45,6 +45,20 @@ class JobLimitsTest {
   }
 
   @Test
+  void anOutageIsBilledOnlyUntilTheWorkersGiveUp() {
+    // Two workers of 2 GB spend this in 300 s.
+    String job = submit(ANA, JobSpec.newBuilder().setMaxDollars(0.02), 2);
+    rig.dial();
+    rig.dial();
+    rig.now = rig.now.plus(Duration.ofHours(1));
+    rig.failOver();
+    rig.passSeconds(15);
+
+    assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING);
+    assertThat(rig.status(job).stages().getFirst().cost().workerSeconds()).isEqualTo(2 * 90);
+  }
+
+  @Test
   void aCostLimitCountsAttemptsThatAreStillRunning() {
     // Two workers of 2 GB spend this in 15 s.
     String job = submit(ANA, JobSpec.newBuilder().setMaxDollars(0.001), 2);

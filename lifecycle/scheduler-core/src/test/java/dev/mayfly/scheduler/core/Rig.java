@@ -326,6 +326,10 @@ final class Rig {
         return new Event.Listed(
             objects.stream().filter(key -> key.startsWith(prefix)).sorted().toList());
       }
+      case Effect.ListOutputs _ -> {
+        return new Event.Listed(
+            manifests.stream().map(manifest -> keyOf(manifest).path()).distinct().toList());
+      }
       case Effect.FindKey(String key) -> {
         return new Event.Listed(
             objects.contains(key)

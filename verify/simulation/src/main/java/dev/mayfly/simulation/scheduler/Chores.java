@@ -2,6 +2,7 @@ package dev.mayfly.simulation.scheduler;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.proto.ObjectRef;
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.core.Effect;
@@ -75,6 +76,14 @@ final class Chores {
           new Event.Listed(bucket.get(key).map(_ -> key).stream().toList());
       case Effect.Get(String key, _) -> new Event.Got(bucket.get(key).orElse(ByteString.EMPTY));
       case Effect.ListKeys(String prefix) -> new Event.Listed(bucket.list(prefix));
+      case Effect.ListOutputs _ ->
+          new Event.Listed(
+              bucket.list("").stream()
+                  .filter(key -> !key.startsWith(Layout.ROOT))
+                  .flatMap(key -> ManifestKey.parse(key).stream())
+                  .map(ManifestKey::path)
+                  .distinct()
+                  .toList());
       case Effect.ListMarkers _ ->
           new Event.Dated(
               bucket.list(MarkerKey.PREFIX).stream()

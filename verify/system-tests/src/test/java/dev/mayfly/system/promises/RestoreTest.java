@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -81,6 +82,29 @@ class RestoreTest {
       assertThat(cluster.lines("bill")).containsExactly("n", "7");
       assertThat(mayfly("sql", TOTAL + " ORDER BY n").assertSucceeded().lines())
           .containsExactly("n", "0", "1", "2");
+    }
+  }
+
+  @Test
+  void aManifestWithoutItsFilesHidesNothingAtAPathThatTheLogNeverKnew() throws Exception {
+    try (TestCluster started = TestCluster.start(folder)) {
+      cluster = started;
+      backUp(SCHEDULER);
+      mayfly("sql", "SELECT 1 AS n", "--output=report").assertSucceeded();
+      mayfly("sql", "SELECT 1 AS n", "--output=sound").assertSucceeded();
+      String job =
+          mayfly("sql", "SELECT 2 AS n", "--output=report", "--replace", "--detach")
+              .assertSucceeded()
+              .strip();
+      cluster.client().await(job);
+      List<String> sound = cluster.keys("sound/");
+      cluster.store().delete(cluster.keys(Layout.jobFolder(job)));
+
+      restore(SCHEDULER);
+      mayfly("accept-loss").assertSucceeded();
+
+      assertThat(cluster.lines("report")).containsExactly("n", "1");
+      assertThat(cluster.keys("sound/")).isEqualTo(sound);
     }
   }
 

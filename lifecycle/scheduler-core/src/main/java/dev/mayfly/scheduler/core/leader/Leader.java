@@ -84,9 +84,9 @@ public final class Leader {
     context =
         new LeaderContext(state, settings, random, effects.andThen(this::emitted), setAside, now);
     billing = new Billing(context);
-    limits = new LimitWatch(context);
     chores = new Chores(context);
     executors = new Executors(context);
+    limits = new LimitWatch(context, executors);
     queue = new FairQueue(context);
     stages = new StageOpener(queue, chores);
     Hosts hosts = new Hosts(context);

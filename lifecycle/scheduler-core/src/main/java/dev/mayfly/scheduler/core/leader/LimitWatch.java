@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core.leader;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.executors.Executors;
 import dev.mayfly.scheduler.core.report.JobCosts;
 import dev.mayfly.scheduler.core.report.LiveView;
 import dev.mayfly.scheduler.core.state.Job;
@@ -10,11 +11,11 @@ import dev.mayfly.scheduler.core.state.Stage;
 import java.math.BigDecimal;
 
 /** Fails a running job that has passed its deadline, its cost limit or its room in the log. */
-record LimitWatch(LeaderContext context) {
+record LimitWatch(LeaderContext context, Executors executors) {
   /** Takes the view that says why a job waits, which is often why it is late. */
   void review(LiveView view) {
     for (Job job : context.state.activeJobs()) {
-      if (job.state() != JobState.RUNNING) {
+      if (job.state() != JobState.RUNNING || awaitsLostWorkers(job)) {
         continue;
       }
       long deadlineMs = job.spec().getDeadlineMs();
@@ -41,6 +42,13 @@ record LimitWatch(LeaderContext context) {
                 .formatted(plain(maxDollars)));
       }
     }
+  }
+
+  /** Until their leases end, which is within one term, the job's cost includes the whole outage. */
+  private boolean awaitsLostWorkers(Job job) {
+    return job.stages().stream()
+        .flatMap(Stage::attempts)
+        .anyMatch(lease -> executors.holder(lease).presumedGoneMs() > 0);
   }
 
   private static String plain(double number) {

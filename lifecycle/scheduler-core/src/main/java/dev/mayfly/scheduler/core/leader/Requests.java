@@ -89,6 +89,7 @@ final class Requests {
             .addAllReads(Objects.requireNonNullElse(body.reads(), List.of()))
             .setRemove(body.remove())
             .setSeen(request.seen())
+            .setMachineMs(request.machineMs())
             .setExpiresAtMs(reservationEndMs())
             .setMaxJobs(context.settings.maxJobs())
             .setMaxJobsPerAnalyst(context.settings.maxJobsPerAnalyst());

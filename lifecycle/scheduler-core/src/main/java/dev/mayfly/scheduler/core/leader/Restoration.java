@@ -27,10 +27,10 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
- * Accepts a loss into a state that is true. It surveys each output path that the log or a lost
- * receipt names, and tells the log what is there. Where a version was lost, it publishes the newest
- * whole one again above it, or a tombstone, so that a late copy of the lost manifest hides nothing.
- * Every step can be repeated.
+ * Accepts a loss into a state that is true. It surveys each output path that the log, a lost
+ * receipt or the bucket names, and tells the log what is there. Where a version was lost, it
+ * publishes the newest whole one again above it, or a tombstone, so that a late copy of the lost
+ * manifest hides nothing. Every step can be repeated.
  *
  * <p>What the survey finds is true of one disk only. So all work in storage is done beside a
  * witness, and no bucket is trusted from the first change to the log until the last to storage.
@@ -63,7 +63,11 @@ final class Restoration {
   }
 
   void start() {
-    new ReceiptShelf(context, adoption.chores(), vouching).findLost(witness, this::survey);
+    new ReceiptShelf(context, adoption.chores(), vouching).findLost(witness, this::listOutputs);
+  }
+
+  private void listOutputs(Contents shelved) {
+    witness.run(new Effect.ListOutputs(), paths -> survey(shelved, ((Event.Listed) paths).keys()));
   }
 
   private Site at(String path) {
@@ -74,13 +78,14 @@ final class Restoration {
     return List.copyOf(sites.values());
   }
 
-  private void survey(Contents shelved) {
+  private void survey(Contents shelved, List<String> stored) {
     // A job that this log has not seen to its last sweep may have published in the lost history.
     context.state.jobs().stream()
         .filter(job -> !job.swept() || job.seal().getVersion() > 0)
         .forEach(job -> at(job.output()).jobs.add(job));
     shelved.lost().forEach(each -> at(each.path()).receipts.add(each));
     Receipts.remembered(context.state).forEach(result -> at(result.path()).results.add(result));
+    stored.forEach(this::at);
     forEach(
         allSites(),
         (site, done) ->
@@ -88,6 +93,9 @@ final class Restoration {
                 new Effect.SurveyOutput(site.path, site.jobIds()),
                 found -> {
                   site.found = (Event.Surveyed) found;
+                  if (site.isSoundAndUnknown()) {
+                    sites.remove(site.path);
+                  }
                   done.run();
                 }),
         () -> GivenUp.read(witness, givenUp -> vouching.look(() -> begin(shelved, givenUp))));

@@ -32,6 +32,11 @@ final class Site {
         .toList();
   }
 
+  /** Whether there is nothing here to mend, and nothing to tell the log. */
+  boolean isSoundAndUnknown() {
+    return jobs.isEmpty() && receipts.isEmpty() && results.isEmpty() && found.broken().isEmpty();
+  }
+
   Optional<ManifestKey> wholeOf(String job) {
     return found.whole().stream().filter(key -> key.isBy(job)).findFirst();
   }

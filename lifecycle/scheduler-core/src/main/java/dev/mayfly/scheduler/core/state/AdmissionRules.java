@@ -195,7 +195,8 @@ final class AdmissionRules {
               "this submit was first tried before the start of the job history, so it may have run"
                   + " already; check the output path and this machine's clock, then submit anew"));
     }
-    if (request.getFirstTriedAtMs() > at + CLOCK_TOLERANCE.toMillis()) {
+    if (request.getFirstTriedAtMs()
+        > Math.max(at, request.getMachineMs()) + CLOCK_TOLERANCE.toMillis()) {
       return Optional.of(
           new Refusal(
               Reason.INVALID, "the client's clock is over 15 minutes ahead of the scheduler's"));

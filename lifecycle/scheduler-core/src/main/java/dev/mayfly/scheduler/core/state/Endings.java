@@ -47,7 +47,7 @@ final class Endings {
     state.remove(lease);
     Job job = lease.task().job();
     // Two leaders' clocks may disagree.
-    long heldMs = Math.max(0, at - lease.grantedAtMs());
+    long heldMs = Math.max(0, at - lease.grantedAtMs() - lease.unbilledMs);
     Stage stage = lease.task().stage();
     stage.lastEndedAtMs = at;
     stage.count(Tally.WORKER_MILLIS, heldMs);

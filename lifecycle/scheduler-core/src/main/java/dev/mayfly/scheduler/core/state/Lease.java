@@ -20,6 +20,9 @@ public final class Lease {
   /** The task's position at the grant. */
   long startPosition;
 
+  /** Time in which its worker no longer ran. It is known only as the lease ends. */
+  long unbilledMs;
+
   /** Whether it only runs beside the holder. It then may not commit. */
   boolean backup;
 
@@ -60,6 +63,11 @@ public final class Lease {
 
   public long grantedAtMs() {
     return grantedAtMs;
+  }
+
+  /** When the attempt began or last committed. */
+  public long savedAtMs() {
+    return savedAtMs;
   }
 
   public long startPosition() {

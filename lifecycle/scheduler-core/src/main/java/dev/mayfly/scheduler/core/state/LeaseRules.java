@@ -125,6 +125,7 @@ final class LeaseRules {
     Task task = lease.task();
     Failure failure = record.getFailure();
     task.stage().count(failure.getUsage());
+    lease.unbilledMs = record.getUnbilledMs();
     if (lease.backup) {
       endings.endLease(lease, record.getEnding(), failure.getMessage(), at);
       return Verdict.DONE;

@@ -34,7 +34,7 @@ public final class Receipts {
   /** The receipt of a job that is publishing. It leaves out all that a repeat can still change. */
   public static Receipt of(State state, Job job) {
     ReserveJob.Builder request =
-        job.reservation.toBuilder().clearFirstTriedAtMs().clearSeen().clearTryId();
+        job.reservation.toBuilder().clearFirstTriedAtMs().clearMachineMs().clearSeen().clearTryId();
     state.lineage.numbered(job.sources.numbers).stream()
         .filter(source -> !source.job.isEmpty())
         .forEach(

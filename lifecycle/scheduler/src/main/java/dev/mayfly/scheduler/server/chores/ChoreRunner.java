@@ -70,6 +70,7 @@ public final class ChoreRunner implements AutoCloseable {
               Effect.FindManifest _,
               Effect.FindKey _,
               Effect.Get _,
+              Effect.ListOutputs _,
               Effect.SurveyOutput _,
               Effect.Reissue _,
               Effect.BesideWitness _,
@@ -102,6 +103,9 @@ public final class ChoreRunner implements AutoCloseable {
       }
       case Effect.FindManifest(var path, var job) -> {
         return outputs.publishedBy(job, path);
+      }
+      case Effect.ListOutputs _ -> {
+        return new Event.Listed(new OutputSurvey(store).paths());
       }
       case Effect.SurveyOutput(var path, var jobs) -> {
         return new OutputSurvey(store).survey(path, jobs);

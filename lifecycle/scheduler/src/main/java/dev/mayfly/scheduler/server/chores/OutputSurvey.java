@@ -13,14 +13,27 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
 
 /** Finds out which versions at an output path have all their files. Thread-safe. */
 record OutputSurvey(ObjectStore store) {
   /** The store's clock is not the leader's. */
   private static final long CLOCKS_DIFFER_MS = 1000;
+
+  List<String> paths() throws IOException {
+    Set<String> paths = new LinkedHashSet<>();
+    store.browse(
+        key -> {
+          if (!key.startsWith(Layout.ROOT)) {
+            ManifestKey.parse(key).ifPresent(manifest -> paths.add(manifest.path()));
+          }
+        });
+    return List.copyOf(paths);
+  }
 
   /**
    * Looks at these jobs' versions and at tombstones, and at others until it has found a whole one.

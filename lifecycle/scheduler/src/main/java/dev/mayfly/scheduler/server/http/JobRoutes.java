@@ -87,7 +87,9 @@ final class JobRoutes {
         look(
             () ->
                 outputs.lookToWrite(body.output(), call.caller().analyst(), body.remove(), false));
-    return await(driver.request(number -> new Event.Reserve(number, call.caller(), body, seen)));
+    long machineMs = System.currentTimeMillis();
+    return await(
+        driver.request(number -> new Event.Reserve(number, call.caller(), body, seen, machineMs)));
   }
 
   private interface Look {

@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,11 @@ public final class MeteredStore implements ObjectStore {
   @Override
   public List<ObjectInfo> listSome(String prefix) throws IOException {
     return call("list", () -> store.listSome(prefix));
+  }
+
+  @Override
+  public void browse(Consumer<String> keys) throws IOException {
+    act("list", () -> store.browse(keys));
   }
 
   @Override

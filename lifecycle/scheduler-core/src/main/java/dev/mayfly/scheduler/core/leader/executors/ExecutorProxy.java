@@ -16,6 +16,7 @@ import dev.mayfly.proto.SaveNow;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.WriteNow;
 import dev.mayfly.proto.Yield;
+import dev.mayfly.protocol.Limits;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
@@ -384,7 +385,23 @@ public final class ExecutorProxy implements Executor {
                     .setWorker(id)
                     .setEnding(ending)
                     .setFailure(failure.toBuilder().clearLease())
-                    .setCharge(charge)));
+                    .setCharge(charge)
+                    .setUnbilledMs(presumedGoneMs())));
+  }
+
+  /**
+   * For how much of its lease a worker that has never dialled this leader is taken to have been
+   * gone. The cluster may have been down for hours.
+   */
+  public long presumedGoneMs() {
+    if (invocation != 0 || attempt == null) {
+      return 0;
+    }
+    long goneAtMs =
+        Math.min(
+            attempt.lease.savedAtMs() + Limits.PATIENCE_WITH_LEASE.toMillis(),
+            attempt.lease.grantedAtMs() + context.settings.workerLifetime().toMillis());
+    return Math.max(0, context.wallMs() - goneAtMs);
   }
 
   @Override
