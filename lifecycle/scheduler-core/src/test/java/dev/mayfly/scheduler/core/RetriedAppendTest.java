@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,6 +116,27 @@ class RetriedAppendTest {
     assertThat(add(1)).contains("is not known to be made from that");
     assertThat(flow.run("direct", "total", "total", 2))
         .contains("is not known to be made from that");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"in place, 1", "in place, 3", "staged, 1", "staged, 3", "shared, 1", "shared, 3"})
+  void everyDayOfARebuiltTotalStillAnswersItsRetry(String how, int firstDay) {
+    oneStagingPath = how.equals("shared");
+    IntConsumer append =
+        how.equals("in place")
+            ? day -> assertThat(flow.run("direct/" + day, "total", "total", day)).isEqualTo(DONE)
+            : this::append;
+    IntStream.rangeClosed(firstDay, 3).forEach(append);
+    flow.remove("total");
+    if (oneStagingPath) {
+      flow.remove("staged");
+    }
+    flow.run("start", null, "total", 0);
+
+    for (int round = 0; round < 2; round++) {
+      IntStream.rangeClosed(1, 3).forEach(append);
+    }
+    assertThat(flow.days("total")).containsExactly(0, 1, 2, 3);
   }
 
   @Test

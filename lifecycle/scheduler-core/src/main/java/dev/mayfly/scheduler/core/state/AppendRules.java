@@ -152,6 +152,7 @@ final class AppendRules {
     Set<Long> passedOn = lineage.passedOn();
     List<Result> taken = lineage.numbered(own.sources.numbers);
     return lineage.numbered(sources).stream()
+        .filter(waiting -> !waiting.path.equals(own.path))
         .filter(waiting -> waiting.number > own.number && !passedOn.contains(waiting.number))
         .filter(
             waiting ->
@@ -161,9 +162,19 @@ final class AppendRules {
         .findFirst();
   }
 
-  private static boolean replaced(Result later, Result earlier) {
+  private boolean replaced(Result later, Result earlier) {
     return later.path.equals(earlier.path)
         && later.number > earlier.number
-        && !later.key.equals(earlier.key);
+        && !later.key.equals(earlier.key)
+        && !beganAnew(later, earlier);
+  }
+
+  /** Whether the path's table was removed or lost between two results, and then built again. */
+  private boolean beganAnew(Result later, Result earlier) {
+    return lineage
+        .base(earlier.sources.numbers, earlier.path)
+        .filter(base -> base.gone)
+        .filter(base -> !lineage.ancestry(later.sources.numbers, base.number).contains(base))
+        .isPresent();
   }
 }
