@@ -6,9 +6,7 @@
 
 **Cause.** A column counted as kept if any expression mentioned it.
 
-**Fix.** It is kept only as it is, through a cast or in a sum. Any other step that keeps every row [is checked](../what-a-step-takes.md).
+**Fix.** It is kept only as it is, through a cast or in a sum. Any other step is refused if it [puts an old value over one that has changed](../where-columns-come-from.md), whether
+that change was staged or made in place. The first fix knew no columns, so it had to let changes in place pass, or [refuse a sound workflow every day](table-with-two-daily-updates-is-refused-every-day.md).
 
-**Test.** `RowsTakenTest` and `StaleInputsTest.aLateUpdateDoesNotOverwriteALaterOne`.
-
-**What is open.** A late update still overwrites a value that one job has changed in place meanwhile. Refusing that was the first form, and it [refused a sound workflow every day](table-with-two-daily-updates-is-refused-every-day.md).
-The two differ only in whether both jobs change the same column. A record of each result's columns could tell, and was not built. `StaleInputsTest.norOneThatWasMadeInPlace` is marked as expected to fail.
+**Test.** `RowsTakenTest`; `StaleInputsTest.aLateUpdateDoesNotOverwriteALaterOne` and `norOneThatWasMadeInPlace`; `DailyUpdatesTest.aChainMayRunWithinAnotherOnlyIfItsChangeSurvives`.

@@ -124,6 +124,16 @@ class DailyUpdatesTest {
   }
 
   @Test
+  void anEarlierDayDoesNotSetAValueThatALaterOneHasSet() throws IOException {
+    Run run = overtaken(Shape.settingAValue());
+    assertThat(run.step(0, 1, 1)).contains("would lose rows");
+
+    run.mustPass(0, 4, 0);
+    run.mustPass(0, 3, 1);
+    run.mustPass(0, 4, 1);
+  }
+
+  @Test
   void aCopyThatPicksAmongCopiesOfEveryRowInAnyOtherWayIsRefused() throws IOException {
     assertThat(overtaken(Shape.pickedByARange(false)).step(0, 1, 1)).contains("picks rows among");
   }

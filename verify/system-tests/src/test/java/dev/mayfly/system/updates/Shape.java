@@ -123,6 +123,15 @@ record Shape(String name, List<Mark> marks, List<List<Task>> chains) {
         total("SELECT " + ALL + " FROM [staged/*] WHERE batch > $Y AND batch <= $D"));
   }
 
+  /** Each day sets a value that does not depend on the one before. */
+  static Shape settingAValue() {
+    return one(
+        "set",
+        Mark.NONE,
+        new Task("staged/$D", "SELECT id, $D AS a FROM [total] WHERE id = 1"),
+        UPDATE);
+  }
+
   private static Stream<Shape> appends() {
     String check = "SELECT * FROM [staged/$D] s WHERE ";
     return Stream.of(

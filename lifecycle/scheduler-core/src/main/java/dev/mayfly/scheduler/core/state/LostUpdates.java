@@ -8,6 +8,7 @@ import static dev.mayfly.protocol.Passage.EXTREME;
 import static dev.mayfly.protocol.Passage.REPLACED;
 import static dev.mayfly.protocol.Passage.SUMMARY;
 import static dev.mayfly.protocol.Passage.TESTED;
+import static dev.mayfly.protocol.Passage.UNTOUCHED;
 
 import dev.mayfly.protocol.Passage;
 import dev.mayfly.scheduler.core.state.ColumnTrace.Step;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Judges a job that takes rows from a table's newest version, and also from an input that was made
@@ -23,6 +25,8 @@ import java.util.Set;
  * the place of newer ones.
  */
 final class LostUpdates {
+  private static final Pattern NUMBERS = Pattern.compile("[0-9]+");
+
   private final Lineage lineage;
   private final Result newest;
   private final Step job;
@@ -66,10 +70,32 @@ final class LostUpdates {
         }
       }
     }
+    if (isOvertaken(input) && setsAChangedColumn(input, base)) {
+      return true;
+    }
     // An inner join with the table's old keys leaves out the rows that it has gained since.
     return !keepsEveryRow
         && held.all().anyMatch(way -> !way.passage().hasAny(SUMMARY))
         && current.all().allMatch(way -> way.passage().hasAny(TESTED));
+  }
+
+  /** Whether a later day's input, whose path differs only in its numbers, is in the table. */
+  private boolean isOvertaken(Result input) {
+    String series = NUMBERS.matcher(input.path).replaceAll("");
+    return lineage.ancestry(newest.sources.numbers, input.number + 1).stream()
+        .anyMatch(later -> NUMBERS.matcher(later.path).replaceAll("").equals(series));
+  }
+
+  /**
+   * Its values need not come from the table to be older than those that they replace. A column that
+   * is computed anew for every row does not count, or no day could be added late.
+   */
+  private boolean setsAChangedColumn(Result input, Result base) {
+    ColumnTrace given = ColumnTrace.TABLE.extend(lineage, input::equals, steps, job);
+    return given.columns().stream()
+        .filter(column -> given.to(column).findAny().isPresent())
+        .filter(column -> current.kept(column).findAny().isPresent())
+        .anyMatch(column -> overwrites(column, UNTOUCHED) && hasChanged(column, base));
   }
 
   /** Whether rows with an old value may stand in for current rows that are dropped. */

@@ -1,0 +1,12 @@
+# A late copy dropped a day if its staging step computed a column
+
+**Found by** a tester of the fixes, a model. The level for changed rows had reopened [an earlier bug](copy-that-filters-a-stored-column-drops-a-day.md).
+
+**How it showed.** Each day staged the total with `age + 1` and a `batch` column, and the copy read all days with `WHERE batch = DAY`. After day 2's copy and day 3's staging, day 1's copy
+exited 0 and dropped day 2. So it did if staging set the total's own `batch` anew, or had a retention.
+
+**Cause.** Only unchanged copies counted as two days. All others passed as the parts of one.
+
+**Fix.** Such a copy now [reads only its own day](../where-columns-come-from.md), which covers all three forms. For other filters, copies of every row count as days again, whatever their columns.
+
+**Test.** `DailyUpdatesTest`, with the shapes that begin "picked", and `aCopyThatPicksAmongCopiesOfEveryRowInAnyOtherWayIsRefused`.
