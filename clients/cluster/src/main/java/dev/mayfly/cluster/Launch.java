@@ -41,7 +41,7 @@ record Launch(Path folder, ClusterSpec spec) {
           .flatMap(topology -> topology.nodes().stream())
           .anyMatch(node -> Files.exists(folder.resolve(node.name())))) {
         throw new IOException(
-            "%s is missing, and the cluster in %s cannot start without it; restore it from a backup"
+            "%s is missing, and the cluster in %s cannot start without it; restore it from a backup. If that cluster never started, delete its folder"
                 .formatted(Secrets.FILE, folder));
       }
       if (earlier.isEmpty() && Files.exists(folder.resolve(Profile.FILE))) {
@@ -124,10 +124,22 @@ record Launch(Path folder, ClusterSpec spec) {
       return start(topology);
     } catch (IOException | RuntimeException e) {
       // It never took a job, so it should not bind the next try to its options. The logs stay.
-      for (Path path : created) {
+      // But an exit would cut that short, and a whole cluster is one that the next try goes on
+      // with.
+      for (Path path : isExiting() ? List.<Path>of() : created) {
         deleteTree(path);
       }
       throw e;
+    }
+  }
+
+  /** The JVM shows that only by refusing to change its hooks. */
+  private static boolean isExiting() {
+    try {
+      var _ = Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
+      return false;
+    } catch (IllegalStateException exiting) {
+      return true;
     }
   }
 

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.client.Parallel;
 import dev.mayfly.cluster.LocalCluster;
+import dev.mayfly.cluster.Ports;
+import dev.mayfly.cluster.Secrets;
+import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Eventually;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +74,31 @@ class RacingStartsTest {
 
       assertThat(outcome(nodes::requireNotShutDown)).contains("has stopped the cluster");
       var _ = down.get();
+    }
+  }
+
+  /** Its exit races with the failure that the exit causes, so it is tried several times. */
+  @Test
+  void aFirstUpThatIsInterruptedLeavesAWholeCluster(@TempDir Path parent) throws Exception {
+    for (int round = 6; round > 0; round--) {
+      Path folder = parent.resolve("cluster" + round);
+      try (Ports.Claim claim = Ports.claim()) {
+        Object[] words = {"up", "--workers=1", "--base-port=" + claim.ports().base()};
+        Process up = Command.start(folder, parent.resolve("up.out"), Map.of(), words);
+        try {
+          Eventually.until("a node runs", () -> Files.exists(folder.resolve("run/host-1.pid")));
+          up.destroy();
+          assertThat(up.waitFor(Eventually.DEADLINE)).isTrue();
+
+          assertThat(folder.resolve(Secrets.FILE)).exists();
+          if (round == 1) {
+            Command.run(folder, words).assertSucceeded();
+          }
+        } finally {
+          up.destroyForcibly();
+          var _ = Command.run(folder, "down");
+        }
+      }
     }
   }
 
