@@ -1,8 +1,9 @@
-# `doctor` passed a MinIO disk that was full or healing
+# `doctor` passed a MinIO disk that was full, healing or dead
 
 **Found by** a tester, a model.
 
 **How it showed.** A disk had stopped healing for lack of room, and `doctor` exited 0. With another node then stopped, a `put` did not end.
+From a folder that `up` had not made, a dead node passed too.
 
 **Cause.** It wrote one small object, which three disks of four can take.
 
@@ -10,4 +11,4 @@
 
 **Test.** `MinioDisksTest.aDiskInTroubleIsNamed` and `MinioNodesTest.aDiskThatIsAwayIsNamed`.
 
-**Cost.** `doctor` exits 1 while a disk heals. The check needs `admin:StorageInfo`, and says so if the key lacks it.
+**Cost.** `doctor` exits 1 while a disk heals. Without `admin:StorageInfo` it finds only dead nodes, and says that the rest was not checked.

@@ -66,11 +66,21 @@ public final class StorageNodes {
    */
   public static boolean requireSoundDisks(StorageSettings settings) throws IOException {
     String info = askMinio(settings, MinioDisks.request());
-    List<String> troubles = MinioDisks.troubles(info);
+    List<String> troubles = info.isEmpty() ? refusing(settings) : MinioDisks.troubles(info);
     if (!troubles.isEmpty()) {
       throw new IOException(String.join("; ", troubles) + ". Stop no other node meanwhile");
     }
     return MinioDisks.parse(info).isPresent();
+  }
+
+  /** Any key can see that much. */
+  private static List<String> refusing(StorageSettings settings) throws IOException {
+    S3Transport transport = new S3Transport(settings, PATIENT);
+    try {
+      return transport.downEndpoints().stream().map(node -> node + " is offline").toList();
+    } finally {
+      transport.close();
+    }
   }
 
   /** Whether a disk has too little room to go on taking its share of the writes. */

@@ -208,8 +208,12 @@ final class MinioNodesTest {
   void aDiskThatIsAwayIsNamed() throws Exception {
     start(4);
     assertThat(StorageNodes.requireSoundDisks(store.settings())).isTrue();
+    var mayOnlyRead = settingsOfAKeyThatMayOnly("s3:ListBucket");
+    assertThat(StorageNodes.requireSoundDisks(mayOnlyRead)).isFalse();
     minio.kill(2);
 
+    assertThatThrownBy(() -> StorageNodes.requireSoundDisks(mayOnlyRead))
+        .hasMessageStartingWith(minio.endpoints.get(2) + " is offline");
     assertThatThrownBy(() -> StorageNodes.requireSoundDisks(store.settings()))
         .hasMessageStartingWith(minio.endpoints.get(2).toString())
         .hasMessageContaining("disk2 is offline");
