@@ -50,6 +50,12 @@ class ValuesTest {
           TIMESTAMP     | 2024-01-02 03:04:05 UTC      | 2024-01-02T03:04:05        |
           TIMESTAMP     | 2024-01-02 03:04:05.1234567  | 2024-01-02T03:04:05.123456 | excess_digits=round
           TIMESTAMP     | 1/2/2024 3:04 pm             | 2024-01-02T15:04           | timestamp_format=M/d/yyyy h:mm a
+          DATE          | 1/5/26                       | 2026-01-05                 | date_format=M/d/y
+          DATE          | 1/5/1926                     | 1926-01-05                 | date_format=M/d/y
+          DATE          | 1/5/0026                     | 0026-01-05                 | date_format=M/d/y
+          DATE          | 260105                       | 2026-01-05                 | date_format=uMMdd
+          DATE          | 0105999                      | 0999-01-05                 | date_format=MMddy
+          TIMESTAMP     | y 1/5/26 3:04                | 2026-01-05T03:04           | timestamp_format='y' M/d[/y H:mm]
           TIMESTAMP     | 2027-07-01 12 BST            | 2027-07-01T11:00           | timestamp_format=yyyy-MM-dd HH z
           TIMESTAMP     | 2027-07-01 12 est            | 2027-07-01T17:00           | timestamp_format=yyyy-MM-dd HH z
           TIMESTAMP     | 2027-01-04 12 AEST           | 2027-01-04T02:00           | timestamp_format=yyyy-MM-dd HH zzz

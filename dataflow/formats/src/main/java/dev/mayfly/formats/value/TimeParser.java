@@ -20,6 +20,8 @@ import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads DATE and TIMESTAMP: ISO 8601, or only the table's pattern if it has one. */
@@ -31,6 +33,11 @@ final class TimeParser extends ValueParser {
   private static final String ZONE_ADVICE =
       " If its zone's name is unknown or has several meanings, as CST and IST do, set time_zones,"
           + " such as 'CST=-06:00'.";
+
+  /** A literal in quotes, or a year of one letter with no padding. */
+  private static final Pattern LONE_YEAR = Pattern.compile("'[^']*'|(?<![pyu])([yu])(?![yu])");
+
+  private static final int CENTURY = 2000;
 
   /** Makes a sum of fields negative, and can't overflow in one. */
   private static final int NOT_DIGITS = -1_000_000;
@@ -174,7 +181,7 @@ final class TimeParser extends ValueParser {
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     if (pattern != null) {
       // Strict resolving takes yyyy only together with an era.
-      builder.appendPattern(ZoneNames.withoutNames(pattern)).parseDefaulting(ChronoField.ERA, 1);
+      append(ZoneNames.withoutNames(pattern), builder).parseDefaulting(ChronoField.ERA, 1);
     } else {
       builder
           .appendPattern("uuuu-M-d[['T'][ ]H:mm[:ss")
@@ -185,5 +192,21 @@ final class TimeParser extends ValueParser {
           .appendPattern("[ ][XXXXX][XX][X]['UTC']");
     }
     return builder.toFormatter(Locale.ENGLISH).withResolverStyle(ResolverStyle.STRICT);
+  }
+
+  /**
+   * The JDK counts two digits from 2000 only for {@code yy}, and reads {@code y} as the year 26.
+   */
+  private static DateTimeFormatterBuilder append(String pattern, DateTimeFormatterBuilder builder) {
+    int done = 0;
+    for (Matcher found = LONE_YEAR.matcher(pattern); found.find(); ) {
+      if (found.group(1) != null) {
+        ChronoField year = found.group(1).equals("y") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR;
+        builder.appendPattern(pattern.substring(done, found.start()));
+        builder.appendValueReduced(year, 2, 4, CENTURY);
+        done = found.end();
+      }
+    }
+    return builder.appendPattern(pattern.substring(done));
   }
 }
