@@ -37,7 +37,7 @@ A line in which every field has a digit is a row, unless all of the header's nam
 
 ## Withheld values
 
-`bob,secret,hidden` was refused too. Such words can't just join those for a missing value, since `user,score,hidden` is a likely header.
+`bob,secret,hidden` was refused too, and so was `y,ERROR,ERR`. Such words can't just join those for a missing value, since `user,score,hidden` is a likely header.
 They make a row only if no typed column holds any other word. `MisleadingFilesTest.wordsForWithheldValuesAreNamesOnlyBesideAnotherName` shows both.
 
 ## Still open

@@ -128,7 +128,8 @@ class MisleadingFilesTest {
         "a,Not available,N.A.,TBD",
         "a,EUR5,x2,Q1",
         "pear,sold out,discontinued,n/a",
-        "a,secret,withheld,timed out"
+        "a,secret,withheld,timed out",
+        "a,ERROR,ERR,n/a"
       })
   void aRowWithOddValuesInColumnsThatAreNotReadIsARow(String row) throws IOException {
     assertThat(sales("store,price,qty,day\n" + row + "\n", "null_text", "NA").needing(0).rows())
@@ -275,6 +276,7 @@ class MisleadingFilesTest {
         "7,plan,region,0.5",
         "7,region,plan,0.5",
         "a,plan,region,b",
+        "a,b,account,plan",
         "a,region,plan,\"-1\""
       })
   void aRowMayHaveNamesInHalfOfItsFields(String row) throws IOException {

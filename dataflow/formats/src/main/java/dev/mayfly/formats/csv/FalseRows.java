@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.formats.text.ByteOrderMark;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -52,7 +53,7 @@ final class FalseRows {
   private static final Pattern WITHHELD =
       Pattern.compile(
           "secret|hidden|private|confidential|classified|restricted|masked|suppressed|censored"
-              + "|undisclosed");
+              + "|undisclosed|err|error");
 
   private static final Pattern FROM_FIRST_DIGIT = Pattern.compile("\\d.*", Pattern.DOTALL);
 
@@ -254,6 +255,7 @@ final class FalseRows {
     int empty = 0;
     int others = 0;
     int inPlace = 0;
+    Set<String> displaced = Set.of();
     Set<String> seen = Set.of();
     for (int field = 0; field < count; field++) {
       String name = nameIn(bytes, cuts, at + field);
@@ -267,6 +269,10 @@ final class FalseRows {
       if (!name.isEmpty()) {
         seen = seen.isEmpty() ? new HashSet<>() : seen;
         seen.add(name);
+        if (!name.equals(names.get(field))) {
+          displaced = displaced.isEmpty() ? new HashSet<>() : displaced;
+          displaced.add(names.get(field));
+        }
       } else if (isEmpty(bytes, cuts[at + field] + 1, cuts[at + field + 1])) {
         empty++;
       }
@@ -278,11 +284,12 @@ final class FalseRows {
     if (inPlace == names.size()) {
       return Kind.SAME_HEADER;
     }
-    // Where only half are names, they must have moved, and nothing else may look like a value.
+    // Where only half are names, one must have taken the place of another, and nothing else may
+    // look like a value. A row may well name other columns, as a winner is home or away.
     boolean doubtful =
         2 * seen.size() > count
             || (2 * seen.size() == count
-                && inPlace < seen.size()
+                && !Collections.disjoint(displaced, seen)
                 && !hasANumber(bytes, cuts, at, count));
     return seen.size() > 1 && doubtful ? Kind.OTHER_HEADER : Kind.ROW;
   }
