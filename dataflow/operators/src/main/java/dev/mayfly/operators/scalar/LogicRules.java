@@ -121,11 +121,10 @@ final class LogicRules {
 
   /** As a CASE it would have its operand twice, and nested ones would double at each level. */
   private static Expr coalesce(List<Expr> in) {
-    return Coercion.unify(in).reversed().stream()
-        .reduce(
-            (later, value) ->
-                new Expr.Call(GenericFunctions.COALESCE, List.of(value, later), value.type()))
-        .orElseThrow();
+    return Rule.byHalves(
+        Coercion.unify(in),
+        (value, later) ->
+            new Expr.Call(GenericFunctions.COALESCE, List.of(value, later), value.type()));
   }
 
   /** Likewise, unless the value must be converted to be compared. */

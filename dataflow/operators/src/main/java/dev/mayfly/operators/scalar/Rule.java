@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +55,16 @@ record Rule(int fewest, int most, Function<List<Expr>, Expr> build) {
       converted.add(typed);
     }
     return new Expr.Call(name, converted, definition.result());
+  }
+
+  /** Applies an associative operator by halves. A chain of hundreds would overflow a stack. */
+  static Expr byHalves(List<Expr> operands, BinaryOperator<Expr> operator) {
+    int half = operands.size() / 2;
+    return half == 0
+        ? operands.getFirst()
+        : operator.apply(
+            byHalves(operands.subList(0, half), operator),
+            byHalves(operands.subList(half, operands.size()), operator));
   }
 
   /**

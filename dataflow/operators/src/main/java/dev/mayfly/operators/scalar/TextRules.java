@@ -5,6 +5,7 @@ import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions of text that are spelled or typed differently in the engine. */
@@ -15,16 +16,12 @@ final class TextRules {
 
   static @Nullable Rule find(String name) {
     return switch (name) {
-      case "||" -> Rule.binary((left, right) -> Rule.call("||", text(left), text(right)));
+      case "||" -> Rule.binary((left, right) -> joined(Stream.concat(parts(left), parts(right))));
       case "concat" ->
           new Rule(
               1,
               Rule.MANY,
-              in ->
-                  in.stream()
-                      .map(each -> Scalars.apply("coalesce", text(each), EMPTY))
-                      .reduce((left, right) -> Rule.call("||", left, right))
-                      .orElseThrow());
+              in -> joined(in.stream().map(each -> Scalars.apply("coalesce", text(each), EMPTY))));
       case "concat_ws" ->
           new Rule(
               2,
@@ -66,6 +63,16 @@ final class TextRules {
       case "->>" -> find("json_extract_string");
       default -> null;
     };
+  }
+
+  private static Expr joined(Stream<Expr> texts) {
+    return Rule.byHalves(texts.toList(), (left, right) -> Rule.call("||", left, right));
+  }
+
+  private static Stream<Expr> parts(Expr value) {
+    return value instanceof Expr.Call call && call.name().equals("||")
+        ? call.arguments().stream().flatMap(TextRules::parts)
+        : Stream.of(text(value));
   }
 
   private static Expr text(Expr value) {
