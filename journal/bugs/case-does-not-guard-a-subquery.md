@@ -41,7 +41,7 @@ About 2,700 generated queries with divisions by zero were compared with DuckDB, 
 the comparison stopped being a plain one once `m` carried a note, and so no longer went first. `Deferred` now fixes that order before it rewrites.
 
 **Still open.** A subquery that `Deferred` can't take loses its guard if the job would otherwise pass 256 stages, and is then as in 0.3.0. It can fail a sound job,
-and never gives a wrong answer. `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` shows it with 70 subqueries, marked as expected to fail.
+and never gives a wrong answer. `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` shows it with 90 subqueries, marked as expected to fail.
 A row whose join key failed could match in any partition, so its note needs a broadcast, which is a stage. By reading, two more failures are not guarded: the overflow of a `sum`, and that of
 a projection below a limit with no order, if it is too large to move above the limit.
 

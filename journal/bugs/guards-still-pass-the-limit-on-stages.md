@@ -20,6 +20,12 @@ The second defers all that it can and has half as many guards, each later one ha
 
 **Test.** `LargePlansTest.subqueriesOfALargerTableStayWithinTheLimitOnStages`. Its first version used other tables, whose scans were shared, and passed without the fix.
 
+**Two limits that were left.** The first translation still stopped at 64 guards, on the guess of four stages each. But guards can share stages: 70 guarded subqueries take 211,
+and so failed for no reason. It now stops at 256. And a translation that was too deep for the planner's stack got the query refused, as for 32 `NOT IN` tests of two columns. The next one is now tried.
+`GuardsTest.caseGuardsAnyNumberOfSubqueries` and `LargePlansTest.aPlanThatIsTooDeepIsRefusedUnlessItCanBeWrittenAnotherWay` show them.
+
 **Cost.** A query that does not fit is planned up to six times. With halving and ten rounds, forty guarded `IN` tests of two columns took 187 s on a busy machine.
 Whether such a query keeps all its guards depends on the sizes of its tables.
 A tester, also a model, saw 32 guarded `NOT IN` tests of two columns still planning after 80 s, mostly in the trials of `Sharing`. 0.3.0 refused them in 10 s.
+On two cores of a busy machine, 16 such tests take 35 s to plan, and 24 or 32 about 95 s. With 16, `Sharing` has 88% of the samples, and no one pass in its trials has a quarter of all.
+Fewer trials were not tried, since it is sharing that makes such a query fit.

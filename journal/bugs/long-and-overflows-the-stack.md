@@ -9,4 +9,4 @@
 **Fix.** `Plans.filter` gives the first 32 terms a filter each, and the rest share one. That filter drops a row at its first term that is not true.
 A plan that is too deep for any other reason is refused with a message.
 
-**Test.** `LargePlansTest.aLongChainOfConditions`, `aLateConditionSeesNoRowForWhichAnEarlierOneWasNull` and `aPlanThatIsTooDeepIsRefused`.
+**Test.** `LargePlansTest.aLongChainOfConditions`, `aLateConditionSeesNoRowForWhichAnEarlierOneWasNull` and `aPlanThatIsTooDeepIsRefusedUnlessItCanBeWrittenAnotherWay`.

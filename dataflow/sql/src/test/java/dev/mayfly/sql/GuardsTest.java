@@ -235,6 +235,7 @@ final class GuardsTest {
         "80 | SELECT max(m) FROM (SELECT max(%d / v) AS m FROM sales GROUP BY shop)",
         "80 | SELECT max(v) FROM sales WHERE shop = %d / n",
         "70 | SELECT max(%d / a.v) FROM sales a JOIN sales b USING (shop)",
+        "70 | SELECT count(*) FROM sales WHERE %d / v = id",
         "30 | SELECT max(r) FROM (SELECT rank() OVER (ORDER BY %d / v) AS r FROM sales)"
       })
   void caseGuardsAnyNumberOfSubqueries(int count, String subquery) throws Exception {
@@ -247,7 +248,7 @@ final class GuardsTest {
         "case-does-not-guard-a-subquery",
         "Division by zero",
         () ->
-            assertThat(unpickedBranches(70, "SELECT count(*) FROM sales WHERE %d / v = id"))
+            assertThat(unpickedBranches(90, "SELECT count(*) FROM sales WHERE %d / v = id"))
                 .containsOnly("0"));
   }
 

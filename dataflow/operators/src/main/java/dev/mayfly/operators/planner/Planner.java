@@ -36,19 +36,26 @@ public final class Planner {
   }
 
   /**
-   * Plans the first of several ways to write one job that stays within the limits on a job's stages
-   * and tasks, or else the last. All of them see the same files.
+   * Plans the first of several ways to write one job that stays within the limits on a job's
+   * stages, tasks and depth, or else the last. All of them see the same files.
    */
   public static TaskGraph planFirstThatFits(Stream<Output> ways, Catalog catalog, Costs costs)
       throws IOException {
     try (Listings listings = new Listings(catalog)) {
       Iterator<Output> rest = ways.iterator();
-      Planned planned;
-      do {
-        planned = plan(rest.next(), listings, catalog.slots(), costs);
-      } while (!Stages.fit(planned.graph().stages()) && rest.hasNext());
-      TableUses.report(planned.written(), planned.rewritten(), catalog);
-      return planned.graph();
+      while (true) {
+        try {
+          Planned planned = plan(rest.next(), listings, catalog.slots(), costs);
+          if (Stages.fit(planned.graph().stages()) || !rest.hasNext()) {
+            TableUses.report(planned.written(), planned.rewritten(), catalog);
+            return planned.graph();
+          }
+        } catch (StackOverflowError tooDeep) {
+          if (!rest.hasNext()) {
+            throw tooDeep;
+          }
+        }
+      }
     } catch (UncheckedIOException e) {
       throw e.getCause();
     } catch (StackOverflowError e) {

@@ -10,8 +10,8 @@ public final class Allowance {
   /** A guard skips needless work, and its errors name a line, so a usual query gets only those. */
   private static final int FEW = 4;
 
-  /** Each {@link Guard} adds four stages or more, so no job has room for more. */
-  private static final int MOST = 64;
+  /** Guards may share their stages, but each subquery takes one, so no job has room for more. */
+  private static final int MOST = 256;
 
   private final int few;
   private final int most;
