@@ -10,18 +10,23 @@ import dev.mayfly.api.dataflow.Term;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.operators.planner.Plans;
 import dev.mayfly.sql.reference.TestTable;
 import dev.mayfly.testkit.JobOutput;
 import dev.mayfly.testkit.JobTester;
+import dev.mayfly.testports.KnownBug;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -119,6 +124,21 @@ final class LargePlansTest {
   }
 
   @Test
+  void hundredsOfDefaultsOrTexts() throws Exception {
+    loadFew();
+    String defaults = repeat(2000, ", ", at -> "if(v <= " + at + ", " + at + ", NULL)");
+    assertThat(run("SELECT sum(coalesce(" + defaults + ", 1 / (v - v))) FROM t"))
+        .containsExactly("4950");
+    for (String joined :
+        List.of(
+            "concat(" + repeat(400, ", ", at -> "v + " + at) + ")",
+            repeat(400, " || ", at -> "(v + " + at + ")"))) {
+      assertThat(run("SELECT " + joined + " FROM t WHERE v = 0"))
+          .containsExactly(repeat(400, "", String::valueOf));
+    }
+  }
+
+  @Test
   void aLongChainOfAlternatives() throws Exception {
     loadFew();
     String pairs = repeat(3000, " OR ", at -> "(k = " + at + " AND v = " + at + ")");
@@ -151,7 +171,7 @@ final class LargePlansTest {
   }
 
   @Test
-  void aPlanThatIsTooDeepIsRefused() throws Exception {
+  void aPlanThatIsTooDeepIsRefusedUnlessItCanBeWrittenAnotherWay() throws Exception {
     loadFew();
     Plan plan = engines.compile("SELECT k, v FROM t");
     for (int step = 0; step < 100_000; step++) {
@@ -159,6 +179,10 @@ final class LargePlansTest {
     }
     Output job = new Output(plan, "csv");
     assertThatThrownBy(() -> engines.tester.run(job)).hasMessageContaining("too many steps");
+
+    Stream<Output> ways = Stream.of(job, new Output(engines.compile("SELECT k, v FROM t"), "csv"));
+    TaskGraph graph = Planner.planFirstThatFits(ways, engines.tester.catalog(), Costs.CLOUD);
+    assertThat(engines.tester.run(graph).sortedLines()).hasSize(100);
   }
 
   @Test
@@ -184,6 +208,49 @@ final class LargePlansTest {
                 "SELECT count(*) FROM t WHERE (a, b, c) NOT IN (SELECT a, b, c FROM t WHERE a >="
                     + " 10)"))
         .containsExactly("10");
+  }
+
+  /** Every row has the same values in its first six columns. */
+  private void loadWideRows(int rows, IntFunction<String> lastTwo) throws Exception {
+    load(
+        repeat(8, ", ", at -> "c" + at + " INTEGER") + ", side INTEGER",
+        rows,
+        row -> "0,".repeat(5) + (row % 3 == 0 ? "," : "0,") + lastTwo.apply(row) + "," + row % 2);
+  }
+
+  private List<String> countUnmatched(String columns) throws Exception {
+    return run(
+        "SELECT count(*) FROM t WHERE side = 0 AND (%1$s) NOT IN (SELECT %1$s FROM t WHERE side = 1)"
+            .formatted(columns));
+  }
+
+  @Test
+  void rowsThatDifferOnlyAfterTheirSixthColumnAreNotComparedInPairs() throws Exception {
+    loadWideRows(2 * MANY_ROWS, row -> row + "," + (row < 10 ? "" : row));
+    assertThat(countUnmatched("c0, c1, c2, c3, c4, c5, c6, c7")).containsExactly("" + MANY_ROWS);
+  }
+
+  @Test
+  void rowsWithNullsAfterTheirSixthColumnAreNotComparedInPairs() throws Exception {
+    loadWideRows(16_000, row -> row + ",");
+    String idFirst = "c6, c0, c1, c2, c3, c4, c5, c7";
+    // The first run loads and compiles classes.
+    var _ = nanosToCount(idFirst, 8000);
+    long quick = nanosToCount(idFirst, 8000);
+    long slow = nanosToCount("c0, c1, c2, c3, c4, c5, c6, c7", 8000);
+
+    KnownBug.shows(
+        "not-in-of-two-columns-compares-every-pair",
+        "time with the id seventh",
+        () -> assertThat(slow).as("time with the id seventh").isLessThan(3 * quick));
+  }
+
+  /** The tester runs tasks on this thread, whose own time does not count waiting for a core. */
+  private long nanosToCount(String columns, int unmatched) throws Exception {
+    ThreadMXBean clock = ManagementFactory.getThreadMXBean();
+    long start = clock.getCurrentThreadCpuTime();
+    assertThat(countUnmatched(columns)).containsExactly("" + unmatched);
+    return clock.getCurrentThreadCpuTime() - start;
   }
 
   /** Nearly every row has a pattern of nulls of its own. */

@@ -233,7 +233,14 @@ final class QueryShapesTest {
 
   static Stream<String> rowsOfOperands() {
     return Stream.of(
-        "k, n", "b, k", "k, n, b", "b, k, s, n", "b, b, b, b, b, b, k, n", "k, b, k, b, k, b, s");
+        "k, n",
+        "b, k",
+        "k, n, b",
+        "b, k, s, n",
+        "b, b, b, b, b, b, k, n",
+        "k, b, k, b, k, b, s",
+        "b, b, b, b, b, b, k",
+        "b, ".repeat(23) + "k, n, s");
   }
 
   /** DuckDB treats a null in a row as a value, so it is given the definition. */

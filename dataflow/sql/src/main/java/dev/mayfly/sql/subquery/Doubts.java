@@ -15,7 +15,10 @@ import java.util.stream.IntStream;
  */
 final class Doubts {
   /** Each further one could double the copies of a row. */
-  private static final int MOST_KEYS = 6;
+  private static final int MOST_SINGLE_KEYS = 6;
+
+  /** Each key after the single ones tests all of those for nulls, so their work is quadratic. */
+  private static final int MOST_KEYS = 24;
 
   private Doubts() {}
 
@@ -54,7 +57,8 @@ final class Doubts {
    * Such cases double with each column, so with more, only the patterns of nulls that occur are
    * tried. Each row is copied for each pattern of the other side, and takes on its nulls. Two rows
    * are in doubt if copies of them have the same inner pattern, are the same, and have a null. Only
-   * the first few columns make the pattern. The others are compared for each such pair.
+   * the first few columns have a place each in the pattern. The next ones share one, and all count
+   * as null if one is. So all but the first few are compared again for each such pair.
    */
   private static Plan byPatterns(List<Expr> operands, Plan subquery, OuterColumns outer) {
     int width = operands.size();
@@ -70,6 +74,7 @@ final class Doubts {
       innerValues.add(sides.getLast());
     }
     int keys = Math.min(width, MOST_KEYS);
+    int single = Math.min(width, MOST_SINGLE_KEYS);
     List<Expr> outerKeys = outerValues.subList(0, keys);
     List<Expr> innerKeys = innerValues.subList(0, keys);
     Plan innerPatterns = Relations.aggregate(subquery, pattern(innerKeys), List.of());
@@ -88,34 +93,47 @@ final class Doubts {
                 List.of(Scalars.apply("or", met.getLast(), anyNull(innerValues)))),
             Relations.concat(
                 Relations.concat(pattern(innerKeys), withNulls(innerKeys, met)),
-                innerValues.subList(keys, width)),
+                innerValues.subList(single, width)),
             List.of());
     List<Expr> tried = Relations.columns(innerPatterns);
-    List<Expr> copy = Relations.shift(Relations.columns(innerCopies), keys);
+    List<Expr> copy = Relations.shift(Relations.columns(innerCopies), tried.size());
     List<Expr> conditions =
         new ArrayList<>(Relations.same(Relations.concat(tried, withNulls(outerKeys, tried)), copy));
-    for (int at = keys; at < width; at++) {
-      conditions.add(
-          Scalars.apply(
-              "is not false", Scalars.apply("=", outerValues.get(at), copy.get(keys + at))));
+    for (int at = single; at < width; at++) {
+      Expr inner = copy.get(copy.size() - width + at);
+      conditions.add(Scalars.apply("is not false", Scalars.apply("=", outerValues.get(at), inner)));
     }
     return Relations.join(innerPatterns, innerCopies, Plan.JoinKind.SEMI, conditions);
   }
 
-  private static List<Expr> pattern(List<Expr> values) {
+  private static List<Expr> pattern(List<Expr> keys) {
+    return keys.size() <= MOST_SINGLE_KEYS
+        ? areNull(keys)
+        : Relations.concat(
+            areNull(keys.subList(0, MOST_SINGLE_KEYS)),
+            List.of(anyNull(keys.subList(MOST_SINGLE_KEYS, keys.size()))));
+  }
+
+  /** The keys, less those that either their own pattern or the other one has as null. */
+  private static List<Expr> withNulls(List<Expr> keys, List<Expr> other) {
+    List<Expr> own = pattern(keys);
+    List<Expr> masked = new ArrayList<>();
+    for (Expr key : keys) {
+      int at = Math.min(masked.size(), MOST_SINGLE_KEYS);
+      Expr isNull =
+          at < MOST_SINGLE_KEYS ? other.get(at) : Scalars.apply("or", other.get(at), own.get(at));
+      masked.add(new Expr.Case(isNull, new Expr.Literal(null, key.type()), key));
+    }
+    return masked;
+  }
+
+  private static List<Expr> areNull(List<Expr> values) {
     return values.stream().<Expr>map(Expr.IsNull::new).toList();
   }
 
-  private static List<Expr> withNulls(List<Expr> values, List<Expr> pattern) {
-    return IntStream.range(0, values.size())
-        .<Expr>mapToObj(
-            at ->
-                new Expr.Case(
-                    pattern.get(at), new Expr.Literal(null, values.get(at).type()), values.get(at)))
-        .toList();
-  }
-
   private static Expr anyNull(List<Expr> values) {
-    return new Expr.Logic(Expr.Connective.OR, pattern(values));
+    return values.size() == 1
+        ? new Expr.IsNull(values.getFirst())
+        : new Expr.Logic(Expr.Connective.OR, areNull(values));
   }
 }
