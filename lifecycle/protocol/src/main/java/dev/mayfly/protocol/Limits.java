@@ -1,15 +1,7 @@
 package dev.mayfly.protocol;
 
-import java.time.Duration;
-
-/** Sizes and times that both ends of a connection rely on. */
+/** Sizes that both ends of a connection rely on. */
 public final class Limits {
-
-  /**
-   * How long a worker that has a lease goes on without a leader. It is long enough for all the
-   * members to start again, which a lease survives.
-   */
-  public static final Duration PATIENCE_WITH_LEASE = Duration.ofSeconds(90);
 
   /** The largest frame from a worker that has not yet shown a ticket. */
   public static final int HELLO_BYTES = 4 << 10;

@@ -7,6 +7,7 @@ import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.ToWorker;
@@ -45,17 +46,18 @@ class JobLimitsTest {
   }
 
   @Test
-  void anOutageIsBilledOnlyUntilTheWorkersGiveUp() {
-    // Two workers of 2 GB spend this in 300 s.
-    String job = submit(ANA, JobSpec.newBuilder().setMaxDollars(0.02), 2);
+  void aWorkerThatIsLostInAnOutageIsBilledUntilItsLastCheckpoint() {
+    String job = submit(ANA, JobSpec.newBuilder().setMaxDollars(0.001), 2);
+    ScriptedWorker saving = rig.dial();
     rig.dial();
-    rig.dial();
+    rig.passSeconds(3);
+    saving.commit(Commit.Kind.PERIODIC, 10);
     rig.now = rig.now.plus(Duration.ofHours(1));
     rig.failOver();
     rig.passSeconds(15);
 
     assertThat(rig.status(job).state()).isEqualTo(JobState.RUNNING);
-    assertThat(rig.status(job).stages().getFirst().cost().workerSeconds()).isEqualTo(2 * 90);
+    assertThat(rig.status(job).stages().getFirst().cost().workerSeconds()).isEqualTo(3);
   }
 
   @Test

@@ -12,7 +12,6 @@ import dev.mayfly.proto.SaveNow;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.WantNext;
 import dev.mayfly.protocol.Frames;
-import dev.mayfly.protocol.Limits;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.worker.lease.Action.How;
 import dev.mayfly.worker.lease.Action.Reason;
@@ -29,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * call may change. Reports about an old connection or attempt are ignored. Not thread-safe.
  */
 public final class LeaseKeeper {
+  /** Long enough for all the members to start again, which a lease survives. */
+  private static final Duration PATIENCE_WITH_LEASE = Duration.ofSeconds(90);
+
   /** An idle worker has nothing to lose, and is billed. */
   private static final Duration PATIENCE_WHEN_IDLE = Duration.ofSeconds(15);
 
@@ -357,7 +359,7 @@ public final class LeaseKeeper {
     Duration idle =
         DurationMath.max(link.downSince().plus(PATIENCE_WHEN_IDLE), lease.outwaitedAt());
     return DurationMath.min(
-        DurationMath.min(idle, link.downSince().plus(Limits.PATIENCE_WITH_LEASE)),
+        DurationMath.min(idle, link.downSince().plus(PATIENCE_WITH_LEASE)),
         link.isolatedSince().plus(worth));
   }
 

@@ -16,7 +16,6 @@ import dev.mayfly.proto.SaveNow;
 import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.WriteNow;
 import dev.mayfly.proto.Yield;
-import dev.mayfly.protocol.Limits;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
@@ -394,14 +393,9 @@ public final class ExecutorProxy implements Executor {
    * gone. The cluster may have been down for hours.
    */
   public long presumedGoneMs() {
-    if (invocation != 0 || attempt == null) {
-      return 0;
-    }
-    long goneAtMs =
-        Math.min(
-            attempt.lease.savedAtMs() + Limits.PATIENCE_WITH_LEASE.toMillis(),
-            attempt.lease.grantedAtMs() + context.settings.workerLifetime().toMillis());
-    return Math.max(0, context.wallMs() - goneAtMs);
+    return invocation != 0 || attempt == null
+        ? 0
+        : Math.max(0, context.wallMs() - attempt.lease.savedAtMs());
   }
 
   @Override
