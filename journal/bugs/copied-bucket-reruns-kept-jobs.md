@@ -16,4 +16,4 @@ Planning it again with other ETags was weighed, but those of the outputs that it
 **Test.** `CopiedBucketTest`; `FingerprintTest`.
 
 **What is left.** After a move from a store that draws its ETags to one that does not, kept jobs look changed and run again. Only the first store could have said how it makes them, in a header that a listing lacks.
-`FingerprintTest.norIfTheStoreDrawsItsEtags` marks this.
+`FingerprintTest.aMismatchProvesNothingIfTheStoreDrawsItsEtags` marks this.

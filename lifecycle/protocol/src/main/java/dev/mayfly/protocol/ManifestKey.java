@@ -42,7 +42,12 @@ public record ManifestKey(String path, long version, String job) {
 
   /** Whether a job wrote this manifest or tombstone. */
   public boolean isBy(String id) {
-    return job.equals(id) || job.equals(REMOVED + id);
+    return job.equals(id) || writer().equals(id);
+  }
+
+  /** The id of the job that wrote it. */
+  public String writer() {
+    return isTombstone() ? job.substring(REMOVED.length()) : job;
   }
 
   /** Leaves out of a listing the tombstones, and the manifests that they have ended. */

@@ -8,15 +8,16 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,6 +39,9 @@ final class Fingerprint {
 
   /** The files after so many runs have an unknown style. */
   private static final int MOST_RUNS = 16;
+
+  /** Up to so many files whose ETags may have been of two kinds, every mixture is tried. */
+  private static final int MOST_TO_MIX = 8;
 
   /** How much is read to recognise files that were uploaded again, though no copy is known of. */
   private static final long MOST_BYTES_WITHOUT_A_COPY = 1L << 30;
@@ -159,23 +163,37 @@ final class Fingerprint {
       List<Etags> found =
           Parallel.map(unread, Parallel.TRANSFERS, file -> read(file, styleOf(file)));
       IntStream.range(0, unread.size()).forEach(at -> workedOut.put(unread.get(at), found.get(at)));
-      return matches(Etags::bundled) || matches(Etags::elsewhere);
+      List<InputFile> either = ofEitherKind();
+      if (either.size() > MOST_TO_MIX) {
+        return matches(Set.of()) || matches(Set.copyOf(either));
+      }
+      return IntStream.range(0, 1 << either.size())
+          .mapToObj(bits -> BitSet.valueOf(new long[] {bits}).stream().mapToObj(either::get))
+          .anyMatch(bundled -> matches(bundled.collect(Collectors.toSet())));
     }
 
-    private boolean matches(Function<Etags, String> ofOneStore) {
+    /** On the bundled store, {@code put} and other tools get different ETags of one form. */
+    private List<InputFile> ofEitherKind() {
+      return files.stream()
+          .filter(file -> workedOut.containsKey(file) && styleOf(file) == UploadStyle.PUT)
+          .toList();
+    }
+
+    private boolean matches(Set<InputFile> bundled) {
       return earlier.startsWith(
-          hashes(
-              files.stream()
-                  .map(
-                      file ->
-                          Objects.requireNonNullElseGet(
-                              workedOut.get(file), () -> new Etags(UploadStyle.etagOf(file))))
-                  .map(ofOneStore)));
+          hashes(files.stream().map(file -> earlierEtag(file, bundled.contains(file)))));
+    }
+
+    private String earlierEtag(InputFile file, boolean bundled) {
+      Etags etags = workedOut.getOrDefault(file, new Etags(UploadStyle.etagOf(file)));
+      return bundled ? etags.bundled() : etags.elsewhere();
     }
 
     /** Whether other ETags prove other bytes. A store that encrypts may draw them at random. */
     boolean isCertain() throws IOException {
-      if (files.isEmpty() || !files.stream().allMatch(f -> styleOf(f).isCertainAt(f.size()))) {
+      if (files.isEmpty()
+          || ofEitherKind().size() > MOST_TO_MIX
+          || !files.stream().allMatch(f -> styleOf(f).isCertainAt(f.size()))) {
         return false;
       }
       InputFile smallest =

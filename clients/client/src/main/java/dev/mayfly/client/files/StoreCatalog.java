@@ -9,6 +9,7 @@ import dev.mayfly.api.task.CheckedInput;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.Speeds;
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.files.Fingerprint.Likeness;
 import dev.mayfly.formats.OutputFormat;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.ColumnRecords;
@@ -198,22 +199,21 @@ public final class StoreCatalog implements Catalog {
   }
 
   /**
-   * Identifies the files that the plan reads. If those of a key's last result had the same names
-   * and bytes, it does so in the same words, whatever their ETags are now.
+   * Identifies the files that the plan reads, and says whether those of a key's last result had the
+   * same names and bytes, whatever their ETags are now.
    *
    * @param hashesEtags whether the request is identified by its plan, which holds the ETags
    */
   public InputListing inputListing(KeyStatus key, boolean hashesEtags) throws IOException {
     Fingerprint files = filesRead.fingerprint(outputsRead);
     String earlier = key.listing();
-    if (earlier == null) {
-      return new InputListing(files.text(), false, false);
-    }
-    return switch (files.compare(earlier, key.copied(), store, notices)) {
-      case SAME -> new InputListing(earlier, false, hashesEtags && key.copied());
-      case CHANGED -> new InputListing(files.text(), false, false);
-      case UNKNOWN -> new InputListing(files.text(), true, hashesEtags);
-    };
+    Likeness likeness =
+        earlier == null ? Likeness.CHANGED : files.compare(earlier, key.copied(), store, notices);
+    return new InputListing(
+        files.text(),
+        likeness == Likeness.SAME ? earlier : null,
+        likeness == Likeness.UNKNOWN,
+        likeness != Likeness.CHANGED && hashesEtags && key.copied());
   }
 
   @Override

@@ -26,6 +26,7 @@ enum UploadStyle {
   PARTS_OF_8('a', 8),
   PARTS_OF_16('b', 16),
   PARTS_OF_5('d', 5),
+  PARTS_OF_10('i', 10),
   PARTS_OF_15('e', 15),
   PARTS_OF_32('f', 32),
   PARTS_OF_64('g', 64),
@@ -76,13 +77,9 @@ enum UploadStyle {
         && etag.substring(32).equals(parts == 0 ? "" : "-" + parts);
   }
 
-  /** Whether an ETag of this form leaves no doubt about where a file of this size was cut. */
+  /** A count of parts does not show where a file of this size was cut, unless it is one. */
   boolean isCertainAt(long size) {
-    return this != UNKNOWN
-        && (parts(size) <= 1
-            || Arrays.stream(values())
-                .allMatch(
-                    other -> other.partBytes == partBytes || other.parts(size) != parts(size)));
+    return this != UNKNOWN && parts(size) <= 1;
   }
 
   /** Zero for a file that is sent in one request. */

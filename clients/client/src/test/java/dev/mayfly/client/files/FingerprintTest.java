@@ -100,7 +100,7 @@ class FingerprintTest {
   @Test
   void aMismatchProvesNothingIfThePartsMayHaveHadAnotherSize() throws Exception {
     create("in/a", 20 * MIB, Tool.AWS);
-    etags.put("in/a", inParts(bytes.get("in/a"), 15 * MIB));
+    etags.put("in/a", inParts(bytes.get("in/a"), 7 * MIB + MIB / 2));
     String earlier = now().text();
     upload("in/a", Tool.AWS);
 
@@ -108,7 +108,24 @@ class FingerprintTest {
   }
 
   @Test
-  void norIfTheStoreDrawsItsEtags() throws Exception {
+  void aFewFilesMayHaveHadEtagsOfEitherKind() throws Exception {
+    for (int files : List.of(3, 9)) {
+      for (int file = 0; file < files; file++) {
+        create("in/" + file, 10, Tool.PUT);
+      }
+      InputStream first = new ByteArrayInputStream(bytes.get("in/0"));
+      etags.put("in/0", UploadStyle.PUT.etagsOf(first, 10).bundled());
+      String earlier = now().text();
+      for (String key : bytes.keySet()) {
+        upload(key, Tool.AWS);
+      }
+
+      assertThat(compare(earlier, true)).isEqualTo(files == 3 ? SAME : UNKNOWN);
+    }
+  }
+
+  @Test
+  void aMismatchProvesNothingIfTheStoreDrawsItsEtags() throws Exception {
     create("in/a", 10, Tool.ENCRYPTING);
     String earlier = now().text();
     upload("in/a", Tool.ENCRYPTING);

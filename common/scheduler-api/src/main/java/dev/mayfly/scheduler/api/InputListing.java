@@ -1,11 +1,14 @@
 package dev.mayfly.scheduler.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Identifies the files that a plan reads, beside the outputs that its request names.
  *
- * @param hash equal to the key's {@link KeyStatus#listing} if the files have the same names and
- *     bytes as then, though a copy of the bucket may have given them other ETags
+ * @param sameAs the key's {@link KeyStatus#listing}, if the files have the same names and bytes as
+ *     then. A copy of the bucket may have given them other ETags, and so another hash
  * @param filesUnsure after such a copy, the client can't tell whether they have
  * @param queryUnsure such a copy may have changed the request's hash, which covers the ETags
  */
-public record InputListing(String hash, boolean filesUnsure, boolean queryUnsure) {}
+public record InputListing(
+    String hash, @Nullable String sameAs, boolean filesUnsure, boolean queryUnsure) {}

@@ -4,12 +4,14 @@ import static dev.mayfly.scheduler.core.Rig.refusalOf;
 import static dev.mayfly.scheduler.core.Workflow.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.Vouch;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.testports.KnownBug;
 import java.util.List;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -152,6 +154,39 @@ class ChangedDiskTest {
     flow.acceptLoss();
 
     assertThat(rig.core.key("ana", "latest/4").job().state()).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void soIsOneThatLeftNoReceipt() {
+    assertThat(stateOfAnEarlierVersionsJob(false)).isEqualTo(JobState.FAILED);
+  }
+
+  @Test
+  void soIsOneThatLeftNoReceiptThoughItsRivalWasPruned() {
+    JobState state = stateOfAnEarlierVersionsJob(true);
+    KnownBug.shows(
+        "better-backup-keeps-a-lost-job-succeeded",
+        "SUCCEEDED",
+        () -> assertThat(state).isEqualTo(JobState.FAILED));
+  }
+
+  /** 0.3.0 runs day 4 in the other history, and the better disk is accepted after the upgrade. */
+  private JobState stateOfAnEarlierVersionsJob(boolean pruned) {
+    flow.retry = false;
+    Runnable betterDisk = branchOffAndKeepTheBetterDisk(pruned);
+    rig.applied.subList(0, lastIndexOf(Vouch::hasAcceptLoss)).clear();
+    rig.restartFrom(flow.logOfAnEarlierVersion());
+    betterDisk.run();
+    rig.dropReceipts();
+    flow.acceptLoss();
+    return rig.core.key("ana", "latest/4").job().state();
+  }
+
+  private int lastIndexOf(Predicate<Vouch> step) {
+    return rig.applied.stream()
+        .map(each -> step.test(each.record().getVouch()))
+        .toList()
+        .lastIndexOf(true);
   }
 
   @Test

@@ -51,6 +51,41 @@ class KeptDaysTest {
         .contains("left the history");
   }
 
+  @Test
+  void aSourceWithOtherRowsIsFollowedPastARunByHandButNotPastALaterTask() {
+    Workflow flow = new Workflow();
+    for (int rate = 1; rate <= 3; rate++) {
+      assertThat(report(flow, rate)).isEqualTo(Workflow.DONE);
+      assertThat(flow.days("report")).containsExactly(rate);
+      flow.retry = false;
+      flow.run("by hand " + rate, null, "report", 99);
+      flow.retry = true;
+    }
+    flow.task("next day", "file", List.of(), "report", List.of(7));
+
+    assertThat(report(flow, 3)).isEqualTo(Workflow.DONE);
+    assertThat(report(flow, 4)).contains("made again", "same rows");
+    assertThat(flow.days("report")).containsExactly(7);
+  }
+
+  /** Its source has the same code and files each time, and fetches the rate by itself. */
+  private static String report(Workflow flow, int rate) {
+    flow.task("fetch", "file", List.of(), "tmp", List.of(rate));
+    String answer = flow.task("report", "no files", List.of("tmp"), "report", List.of(rate));
+    flow.remove("tmp");
+    return answer;
+  }
+
+  @Test
+  void aJobThatRunsAfterACopyKeepsItsOwnListing() {
+    Workflow flow = new Workflow();
+    for (int night = 0; night < 2; night++, flow.copies++) {
+      flow.task("today/" + night, "file", List.of(), "today", List.of(night));
+      flow.task("report", "archive", List.of("today"), "report", List.of(night));
+    }
+    assertThat(flow.rig.core.key("ana", "report").listing()).isEqualTo("archive1");
+  }
+
   private void passAWeek() {
     rig.now = rig.now.plus(Duration.ofDays(8));
     rig.passSeconds(5);
@@ -78,7 +113,7 @@ class KeptDaysTest {
             List.of(reads),
             null,
             null,
-            new InputListing(reads.length == 0 ? input : "no files", false, false),
+            new InputListing(reads.length == 0 ? input : "no files", null, false, false),
             null));
   }
 

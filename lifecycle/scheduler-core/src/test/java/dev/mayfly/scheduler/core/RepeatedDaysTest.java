@@ -34,20 +34,28 @@ class RepeatedDaysTest {
   private final List<String> byFirstRun = new ArrayList<>();
   private final Map<String, String> holders = new HashMap<>();
   private int numbers = 10;
+  private boolean copies;
 
   static IntStream seeds() {
-    return IntStream.range(0, 200);
+    return IntStream.range(0, 300);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void noTaskIsWrongOrRefusedWithoutCause(int seed) {
     Random random = new Random(seed);
+    copies = seed % 2 == 0;
     for (int step = 0; step < STEPS; step++) {
       int day = 1 + random.nextInt(3);
       switch (random.nextInt(20)) {
         case 0 -> correct(random.nextInt(files.length));
-        case 1 -> copyBucket();
+        case 1 -> {
+          if (copies) {
+            copyBucket();
+          } else {
+            correct(day);
+          }
+        }
         case 2 -> loseLog(logs.get(random.nextInt(logs.size())));
         case 3 -> logs.add(rig.core.snapshot());
         case 4, 5 -> passDays(1 + random.nextInt(8));
@@ -67,8 +75,9 @@ class RepeatedDaysTest {
 
   private void correct(int day) {
     story.add("correct " + day);
-    // A correction may be taken back.
-    files[day] = files[day] == day ? numbers++ : day;
+    // A correction may be taken back. Across a copy that counts as one more change, since files are
+    // compared only with their task's last run.
+    files[day] = files[day] == day || copies ? numbers++ : day;
   }
 
   private void copyBucket() {

@@ -24,6 +24,7 @@ final class ScriptedWorker {
   long connection;
   Grant grant;
   boolean working;
+  int checksum;
   boolean silent;
   boolean receiving;
   boolean stuck;
@@ -147,7 +148,7 @@ final class ScriptedWorker {
             .setId(next)
             .setPredecessor(head)
             .setPosition(at)
-            .addSegments(ObjectRef.newBuilder().setKey(key));
+            .addSegments(ObjectRef.newBuilder().setKey(key).setCrc32C(checksum));
     head = next;
     return Commit.newBuilder()
         .setLease(grant.getLease())

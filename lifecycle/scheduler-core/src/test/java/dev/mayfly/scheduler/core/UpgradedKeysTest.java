@@ -3,7 +3,10 @@ package dev.mayfly.scheduler.core;
 import static dev.mayfly.scheduler.core.Workflow.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.Vouch;
 import dev.mayfly.scheduler.api.RowsTaken;
+import dev.mayfly.testports.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -52,6 +55,99 @@ class UpgradedKeysTest {
     assertThat(flow.days("latest")).containsExactly(7);
   }
 
+  @Test
+  void theDoubtPassesThroughAMiddleStep() {
+    flow.isEarlier = true;
+    threeSteps(1);
+    upgrade();
+    threeSteps(2);
+    flow.passAWeek();
+
+    assertThat(threeSteps(1)).contains("kept only ETags");
+    assertThat(flow.days("latest")).containsExactly(2);
+  }
+
+  private String threeSteps(int day) {
+    List<Integer> rows = List.of(day);
+    assertThat(clean(day, day)).isEqualTo(DONE);
+    assertThat(flow.task("sum/" + day, "no files", List.of("clean/" + day), "sum/" + day, rows))
+        .isEqualTo(DONE);
+    return flow.task("latest/" + day, "no files", List.of("sum/" + day), "latest", rows);
+  }
+
+  @Test
+  void afterACopyATaskMayReplaceOnlyItsOwnResult() {
+    flow.isEarlier = true;
+    for (int day : List.of(1, 2)) {
+      flow.task("latest/" + day, "file", List.of(), "latest", List.of(day));
+    }
+    upgrade();
+    flow.copies++;
+    flow.rig.apply(
+        LogRecord.newBuilder()
+            .setVouch(Vouch.newBuilder().setCopiedAtMs(flow.rig.now.toEpochMilli() + 1)));
+
+    assertThat(flow.task("latest/1", "file", List.of(), "latest", List.of(1))).contains("copied");
+    assertThat(flow.task("latest/2", "more", List.of(), "latest", List.of(2, 3))).isEqualTo(DONE);
+    assertThat(flow.days("latest")).containsExactly(2, 3);
+  }
+
+  @Test
+  void anAppendThatStorageLostIsNotTakenForApplied() {
+    flow.run("start", null, "total", 0);
+    Runnable backup = flow.copyDisk();
+    flow.run("day/1", "total", "total", 1);
+    // That version accepted a loss without failing the jobs that it had lost.
+    List<String> markers = List.copyOf(flow.rig.markers);
+    backup.run();
+    flow.rig.markers.clear();
+    flow.rig.markers.addAll(markers);
+    flow.rig.passSeconds(1);
+    flow.run("day/2", "total", "total", 2);
+    upgrade();
+
+    assertThat(flow.run("day/1", "total", "total", 1)).contains("only if those rows are missing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aForgottenCopyIsRefusedThoughItsTableIsForgottenOrItHasAMiddleStep(boolean middle) {
+    String last = appendTwoForgottenDays(middle);
+    if (middle) {
+      assertThat(List.of(stage(3), copy(3))).containsOnly(DONE);
+    }
+
+    assertThat(flow.plan("copy/1", Map.of(last + 1, RowsTaken.ALL_ROWS), "total"))
+        .contains("lose rows");
+  }
+
+  @Test
+  void butNotWithBoth() {
+    String last = appendTwoForgottenDays(true);
+    String answer = flow.plan("copy/1", Map.of(last + 1, RowsTaken.ALL_ROWS), "total");
+
+    KnownBug.shows(
+        "old-copy-step-of-0.3.0-drops-later-days",
+        DONE,
+        () -> assertThat(answer).contains("lose rows"));
+  }
+
+  /** Returns how the paths that the copy steps read begin. */
+  private String appendTwoForgottenDays(boolean middle) {
+    String last = middle ? "checked/" : "staged/";
+    flow.run("start", null, "total", 0);
+    for (int day : List.of(1, 2)) {
+      flow.run("stage/" + day, "total", "staged/" + day, day);
+      if (middle) {
+        flow.run("check/" + day, "staged/" + day, last + day);
+      }
+      flow.run("copy/" + day, last + day, "total");
+    }
+    flow.passAWeek();
+    upgrade();
+    return last;
+  }
+
   private String stage(int day) {
     List<Integer> days = Stream.concat(flow.days("total").stream(), Stream.of(day)).toList();
     return flow.plan("stage/" + day, Map.of("total", RowsTaken.ALL_ROWS), "staged/" + day, days);
@@ -74,7 +170,7 @@ class UpgradedKeysTest {
     upgrade();
     assertThat(List.of(stage(2), copy(2))).containsOnly(DONE);
 
-    assertThat(copy(1)).contains("'staged/1'", "would lose rows");
+    assertThat(copy(1)).contains("'staged/1'", "lose rows");
     assertThat(flow.days("total")).containsExactly(0, 1, 2);
     for (String report : List.of("report/1", "report/2")) {
       assertThat(flow.plan(report, Map.of("staged/1", RowsTaken.ALL_ROWS), "report"))

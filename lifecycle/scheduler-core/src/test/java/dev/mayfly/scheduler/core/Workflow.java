@@ -101,9 +101,14 @@ final class Workflow {
             isEarlier ? reads : keys,
             null,
             null,
-            isEarlier ? null : new InputListing(files, false, false),
+            isEarlier ? null : new InputListing(files + copies, sameAs(key, files), false, false),
             null),
         days);
+  }
+
+  private @Nullable String sameAs(String key, String files) {
+    String earlier = rig.core.key("ana", key).listing();
+    return earlier != null && earlier.startsWith(files) ? earlier : null;
   }
 
   private ReserveRequest request(
@@ -149,7 +154,9 @@ final class Workflow {
         rig.nextAttempt("host").fail(Failure.Cause.BAD_INPUT, "");
         return "failed";
       }
-      rig.nextAttempt("host").finish();
+      ScriptedWorker worker = rig.nextAttempt("host");
+      worker.checksum = days.hashCode();
+      worker.finish();
       if (rig.status(job).state() == JobState.PUBLISHING) {
         return "publishing";
       }
@@ -240,6 +247,7 @@ final class Workflow {
             .setVersion(newest.version())
             .setRemoved(newest.removed())
             .setOwner("ana")
+            .setLookedAtMs(rig.now.toEpochMilli())
             .build();
     return rig.reserve(ANA, request);
   }

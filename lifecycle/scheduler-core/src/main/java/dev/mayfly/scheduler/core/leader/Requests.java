@@ -101,6 +101,7 @@ final class Requests {
             listing ->
                 reservation
                     .setListingHash(listing.hash())
+                    .setSameAs(Objects.requireNonNullElse(listing.sameAs(), ""))
                     .setFilesUnsure(listing.filesUnsure())
                     .setQueryUnsure(listing.queryUnsure()));
     Optional.ofNullable(body.columns())

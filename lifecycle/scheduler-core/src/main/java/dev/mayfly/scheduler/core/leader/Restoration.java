@@ -92,7 +92,7 @@ final class Restoration {
             witness.run(
                 new Effect.SurveyOutput(site.path, site.jobIds()),
                 found -> {
-                  site.found = (Event.Surveyed) found;
+                  site.surveyed((Event.Surveyed) found);
                   if (site.isSoundAndUnknown()) {
                     sites.remove(site.path);
                   }
@@ -161,10 +161,7 @@ final class Restoration {
     long version = whole.map(ManifestKey::version).orElse(receipt.getSeal().getVersion());
     recall.setReceipt(
         receipt.toBuilder().setSeal(receipt.getSeal().toBuilder().setVersion(version)));
-    site.found.whole().reversed().stream()
-        .filter(key -> key.isTombstone() && key.version() > version)
-        .findFirst()
-        .ifPresent(tombstone -> recall.setRemovedBy(tombstone.version()));
+    site.removalOf(version).ifPresent(recall::setRemovedBy);
     return recall.setPruned(whole.isEmpty() || recall.getRemovedBy() > 0);
   }
 

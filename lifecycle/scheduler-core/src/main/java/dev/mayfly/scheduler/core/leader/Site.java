@@ -6,10 +6,13 @@ import dev.mayfly.scheduler.core.leader.ReceiptShelf.Lost;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Receipts.Remembered;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -21,8 +24,21 @@ final class Site {
   final List<Remembered> results = new ArrayList<>();
   Event.Surveyed found = new Event.Surveyed(List.of(), List.of());
 
+  private final Map<String, ManifestKey> wholeByJob = new HashMap<>();
+  private final NavigableSet<Long> tombstones = new TreeSet<>();
+
   Site(String path) {
     this.path = path;
+  }
+
+  void surveyed(Event.Surveyed survey) {
+    found = survey;
+    for (ManifestKey key : survey.whole()) {
+      wholeByJob.putIfAbsent(key.writer(), key);
+      if (key.isTombstone()) {
+        tombstones.add(key.version());
+      }
+    }
   }
 
   /** The jobs of which the log is to say whether they can be read. */
@@ -38,7 +54,12 @@ final class Site {
   }
 
   Optional<ManifestKey> wholeOf(String job) {
-    return found.whole().stream().filter(key -> key.isBy(job)).findFirst();
+    return Optional.ofNullable(wholeByJob.get(job));
+  }
+
+  /** The version of the first tombstone above one. */
+  Optional<Long> removalOf(long version) {
+    return Optional.ofNullable(tombstones.higher(version));
   }
 
   Optional<ManifestKey> newestWhole() {

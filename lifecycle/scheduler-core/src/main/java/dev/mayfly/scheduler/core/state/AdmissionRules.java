@@ -138,6 +138,9 @@ final class AdmissionRules {
           taken
               .setInputHash(by.getInputHash())
               .setListingHash(by.getListingHash())
+              .setSameAs(by.getSameAs())
+              .setFilesUnsure(by.getFilesUnsure())
+              .setQueryUnsure(by.getQueryUnsure())
               .setContested(true)
               .build();
       job.readAs(state.lineage.note(state.lineage.readBy(by)), by);

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.RowsTaken;
 import dev.mayfly.scheduler.api.JobState;
@@ -52,6 +53,7 @@ final class EarlierKeys {
             .filter(job -> job.state == JobState.SUCCEEDED || job.state == JobState.PUBLISHING)
             .sorted(Comparator.comparingLong(job -> job.seal.getAtMs()))
             .toList();
+    Set<Job> lost = lostAmong(sealed);
     for (Job job : sealed) {
       Map<Version, RowsTaken> read =
           new LinkedHashMap<>(
@@ -59,6 +61,7 @@ final class EarlierKeys {
       for (String path : job.reservation.getReadsList()) {
         sealedAt.getOrDefault(path, List.of()).reversed().stream()
             .filter(source -> !source.removes() && source.seal.getAtMs() <= job.reservedAtMs)
+            .filter(source -> !lost.contains(source))
             .findFirst()
             .ifPresentOrElse(
                 source -> read.put(Version.of(source), RowsTaken.UNKNOWN_ROWS),
@@ -69,6 +72,23 @@ final class EarlierKeys {
       job.sources = Sources.NONE;
       sealedAt.computeIfAbsent(job.output(), _ -> new ArrayList<>()).add(job);
     }
+  }
+
+  /** Those that a later job did not find at its path. 0.3.0 left a lost job as succeeded. */
+  private static Set<Job> lostAmong(List<Job> oldestFirst) {
+    Set<Job> lost = new HashSet<>();
+    Map<String, Deque<Job>> standing = new HashMap<>();
+    for (Job job : oldestFirst) {
+      Deque<Job> earlier = standing.computeIfAbsent(job.output(), _ -> new ArrayDeque<>());
+      PublishedVersion seen = job.reservation.getSeen();
+      while (!earlier.isEmpty()
+          && earlier.getLast().seal.getVersion() > seen.getVersion()
+          && earlier.getLast().endedAtMs < seen.getLookedAtMs()) {
+        lost.add(earlier.removeLast());
+      }
+      earlier.add(job);
+    }
+    return lost;
   }
 
   private static boolean appendsTwice(State state, Job job, ReserveJob request) {

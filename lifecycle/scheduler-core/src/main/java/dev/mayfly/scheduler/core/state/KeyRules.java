@@ -30,7 +30,7 @@ final class KeyRules {
     this.state = state;
     lineage = state.lineage;
     appends = new AppendRules(state);
-    sameness = new Sameness(lineage);
+    sameness = new Sameness(state);
   }
 
   /** The job that answers a request, unless the request is for a new one. */
@@ -93,7 +93,7 @@ final class KeyRules {
     boolean sameInput =
         sameness.hasSameInput(job, request)
             || (isSuperseded(job, request)
-                && lineage.of(job).filter(its -> sameness.doesSameWork(its, request)).isPresent());
+                && lineage.of(job).filter(sameness.of(request)::isUnchanged).isPresent());
     boolean sameQuery = job.reservation.getRequestHash().equals(request.getRequestHash());
     return switch (job.state) {
       case RESERVED, RUNNING, PUBLISHING -> true;

@@ -24,6 +24,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -80,10 +81,13 @@ final class Lineage {
 
     long query;
 
-    /** Its job's listing hash, or "", and when its key first sealed a result with that. */
+    /** Its job's listing hash. Empty for a job with no key. */
     String listing = "";
 
-    long listedAtMs;
+    long sealedAtMs;
+
+    /** As in its seal. */
+    long content;
 
     private Result(
         long number, String job, String path, long version, SubmitKey key, Sources sources) {
@@ -146,11 +150,20 @@ final class Lineage {
   private final Map<String, List<Result>> byPath = new HashMap<>();
   private final Map<SubmitKey, List<Result>> byKey = new HashMap<>();
   private final ResultColumns columns = new ResultColumns();
+
+  /** A job's version can rise, so these keys have none. */
+  private final Map<Version, Result> byJob = new HashMap<>();
+
   private final Consumer<Result> dropped;
+  private final BiConsumer<Result, Job> describer;
   private long bytes;
 
-  /** {@code dropped} hears of each result that no longer has room. */
-  Lineage(Consumer<Result> dropped) {
+  /**
+   * @param dropped hears of each result that no longer has room
+   * @param describer notes a job's work in its result, before that is added
+   */
+  Lineage(Consumer<Result> dropped, BiConsumer<Result, Job> describer) {
+    this.describer = describer;
     this.dropped = dropped;
   }
 
@@ -192,9 +205,7 @@ final class Lineage {
   Optional<Result> find(Version version) {
     return version.job().isEmpty()
         ? at(version.path(), version.version())
-        : at(version.path()).reversed().stream()
-            .filter(result -> result.job.equals(version.job()))
-            .findFirst();
+        : Optional.ofNullable(byJob.get(new Version(version.path(), 0, version.job())));
   }
 
   /** The versions that a plan reads. A path stands for its newest. */
@@ -336,7 +347,7 @@ final class Lineage {
             job.seal.getVersion(),
             SubmitKey.of(job.reservation),
             job.sources);
-    new Sameness(this).describe(result, job);
+    describer.accept(result, job);
     addWithinBounds(result);
     result.receiptMarker = job.seal.hasMarker() ? job.seal.getMarker() : null;
     columns.keep(
@@ -416,6 +427,7 @@ final class Lineage {
       byPath.computeIfPresent(oldest.path, (_, all) -> withoutFirst(all));
       byKey.computeIfPresent(oldest.key, (_, all) -> withoutFirst(all));
       columns.drop(oldest);
+      byJob.remove(new Version(oldest.path, 0, oldest.job), oldest);
       dropped.accept(oldest);
     }
     return result;
@@ -424,6 +436,7 @@ final class Lineage {
   private void add(Result result) {
     results.put(result.number, result);
     bytes += result.bytes();
+    byJob.put(new Version(result.path, 0, result.job), result);
     byPath.computeIfAbsent(result.path, _ -> new ArrayList<>(1)).add(result);
     if (result.isOfAKnownKey()) {
       byKey.computeIfAbsent(result.key, _ -> new ArrayList<>(1)).add(result);
@@ -456,7 +469,8 @@ final class Lineage {
             .setWork(result.work)
             .setQuery(result.query)
             .setListingHash(result.listing)
-            .setListedAtMs(result.listedAtMs)
+            .setSealedAtMs(result.sealedAtMs)
+            .setContent(result.content)
             .setLost(result.lost);
     Arrays.stream(result.sources.numbers).forEach(n -> saved.addSourcesBack(result.number - n));
     Optional.ofNullable(result.receiptMarker).ifPresent(saved::setReceiptMarker);
@@ -489,7 +503,8 @@ final class Lineage {
       result.query = saved.getQuery();
       result.receiptMarker = saved.hasReceiptMarker() ? saved.getReceiptMarker() : null;
       result.listing = saved.getListingHash();
-      result.listedAtMs = saved.getListedAtMs();
+      result.sealedAtMs = saved.getSealedAtMs();
+      result.content = saved.getContent();
       add(result);
     }
   }

@@ -4,8 +4,11 @@ import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.core.state.Lineage.Result;
+import dev.mayfly.scheduler.core.state.Lineage.Version;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -20,17 +23,20 @@ final class OldKeyRules {
   OldKeyRules(State state) {
     this.state = state;
     lineage = state.lineage;
-    sameness = new Sameness(lineage);
+    sameness = new Sameness(state);
   }
 
   /** {@code newest} is the version that the request would replace, or zero. */
   Optional<Refusal> problem(ReserveJob request, long newest) {
-    Optional<Result> replaced = lineage.at(request.getOutput(), newest).filter(_ -> newest > 0);
+    if (newest == 0) {
+      return Optional.empty();
+    }
+    Optional<Result> replaced = lineage.at(request.getOutput(), newest);
     return sameness
         .toCompareWith(SubmitKey.of(request))
-        .filter(last -> !last.lost && newest >= last.version)
-        .flatMap(last -> problem(request, last, replaced.filter(its -> isLater(its, last))))
-        .or(() -> replaced.flatMap(its -> forgottenCopy(request, its)));
+        .filter(last -> !last.lost && newest > last.version)
+        .flatMap(last -> replaced.flatMap(its -> problem(request, last, its)))
+        .or(() -> forgottenCopy(request, replaced.filter(Result::isOfAKnownKey)));
   }
 
   /** An append has rules of its own, and a staging path is there to be replaced. */
@@ -40,17 +46,29 @@ final class OldKeyRules {
         && lineage.firstOfItsKey(other).number > lineage.firstOfItsKey(own).number;
   }
 
-  private Optional<Refusal> problem(ReserveJob request, Result last, Optional<Result> later) {
-    if (sameness.doesSameWork(last, request)) {
-      return later.filter(_ -> state.job(last.job) == null).map(its -> forgotten(last, its));
+  private Optional<Refusal> problem(ReserveJob request, Result last, Result newest) {
+    Sameness.Reading reading = sameness.of(request);
+    if (reading.isUnchanged(last)) {
+      return Optional.of(forgotten(last, newest))
+          .filter(_ -> state.job(last.job) == null && isLater(newest, last));
     }
-    return doubt(request, last, later.isPresent())
+    // A run by hand must not stop a task whose source has new rows every night.
+    return reading
+        .doubt(last)
+        .filter(_ -> isFollowedByAnotherTask(last))
         .map(
             doubt ->
                 new Refusal(
                     Reason.CONFLICT,
-                    "job %s has published under the key '%s', but %s; give a new key only to run it again"
-                        .formatted(last.job, request.getKey(), doubt)));
+                    "job %s has published under the key '%s', but %s; a later job has published version %s of '%s', so give a new key only to replace that"
+                        .formatted(
+                            last.job, request.getKey(), doubt, newest.version, newest.path)));
+  }
+
+  private boolean isFollowedByAnotherTask(Result own) {
+    return lineage.at(own.path).stream()
+        .filter(other -> other.number > own.number && !other.gone && !other.listing.isEmpty())
+        .anyMatch(other -> isLater(other, own));
   }
 
   private static Refusal forgotten(Result own, Result later) {
@@ -60,60 +78,52 @@ final class OldKeyRules {
             .formatted(own.job, own.key.key(), later.version, later.path));
   }
 
-  /** Why it is not known whether a request that seems to differ from a result's job really does. */
-  private Optional<String> doubt(ReserveJob request, Result last, boolean replacesLater) {
-    Job job = state.job(last.job);
-    String copied = "the bucket has been copied since, and nothing shows whether ";
-    if (request.getQueryUnsure()
-        && sameness.hasSameSources(last, request)
-        && (job == null || !job.reservation.getInputHash().equals(request.getInputHash()))) {
-      return Optional.of(copied + "its code has changed, as it has no source");
-    }
-    if (!Sameness.hasSameQuery(last, request) || request.getListingHash().isEmpty()) {
-      return Optional.empty();
-    }
-    if (!Sameness.isKnownByEtags(last)) {
-      return Optional.of(copied + "its files have changed, as their bytes don't give their ETags")
-          .filter(_ -> request.getFilesUnsure() && sameness.hasSameSources(last, request));
-    }
-    String etags = "its input has changed, as Mayfly 0.3.0 kept only ETags";
-    if ((job != null || replacesLater) && state.markers().wasCopiedSince(last.listedAtMs)) {
-      return Optional.of(copied + etags);
-    }
-    return Optional.of("what it read has been made again, and nothing shows whether " + etags)
-        .filter(_ -> replacesLater && sameness.readsOnlyRemakes(request, last));
-  }
-
   /**
-   * 0.3.0 kept the key of an append's first step, and not that of its copy. Such a copy reads what
-   * a spent key staged, at a path that the table's later appends have nothing to do with.
+   * 0.3.0 kept the key of an append's first step, and nothing of its later ones. Its copy reads a
+   * forgotten result, at a path that the table's later appends have nothing to do with.
+   *
+   * @param newest empty if that is forgotten too. Only a kept key then shows an append
    */
-  private Optional<Refusal> forgottenCopy(ReserveJob request, Result newest) {
-    if (!newest.appends || lineage.isStaging(newest.path)) {
-      return Optional.empty();
-    }
+  private Optional<Refusal> forgottenCopy(ReserveJob request, Optional<Result> newest) {
     var reads = lineage.readBy(request);
-    var unknown =
+    List<Version> unknown =
         reads.keySet().stream()
+            .filter(read -> !read.job().isEmpty())
             .filter(read -> lineage.find(read).filter(Result::isOfAKnownKey).isEmpty())
             .toList();
     if (unknown.isEmpty()
-        || lineage.ancestry(lineage.known(reads).numbers, newest.number).contains(newest)) {
+        || request.hasReadVersion()
+        || !lineage.of(SubmitKey.of(request)).isEmpty()) {
       return Optional.empty();
     }
-    Set<String> usual =
-        lineage.ancestry(newest.sources.numbers, 0).stream()
-            .map(result -> result.path)
-            .collect(Collectors.toSet());
-    Set<String> spent = state.keys.spentJobs();
+    Predicate<Version> isStaged =
+        newest.map(end -> besideTheAppend(end, lineage.known(reads))).orElseGet(this::byASpentKey);
     return unknown.stream()
-        .filter(read -> !usual.contains(read.path()) && spent.contains(read.job()))
+        .filter(isStaged)
         .findFirst()
         .map(
             read ->
                 new Refusal(
                     Reason.EXPIRED,
-                    "'%s' holds a step of an append that has left the history, and other jobs have added to '%s', so replacing it would lose rows. If this is no append, run it once without --retry"
-                        .formatted(read.path(), newest.path)));
+                    "'%s' may hold a step of an append that has left the history, so replacing '%s' could lose rows. If this is no append, run it once without --retry"
+                        .formatted(read.path(), request.getOutput())));
+  }
+
+  private Predicate<Version> byASpentKey() {
+    Set<String> spent = state.keys.spentJobs();
+    return read -> spent.contains(read.job());
+  }
+
+  private Predicate<Version> besideTheAppend(Result end, Sources sources) {
+    if (!end.appends
+        || lineage.isStaging(end.path)
+        || lineage.ancestry(sources.numbers, end.number).contains(end)) {
+      return _ -> false;
+    }
+    Set<String> usual =
+        lineage.ancestry(end.sources.numbers, 0).stream()
+            .map(result -> result.path)
+            .collect(Collectors.toSet());
+    return read -> !usual.contains(read.path());
   }
 }

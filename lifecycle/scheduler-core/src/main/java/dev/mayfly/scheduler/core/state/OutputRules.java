@@ -65,6 +65,7 @@ final class OutputRules {
             .build();
     if (!state.earlierRules) {
       state.lineage.loseAbove(job.output(), seal.getSeen().getVersion());
+      job.seal = job.seal.toBuilder().setContent(Sameness.contentOf(job)).build();
       if (Receipts.isDue(job)) {
         job.seal = job.seal.toBuilder().setMarker(state.markers().floor()).build();
       }

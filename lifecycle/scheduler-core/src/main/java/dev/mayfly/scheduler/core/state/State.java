@@ -23,7 +23,9 @@ public final class State {
 
   final SubmitKeys keys = new SubmitKeys();
   final ClosedTries closedTries = new ClosedTries();
-  final Lineage lineage = new Lineage(this::spendKeyOfAppend);
+  final Lineage lineage =
+      new Lineage(
+          this::spendKeyOfAppend, (result, job) -> new Sameness(this).describe(result, job));
   private final Map<String, Lease> leaseByWorker = new LinkedHashMap<>();
   private final Markers markers = new Markers();
 
@@ -69,14 +71,14 @@ public final class State {
 
   /** Whether a request reads the very files and versions that a job has read. */
   boolean hasSameInput(Job job, ReserveJob request) {
-    return new Sameness(lineage).hasSameInput(job, request);
+    return new Sameness(this).hasSameInput(job, request);
   }
 
   /** What an analyst's key stands for, given how to describe a job. */
   public KeyStatus statusOf(String analyst, String key, Function<Job, JobStatus> report) {
     Optional<Job> job = jobOf(analyst, key);
     Optional<Lineage.Result> result =
-        new Sameness(lineage)
+        new Sameness(this)
             .toCompareWith(new SubmitKey(analyst, key))
             .filter(last -> !Sameness.isKnownByEtags(last));
     return new KeyStatus(
@@ -85,7 +87,7 @@ public final class State {
         job.map(Job::requestHash).orElse(null),
         job.filter(this::keepsResult).isPresent(),
         result.map(last -> last.listing).orElse(null),
-        result.filter(last -> markers.wasCopiedSince(last.listedAtMs)).isPresent());
+        result.filter(last -> markers.wasCopiedSince(last.sealedAtMs)).isPresent());
   }
 
   private void spendKeyOfAppend(Lineage.Result dropped) {

@@ -39,12 +39,13 @@ record OutputSurvey(ObjectStore store) {
    * Looks at these jobs' versions and at tombstones, and at others until it has found a whole one.
    */
   Event.Surveyed survey(String path, List<String> jobs) throws IOException {
+    Set<String> wanted = Set.copyOf(jobs);
     List<ManifestKey> whole = new ArrayList<>();
     List<ManifestKey> broken = new ArrayList<>();
     List<ManifestKey> unread = new ArrayList<>();
     LongAccumulator copiedAtMs = new LongAccumulator(Math::max, 0);
     for (ManifestKey key : new Manifests(store).keys(path).reversed()) {
-      if (whole.isEmpty() || key.isTombstone() || jobs.stream().anyMatch(key::isBy)) {
+      if (whole.isEmpty() || key.isTombstone() || wanted.contains(key.job())) {
         try {
           (key.isTombstone() || hasItsFiles(key, copiedAtMs) ? whole : broken).add(key);
         } catch (NotAManifestException | DamagedObjectException mayYetBeRepaired) {

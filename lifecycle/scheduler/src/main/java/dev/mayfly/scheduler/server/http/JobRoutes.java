@@ -152,6 +152,9 @@ final class JobRoutes {
             ? null
             : new InputListing(
                 Json.text(listing.hash(), "inputListing's hash", KEY_CHARACTERS),
+                listing.sameAs() == null
+                    ? null
+                    : Json.text(listing.sameAs(), "inputListing's sameAs", KEY_CHARACTERS),
                 listing.filesUnsure(),
                 listing.queryUnsure()),
         body.columns());
