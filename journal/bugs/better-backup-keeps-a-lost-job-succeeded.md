@@ -14,3 +14,5 @@ Comparing the times of seals was weighed, but a clock that is wrong would then c
 
 **Cost.** At first only a job that could be a step of an append left a receipt, so another job still showed as succeeded if its rival had been pruned. Now every job with an output leaves one
 (`ChangedDiskTest.soIsOneThatWasNoRetry`). That is one more write before each manifest, which was not timed. A lost log also gets all those jobs back.
+
+**What is left.** A job of 0.3.0 has no receipt, and none can be made for it, so it still shows as succeeded in that case. `ChangedDiskTest.soIsOneThatLeftNoReceiptThoughItsRivalWasPruned` marks this.

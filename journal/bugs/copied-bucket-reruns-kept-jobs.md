@@ -10,7 +10,7 @@ Day 2, whose input came from the AWS CLI, returned its job. So their shared outp
 **Fix.** The client works out the earlier ETags from the files' bytes. [The decision](../what-makes-two-inputs-the-same.md) has the options, a first fix by sizes and times, and the cost.
 `accept-loss` sees that the bucket is a copy from a result's file that was stored after its seal, which needs no log.
 
-A job of 0.3.0 has only a hash of its ETags, so after a copy its key is refused if those differ. So is that of a Java job with no `source`, which is known by its plan, and a plan holds ETags.
+A job of 0.3.0 has only a hash of its ETags, so after a copy it can't replace a later key's result if those differ. Nor can a Java job with no `source`, which is known by its plan, and a plan holds ETags.
 Planning it again with other ETags was weighed, but those of the outputs that it read can't be worked out, so every such job would have to be planned twice.
 
 **Test.** `CopiedBucketTest`; `FingerprintTest`.

@@ -6,6 +6,6 @@
 
 **Cause.** The forgotten task ran again, so the remembered one read new files and ran too. A source that had been removed and made again did the same.
 
-**Fix.** A source that came from the same work counts as unchanged, where running would replace a later result: see [the rule](../what-makes-two-inputs-the-same.md).
+**Fix.** A source that came from the same work, and has the same bytes, counts as unchanged, where running would replace a later result: see [the rule](../what-makes-two-inputs-the-same.md).
 
 **Test.** `RepeatedDaysTest`.

@@ -6,8 +6,12 @@
 
 **Cause.** 0.3.0 kept the key of the first step only, and nothing of what the staged rows were made from.
 
-**Fix.** A retry is refused if it reads the result of such a kept key's job and would replace the end of an append that it has not read, unless the table's later appends read that path too.
+**Fix.** A new key's retry is refused if it reads a forgotten result and would replace the end of an append that it has not read, unless the table's later appends read that path too. If the table's newest version is forgotten as well,
+it is refused if it reads the result of a key that 0.3.0 kept. The first fix needed both a known append and a kept key, and a tester of the fixes broke it with a weekly table, and with three steps.
 
-**Test.** `UpgradedKeysTest.aCopyStepWhoseKeyWasNotKeptDropsNoLaterDay`.
+**Test.** `UpgradedKeysTest.aCopyStepWhoseKeyWasNotKeptDropsNoLaterDay` and `aForgottenCopyIsRefusedThoughItsTableIsForgottenOrItHasAMiddleStep`.
 
-**Cost.** A job that rebuilds one appended table from another that 0.3.0 last appended to needs one run without `--retry`. If 0.3.0 had also forgotten the last append to the table, nothing shows that it is one, and the copy runs.
+**Cost.** A job that rebuilds an appended table from an output that 0.3.0 had forgotten needs one run without `--retry`. So does one that replaces a forgotten output from a table whose last append 0.3.0 had forgotten.
+
+**What is left.** With three steps and no append to the table since a week before the upgrade, the copy reads one forgotten output and replaces another. Any monthly job with an old lookup does the same, so it runs.
+`UpgradedKeysTest.butNotWithBoth` marks this.
