@@ -11,6 +11,10 @@ Only beginning an upload shows that. A listing of another bucket began none, and
 **Fix.** A listing of another bucket begins its upload in the cluster's own, which is on the same disks. A listing that has given up looks up each object. That succeeds if both
 disks have it, and otherwise waits for a third, which tells a live file from a deleted one.
 
+A second reader found two faults with two nodes down. A leftover of a pruned manifest kept `get` from the sound newest version, so manifests and the engine's own objects are not
+looked up: their readers take the newest, or fail on reading. And each of a listing's several requests waited its own 10 s, so that `get` failed after 120 s where 0.3.0 took 26.
+The client now remembers for a minute that it gave up, or until a check passes.
+
 To wait longer before giving up would only have moved the fault to a store that has lost two nodes for good. To refuse such listings would have kept `get` from what can still be read.
 
 **Test.** `MinioNodesTest.aDeletedFileIsNotListedWhileTwoNodesAreDown` and `aDeletedFileIsNotListedInAnotherBucketWhileNodesMeet`. [Two gaps remain](k2-k30-several-erasure-sets.md).

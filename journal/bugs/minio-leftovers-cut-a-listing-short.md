@@ -39,4 +39,4 @@ also refuse a single MinIO process for good, since its health check gives the sa
 four processes in turn, and also the one that keeps a short name. That test's last part, with a key that may only read and one address for all nodes, is expected to fail.
 
 **Cost.** While a disk is away, a table is walked twice. With one of four nodes down, a key without `admin:InspectData` can't list a table with a
-name of one letter one time in 64, nor the whole bucket one time in four.
+name of one letter one time in 64, nor the whole bucket one time in four. The same goes for the only folder that its `s3:prefix` allows, so such a query fails where 0.3.0 answered, rightly or not. Each shorter prefix that it may list makes that four times rarer.

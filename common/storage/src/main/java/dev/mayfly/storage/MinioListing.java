@@ -37,6 +37,10 @@ final class MinioListing {
   private static final String QUORUM_KEY = "_mayfly/quorum";
   private static final Pattern DOTS = Pattern.compile("(?U)(^|/)\\s*\\.\\.?\\s*\\z");
 
+  /** The engine's own objects, and manifests, of which readers take a path's newest. */
+  private static final Pattern HARMLESS_IF_DELETED =
+      Pattern.compile("^_mayfly/|/manifest-\\d{10}-[^/]*\\.json\\z");
+
   /** Each has a chance of one in the number of nodes to belong to a given one. */
   private static final int MOST_PREFIXES = 8;
 
@@ -173,7 +177,7 @@ final class MinioListing {
         retries.afterFailure(
             source,
             new IOException(
-                "MinIO can't be sure to list all of '%s' while its node %s is away; bring that back, name a longer prefix, or use a key with admin:InspectData (%s)"
+                "MinIO can't be sure to list all of '%s' while its node %s is away; bring that back, name a longer prefix, let this key list shorter ones, or use a key with admin:InspectData (%s)"
                     .formatted(
                         prefix, disks.missingKeeper(bucket, prefix).orElse(""), e.getMessage())));
         var _ = fetch(request(prefix, ""));
@@ -320,7 +324,7 @@ final class MinioListing {
       if (object.key().startsWith(prefix)) {
         last = object.key();
         ObjectInfo earlier = found.put(last, object);
-        if (request.mayShowDeleted
+        if ((request.mayShowDeleted && !HARMLESS_IF_DELETED.matcher(last).find())
             || (earlier == null ? mayHaveExpired(last, entry) : !earlier.equals(object))) {
           doubtful.add(last);
         }

@@ -27,6 +27,9 @@ final class MinioQuorum {
    */
   private static final int MOST_FAILURES_OF_A_LISTING = 12;
 
+  /** For so long after one has given up, the next does so at its first failure. */
+  private static final long GIVEN_UP_NANOS = 60_000_000_000L;
+
   private static final String WRITE_HEALTH = "minio/health/cluster";
   private static final String READ_HEALTH = WRITE_HEALTH + "/read";
 
@@ -46,6 +49,7 @@ final class MinioQuorum {
 
   private volatile @Nullable Count count;
   private volatile boolean disksAreAway;
+  private volatile long insistsFromNanos = System.nanoTime();
   private final Asker asker;
   private final boolean severalNodes;
   private final Map<Endpoint, Confirmed> confirmed = new ConcurrentHashMap<>();
@@ -67,6 +71,7 @@ final class MinioQuorum {
 
   /** Throws if the endpoint may not have the request. */
   void before(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
+    request.mayShowDeleted = request.listsObjects && !insists(retries);
     if (request.quorumKeys.isEmpty()) {
       return;
     }
@@ -75,7 +80,7 @@ final class MinioQuorum {
         var _ = health(endpoint, WRITE_HEALTH, false, retries);
       }
       require(endpoint, request, retries);
-    } else if (insists(retries)) {
+    } else if (!request.mayShowDeleted) {
       Confirmed last = confirmed.get(endpoint);
       request.restsOnOldCheck =
           !disksAreAway
@@ -96,8 +101,10 @@ final class MinioQuorum {
       }
     } else if (severalNodes || reply.header("server").startsWith("MinIO")) {
       // A node that can't reach a set fails most listings, and now and then just leaves it out.
-      request.disksWereAway = judgeListing(reply.endpoint, retries);
-      request.mayShowDeleted = !insists(retries);
+      request.disksWereAway = judgeListing(reply.endpoint, !request.mayShowDeleted, retries);
+      if (request.mayShowDeleted) {
+        insistsFromNanos = System.nanoTime() + GIVEN_UP_NANOS;
+      }
       disksAreAway = request.disksWereAway;
       if (request.disksWereAway && request.restsOnOldCheck) {
         request.restsOnOldCheck = false;
@@ -110,7 +117,8 @@ final class MinioQuorum {
    * Returns whether any disk is away. Counting them takes MinIO a second while a peer is down, so a
    * recent count stands if the health checks rule out every state that would be too bad.
    */
-  private boolean judgeListing(Endpoint endpoint, Retries retries) throws IOException {
+  private boolean judgeListing(Endpoint endpoint, boolean insists, Retries retries)
+      throws IOException {
     // It asks whether every set could still be written without this node.
     Optional<Reply> maintenance = health(endpoint, WRITE_HEALTH, true, retries);
     if (maintenance.isEmpty()) {
@@ -118,12 +126,12 @@ final class MinioQuorum {
     }
     boolean hasSpare = maintenance.get().status == 200;
     if (!hasSpare) {
-      var _ = health(endpoint, insists(retries) ? WRITE_HEALTH : READ_HEALTH, false, retries);
+      var _ = health(endpoint, insists ? WRITE_HEALTH : READ_HEALTH, false, retries);
     }
     Count last = count;
     if (last == null
         || System.nanoTime() - last.atNanos() > COUNT_NANOS
-        || !(hasSpare || insists(retries))
+        || !(hasSpare || insists)
         || !maintenance.get().header("x-minio-healing-drives").isEmpty()
         || last.disks().flatMap(MinioDisks::doubt).isPresent()
         || (!hasSpare && last.disks().filter(MinioDisks::allNodesAnswer).isPresent())
@@ -150,8 +158,9 @@ final class MinioQuorum {
     }
   }
 
-  private static boolean insists(Retries retries) {
-    return retries.failures() < MOST_FAILURES_OF_A_LISTING;
+  private boolean insists(Retries retries) {
+    boolean gaveUpLately = System.nanoTime() - insistsFromNanos < 0;
+    return retries.failures() < (gaveUpLately ? 1 : MOST_FAILURES_OF_A_LISTING);
   }
 
   /** Throws if the node fails the check. Empty if the store is not MinIO. */
@@ -184,6 +193,7 @@ final class MinioQuorum {
     // The checks only read the retries, so they may share them.
     var _ = AtOnce.failing(keys, key -> check(endpoint, request.quorumBucket, key, retries));
     confirmed.put(endpoint, new Confirmed(keys, askedAt));
+    insistsFromNanos = askedAt;
   }
 
   /** Returns whether the node began an upload. Only its lack of disks is a failure. */

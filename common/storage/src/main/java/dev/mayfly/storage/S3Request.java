@@ -39,7 +39,7 @@ final class S3Request {
   /** Set once a listing is answered: whether that MinIO node lacked any disk. */
   boolean disksWereAway;
 
-  /** Set once a listing is answered: whether it had given up waiting for a node that can write. */
+  /** Whether this try of a listing has given up waiting for a node that can write. */
   boolean mayShowDeleted;
 
   /** Whether the store has answered any try with an error that may pass. */

@@ -226,9 +226,18 @@ final class MinioNodesTest {
     List<String> live = put(store, "t/");
     List<String> tidy = put(store, "u/");
     minio.leave(0, live.getFirst(), "t/deleted", 1);
+    String newest = "out/manifest-0000000002-b.json";
+    store.put(newest, new byte[1]);
+    Path pruned = Files.createDirectory(minio.stored(0, "out/manifest-0000000001-a.json"));
+    Files.copy(minio.stored(0, newest + "/xl.meta"), pruned.resolve("xl.meta"));
     minio.kill(2);
     minio.kill(3);
     assertThat(Fixtures.keys(store, "u/")).isEqualTo(tidy);
+    long begun = store.requests().writes();
+    assertThat(Fixtures.keys(store, "out/")).endsWith(newest);
+    assertThat(store.requests().writes() - begun)
+        .as("requests once it has given up")
+        .isLessThan(25);
 
     var all = new FutureTask<>(() -> Fixtures.keys(store, "t/"));
     var some = new FutureTask<>(() -> store.listSome("t/").stream().map(ObjectInfo::key).toList());
