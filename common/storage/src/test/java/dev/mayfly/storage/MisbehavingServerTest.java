@@ -53,6 +53,7 @@ class MisbehavingServerTest {
 
   private final BlockingQueue<Scripted> script = new LinkedBlockingQueue<>();
   private final List<String> seen = new CopyOnWriteArrayList<>();
+  private final List<String> paths = new CopyOnWriteArrayList<>();
   private final Set<InetSocketAddress> connections = ConcurrentHashMap.newKeySet();
   private volatile String mark = "";
   private volatile String serverName = "AmazonS3";
@@ -240,6 +241,17 @@ class MisbehavingServerTest {
       assertThat(nodes.listSome("")).hasSize(1);
     }
     assertThat(script).isEmpty();
+  }
+
+  @Test
+  void aListingOfAnotherBucketChecksTheQuorumInItsOwn() throws IOException {
+    beCareful();
+    ok(BEGUN, "", NOTHING);
+
+    assertThat(store.bucket("other").listSome("")).isEmpty();
+    assertThat(seen).containsExactly("POST", "DELETE", "GET");
+    assertThat(paths)
+        .containsExactly("/bucket/_mayfly/quorum0", "/bucket/_mayfly/quorum0", "/other");
   }
 
   @Test
@@ -431,6 +443,7 @@ class MisbehavingServerTest {
       exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
       connections.add(exchange.getRemoteAddress());
       seen.add(exchange.getRequestMethod());
+      paths.add(exchange.getRequestURI().getPath());
       mark =
           exchange
               .getRequestHeaders()

@@ -141,10 +141,22 @@ final class Minio {
   Credentials keysThatMayOnly(String... actions) throws IOException, InterruptedException {
     String statement =
         "{\"Effect\":\"Allow\",\"Action\":[\"%s\"],\"Resource\":[\"arn:aws:s3:::*\"]}";
+    return keysWith(Stream.of(actions).map(action -> statement.replace("%s", action)));
+  }
+
+  /** Temporary keys that may list one folder, and nothing else. */
+  Credentials keysThatMayOnlyList(String folder) throws IOException, InterruptedException {
+    String statement =
+        """
+        {"Effect":"Allow","Action":["s3:ListBucket"],"Resource":["arn:aws:s3:::*"],
+        "Condition":{"StringLike":{"s3:prefix":["%s*"]}}}\
+        """;
+    return keysWith(Stream.of(statement.replace("%s", folder)));
+  }
+
+  private Credentials keysWith(Stream<String> statements) throws IOException, InterruptedException {
     String policy =
-        Stream.of(actions)
-            .map(action -> statement.replace("%s", action))
-            .collect(joining(",", "{\"Version\":\"2012-10-17\",\"Statement\":[", "]}"));
+        statements.collect(joining(",", "{\"Version\":\"2012-10-17\",\"Statement\":[", "]}"));
     String form = "Action=AssumeRole&Version=2011-06-15&Policy=" + UrlText.encode(policy);
     URI node = endpoints.getFirst();
     var headers =

@@ -114,6 +114,25 @@ final class MinioNodesTest {
     }
   }
 
+  /** The second node keeps the walks of that folder. */
+  @Test
+  void aKeyForOneFolderListsItWhileItsKeeperIsDown() throws Exception {
+    start(4);
+    List<String> live = put(store, NESTED);
+    var limited =
+        new StorageSettings(minio.endpoints, Fixtures.BUCKET, minio.keysThatMayOnlyList(NESTED));
+    try (var client = new S3Store(limited);
+        var brief = new S3Store(limited, Fixtures.BRIEF)) {
+      assertThat(Fixtures.keys(client, NESTED)).isEqualTo(live);
+      minio.kill(1);
+
+      KnownBug.shows(
+          "folder-key-cannot-list-with-one-node-down",
+          "let this key list shorter ones",
+          () -> assertThat(Fixtures.keys(brief, NESTED)).isEqualTo(live));
+    }
+  }
+
   private StorageSettings settingsOfAKeyThatMayOnly(String... actions) throws Exception {
     return new StorageSettings(minio.endpoints, Fixtures.BUCKET, minio.keysThatMayOnly(actions));
   }
