@@ -10,9 +10,12 @@ that each look like a row". A query of several lines, or an address whose lines 
 **Fix.** Three kinds of line are no longer a sign of rows: one that is indented and ends in a separator, one with doubled quotes inside a field,
 and, where every column is text, one with fewer than two fields that are not blank.
 
+A tester of that fix, also a model, showed a log with `10:00:00,123` on each line, and a query with a comment after each comma. Where every column is text,
+the lines that open and close the value must now be whole records too, as they are around stray quotes.
+
 Ignoring every line that ends in a separator would be simpler. But `1001,` is a usual row of a table whose comments are mostly empty, and such rows would then be lost between stray quotes.
 
-**Test.** `MisleadingFilesTest.linesOfJsonOrOfAListAreOneValue`, and `paddedOrEmptyFieldsDoNotHideStrayQuotes` for the other side.
+**Test.** `MisleadingFilesTest.linesOfJsonOrOfAListAreOneValue`, and `paddedOrEmptyFieldsDoNotHideStrayQuotes` for the other side. `aLogOrAQueryIsOneValueInATableOfText` has the later two.
 
-**Cost.** Rows of those three kinds go unnoticed between two stray quotes if a bad line lies among them, as in 0.3.0. With no bad line they are still refused.
+**Cost.** Rows of those three kinds go unnoticed between two stray quotes if a bad line lies among them, as in 0.3.0. So do rows of only text if the bad line is the first or the last. With no bad line they are still refused.
 A list of numbers with no indent, after a column of numbers, has the same bytes as rows, and needs `quote` to be set.

@@ -11,9 +11,11 @@ import dev.mayfly.api.data.Row;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.task.Finding;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -180,7 +182,27 @@ class MisleadingFilesTest {
     }
     assertThat(csv(text, "repeated_headers", "data").rows()).hasSize(3);
     assertThat(csv(text.substring(1)).rows()).contains(Row.of("\ufefftier", "customer"));
-    assertThat(csv(text.replace("customer", "7")).rows()).contains(Row.of("\ufefftier", "7"));
+    assertThat(csv(text.replace("customer", "7")).rows()).contains(Row.of("tier", "7"));
+  }
+
+  /** Pandas writes a mark each time that it appends to a compressed file. */
+  @Test
+  void aByteOrderMarkInACompressedFileMayStartARow() throws IOException {
+    ByteArrayOutputStream file = new ByteArrayOutputStream();
+    for (String part : List.of("\ufeffaccount,plan\na,free\n", "\ufeffb,paid\n")) {
+      try (GZIPOutputStream member = new GZIPOutputStream(file)) {
+        member.write(part.getBytes(UTF_8));
+      }
+    }
+    assertThat(new MemoryTable(TEXT).with("a.csv.gz", file.toByteArray()).rows()).isEqualTo(ROWS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"10:00:00,120 INFO\n%s10:00:09,000 INFO", "SELECT\n%s  z FROM t"})
+  void aLogOrAQueryIsOneValueInATableOfText(String frame) throws IOException {
+    String value = frame.formatted("c1, -- a comment\n".repeat(9));
+    assertThat(csv("account,plan\na,\"" + value + "\"\n").rows())
+        .containsExactly(Row.of("a", value));
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.mayfly.formats.file.ColumnNames;
 import dev.mayfly.formats.file.FileRange;
 import dev.mayfly.formats.file.Findings;
 import dev.mayfly.formats.file.RowReader;
+import dev.mayfly.formats.text.ByteOrderMark;
 import dev.mayfly.formats.text.TextFile;
 import dev.mayfly.formats.text.TextReader;
 import dev.mayfly.formats.value.BadValueException;
@@ -258,14 +259,7 @@ public final class CsvReader extends TextReader {
       refuseStrayQuotes(start, at, count);
     }
     return switch (falseRows.judge(window.bytes(), cuts, at, count)) {
-      case ROW -> {
-        if (marksHeaders
-            && cuts[at] >= start
-            && falseRows.mayBeNames(window.bytes(), cuts, at, count)) {
-          refuseOtherHeader(start);
-        }
-        yield keepMarkOfAValue(start, at);
-      }
+      case ROW -> cuts[at] < start || isMarkedRow(start, at);
       case EMPTY -> isEmptyRowData(start);
       case SAME_HEADER -> isHeaderData(start, true);
       case OTHER_HEADER -> isHeaderData(start, false);
@@ -277,10 +271,17 @@ public final class CsvReader extends TextReader {
     };
   }
 
-  /** Where files have headers, a byte order mark before a row starts no file, and so is text. */
-  private boolean keepMarkOfAValue(int start, int at) {
-    if (options.header() && window.bytes()[cuts[at] + 1] != dialect.quote()) {
-      cuts[at] = start - 1;
+  /**
+   * A byte order mark starts a file that was joined on, or rows that were appended, as pandas does
+   * to a compressed file. But where the header has none, it is a part of the value.
+   */
+  private boolean isMarkedRow(int start, int at) {
+    if (!marksHeaders) {
+      if (options.header() && window.bytes()[cuts[at] + 1] != dialect.quote()) {
+        cuts[at] = start - 1;
+      }
+    } else if (file.seekable() && falseRows.mayBeNames(window.bytes(), cuts, at, width)) {
+      refuseOtherHeader(start);
     }
     return true;
   }
@@ -325,7 +326,10 @@ public final class CsvReader extends TextReader {
                     + " such lines out, or 'data' to read them."
                 : " seems to be a header with other columns, or in another order. Store its rows as"
                     + " a file of their own, or if it is a row, set the table option"
-                    + " repeated_headers = 'data', or null_text to its word for a missing value."));
+                    + " repeated_headers = 'data'"
+                    + (ByteOrderMark.past(window.bytes(), start) > start
+                        ? ". It starts with a byte order mark, as a file does."
+                        : ", or null_text to its word for a missing value.")));
   }
 
   private void refuseStrayQuotes(int start, int at, int count) {

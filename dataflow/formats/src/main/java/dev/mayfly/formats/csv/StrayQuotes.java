@@ -43,19 +43,23 @@ final class StrayQuotes {
     int separators = field;
     int lines = 0;
     int whole = 0;
+    boolean opensARow = false;
     for (int index = from; index < to; index++) {
       if (bytes[index] == dialect.separator()) {
         separators++;
       } else if (CsvDialect.isLineBreak(bytes[index])
           && !CsvDialect.isLineBreak(bytes[index - 1])) {
         lines++;
+        opensARow |= lines == 1 && separators == width - 1;
         whole += separators == width - 1 ? 1 : 0;
         separators = 0;
       }
     }
     int inner = lines - 1;
     boolean all = whole == lines && separators == field;
-    if (whole == 0 || !(all || isMost(whole, inner))) {
+    // With no type to tell, a log or a query differs from rows only in its first or last line.
+    boolean mayHideRows = !typed.isEmpty() || (opensARow && separators == field);
+    if (whole == 0 || !mayHideRows || !(all || isMost(whole, inner))) {
       return false;
     }
     List<String> later =
