@@ -11,6 +11,10 @@ The test's empty output had none.
 **Fix.** A row group with no rows has no values, and an output counts by its rows. A duration's unit now counts only if
 [the pages show a value](null-field-changes-other-files-values.md), where the footer can't say.
 
-**Test.** `DriftingFilesTest.aRowGroupOfNoRowsDoesNotChangeOtherFiles`, `TableColumnsTest.anOutputWithNoRowsAddsItsColumnsButNoType`, and `DurationsTest.aFileOfOnlyNullsAgreesWithAnyEvenWithNoStatistics`.
+A tester of that fix, also a model, showed a month with three days of rows, none of which was among the 16 sampled files. For a column with no value in the sample, `TableColumns` now reads on, the largest files first,
+until one has a value. A nested column of an empty file no longer counts either, and no reader is opened for such a file's columns.
+
+**Test.** `TableColumnsTest.aColumnWithNoValueInTheSampleGetsItsTypeFromAnotherFile`, `DriftingFilesTest.aRowGroupOfNoRowsDoesNotChangeOtherFiles`, `TableColumnsTest.anOutputWithNoRowsAddsItsColumnsButNoType`, and `DurationsTest.aFileOfOnlyNullsAgreesWithAnyEvenWithNoStatistics`.
 
 **Cost.** A task makes one more request for each column of durations that it reads in a file with no statistics, or one for each row group up to the first value.
+If a table lists no columns, and one that is not text is null in every file, planning reads every footer, 16 at once. For a column of text it reads only 16 more, since a file that disagrees is then refused by name.

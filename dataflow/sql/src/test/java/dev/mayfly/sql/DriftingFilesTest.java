@@ -178,6 +178,10 @@ final class DriftingFilesTest {
             group -> group.setNum_rows(0).getColumns().getFirst().getMeta_data().setNum_values(0));
     tester.put("t/0.parquet", empty).put("t/1.parquet", file("{'n': 5::DOUBLE}"));
     assertThat(run(TABLE + "SELECT c->>'n' FROM t")).containsExactly("5.0");
+
+    tester.put("t/1.parquet", file("5"));
+    assertThat(run("CREATE EXTERNAL TABLE t (c BIGINT) LOCATION 't'; SELECT c FROM t"))
+        .containsExactly("5");
   }
 
   static byte[] withoutStatistics(byte[] file) throws IOException {

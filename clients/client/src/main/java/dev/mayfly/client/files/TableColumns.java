@@ -22,6 +22,7 @@ import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -73,6 +74,7 @@ public final class TableColumns {
     }
     TableColumns table = new TableColumns();
     sources.forEach(table::add);
+    table.findValues(plain, catalog);
     table.addFolders(location, folders);
     return Optional.of(
         new Schema(
@@ -116,8 +118,47 @@ public final class TableColumns {
           "%s has no column in common with %s; leave one out with a glob in the location"
               .formatted(source.name(), byName.values().iterator().next().source()));
     }
+    merge(source);
+  }
+
+  private void merge(Source source) {
     for (Column column : source.columns()) {
       byName.merge(key(column.name()), new Known(column, source.name()), TableColumns::widen);
+    }
+  }
+
+  /**
+   * Reads further footers, those of the largest files first, for the columns that have had no
+   * value. A wrong fallback on text is refused when it is read, so one round is enough for that.
+   */
+  private void findValues(List<InputFile> all, StoreCatalog catalog) throws IOException {
+    List<InputFile> files = new ArrayList<>(all);
+    files.removeAll(StoredColumns.sample(all));
+    files.sort(Comparator.comparingLong(InputFile::size).reversed());
+    for (int from = 0; from < files.size(); from += Parallel.TRANSFERS) {
+      List<Column> open =
+          byName.values().stream().map(Known::column).filter(each -> !each.hasValues()).toList();
+      if (open.isEmpty()
+          || (from > 0 && open.stream().allMatch(each -> each.type().equals(Type.VARCHAR)))) {
+        return;
+      }
+      Set<String> keys = open.stream().map(each -> key(each.name())).collect(toSet());
+      List<InputFile> next = files.subList(from, Math.min(files.size(), from + Parallel.TRANSFERS));
+      Parallel.map(next, Parallel.TRANSFERS, file -> soundColumns(file, keys, catalog))
+          .forEach(this::merge);
+    }
+  }
+
+  private static Source soundColumns(InputFile file, Set<String> keys, StoreCatalog catalog)
+      throws IOException {
+    Predicate<String> wanted = name -> keys.contains(key(name));
+    try {
+      List<Column> columns = StoredColumns.of(file, catalog::read, wanted);
+      return new Source(
+          file.key(), columns.stream().filter(column -> wanted.test(column.name())).toList());
+    } catch (BadInputException e) {
+      // A scan that needs the file will refuse it.
+      return new Source(file.key(), List.of());
     }
   }
 

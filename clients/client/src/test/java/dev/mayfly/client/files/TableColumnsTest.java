@@ -103,6 +103,16 @@ class TableColumnsTest {
   }
 
   @Test
+  void aColumnWithNoValueInTheSampleGetsItsTypeFromAnotherFile() throws IOException {
+    for (int file = 0; file < 100; file++) {
+      parquet("t/%02d.parquet".formatted(file), "pad VARCHAR, id DOUBLE", "x".repeat(900), null);
+    }
+    parquet("t/01.parquet", "id BIGINT, unsampled DATE", 1L, null);
+    store.put("t/02.parquet", new byte[10_000]);
+    assertColumns("t", "pad VARCHAR, id BIGINT");
+  }
+
+  @Test
   void theLastOfManyFilesIsAlwaysLookedAt() throws IOException {
     for (int file = 0; file < 40; file++) {
       parquet("t/%02d.parquet".formatted(file), "id INTEGER", file);

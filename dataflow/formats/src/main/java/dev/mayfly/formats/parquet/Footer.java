@@ -166,6 +166,10 @@ record Footer(
         length + TRAILER);
   }
 
+  boolean hasRows() {
+    return rowGroups.stream().anyMatch(group -> group.getNum_rows() > 0);
+  }
+
   boolean hasTypeOrder(Field leaf) {
     return leaf.chunk() < orders.size() && orders.get(leaf.chunk()).isSetTYPE_ORDER();
   }

@@ -181,7 +181,8 @@ public final class ParquetReader implements RowReader {
     int[] found = Arrays.stream(format.needed()).map(column -> fields[column]).toArray();
     for (int index = 0; index < found.length; index++) {
       Column column = format.declared().columns().get(format.needed()[index]);
-      boolean missing = found[index] == ColumnNames.MISSING;
+      // A file with no rows has whatever types its writer fell back on.
+      boolean missing = found[index] == ColumnNames.MISSING || !footer.hasRows();
       FieldReader reader =
           missing ? null : reader(footer.fields().get(found[index]), column, footer);
       columns.add(reader);

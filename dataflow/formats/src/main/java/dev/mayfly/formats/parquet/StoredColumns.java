@@ -54,7 +54,7 @@ public final class StoredColumns {
                 ? StoredValues.exist(leaf, footer, file, source)
                 : StoredValues.arePossible(leaf, footer);
     try {
-      return footer.fields().stream().map(field -> column(field, hasValues)).toList();
+      return footer.fields().stream().map(field -> column(field, footer, hasValues)).toList();
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -82,10 +82,10 @@ public final class StoredColumns {
     }
   }
 
-  private static Column column(Field field, Predicate<Field> hasValues) {
+  private static Column column(Field field, Footer footer, Predicate<Field> hasValues) {
     SchemaElement element = field.element();
     if (field.isNested() || !element.isSetType()) {
-      return new Column(element.getName(), Type.VARCHAR, true);
+      return new Column(element.getName(), Type.VARCHAR, footer.hasRows());
     }
     return new Column(element.getName(), type(element), hasValues.test(field));
   }
