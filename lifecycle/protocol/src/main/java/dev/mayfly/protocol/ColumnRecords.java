@@ -86,6 +86,6 @@ public final class ColumnRecords {
         && source.getToCount() == source.getFromCount()
         && source.getPassageCount() == source.getFromCount()
         && source.getToList().stream().allMatch(to -> to >= 0 && to < columns)
-        && source.getPassageList().stream().allMatch(bits -> bits >>> Byte.SIZE == 0);
+        && source.getPassageList().stream().map(Passage::new).allMatch(Passage::isValid);
   }
 }

@@ -28,6 +28,12 @@ public record Passage(int bits) {
   /** The value may give way to any other. */
   public static final Passage COMPUTED = new Passage(128);
 
+  /** Rows below a bound are dropped, as by a retention. */
+  public static final Passage EXPIRED = new Passage(256);
+
+  /** Other rows join them after that. They are seldom in the place of the expired ones. */
+  public static final Passage RENEWED = new Passage(512);
+
   /** Through code of which nothing is known. */
   public static final Passage UNKNOWN = TESTED.then(UNITED).then(COMPUTED);
 
@@ -36,7 +42,14 @@ public record Passage(int bits) {
     boolean replaces =
         (hasAny(FILTERED, TESTED) && next.hasAny(UNITED))
             || (hasAny(UNITED) && next.hasAny(TESTED));
-    return new Passage(bits | next.bits | (replaces ? REPLACED.bits : 0));
+    boolean renews = hasAny(EXPIRED) && next.hasAny(UNITED);
+    return new Passage(
+        bits | next.bits | (replaces ? REPLACED.bits : 0) | (renews ? RENEWED.bits : 0));
+  }
+
+  /** Whether it has only the bits that are named here. */
+  public boolean isValid() {
+    return bits >= 0 && bits < 2 * RENEWED.bits;
   }
 
   /** Whether any of these happens. */

@@ -2,6 +2,7 @@ package dev.mayfly.client.columns;
 
 import static dev.mayfly.protocol.Passage.COMBINED;
 import static dev.mayfly.protocol.Passage.COMPUTED;
+import static dev.mayfly.protocol.Passage.EXPIRED;
 import static dev.mayfly.protocol.Passage.EXTREME;
 import static dev.mayfly.protocol.Passage.FILTERED;
 import static dev.mayfly.protocol.Passage.SUMMARY;
@@ -81,10 +82,7 @@ final class Origins {
       case Plan.Shared shared -> columnsOf(shared.input());
       case Plan.Project project ->
           project.exprs().stream().map(expr -> compute(expr, project.input())).toList();
-      case Plan.Filter filter ->
-          all(
-              filter.input(),
-              compute(filter.condition(), filter.input()).isRelative() ? TESTED : FILTERED);
+      case Plan.Filter filter -> all(filter.input(), dropsBy(filter));
       case Plan.Sort sort -> all(sort.input(), sort.keepsAll() ? UNTOUCHED : TESTED);
       case Plan.UnionAll union ->
           IntStream.range(0, union.schema().size())
@@ -123,6 +121,29 @@ final class Origins {
         Operands.of(expr).entrySet().stream()
             .map(operand -> columnsOf(input).get(operand.getKey()).then(operand.getValue()))
             .toList());
+  }
+
+  private Passage dropsBy(Plan.Filter filter) {
+    if (compute(filter.condition(), filter.input()).isRelative()) {
+      return TESTED;
+    }
+    return Exprs.conjuncts(filter.condition()).stream()
+            .allMatch(each -> isLowerBound(each, filter.input()))
+        ? EXPIRED
+        : FILTERED;
+  }
+
+  private boolean isLowerBound(Expr condition, Plan input) {
+    return condition instanceof Expr.Compare(Expr.Comparison how, Expr left, Expr right)
+        && switch (how) {
+          case GREATER, GREATER_OR_EQUAL -> isSameForAllRows(right, input);
+          case LESS, LESS_OR_EQUAL -> isSameForAllRows(left, input);
+          default -> false;
+        };
+  }
+
+  private boolean isSameForAllRows(Expr expr, Plan input) {
+    return compute(expr, input).origins().stream().allMatch(way -> way.passage().hasAny(SUMMARY));
   }
 
   private Column aggregate(Aggregation aggregation, Plan input) {

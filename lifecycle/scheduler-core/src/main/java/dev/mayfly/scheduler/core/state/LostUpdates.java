@@ -1,13 +1,16 @@
 package dev.mayfly.scheduler.core.state;
 
-import static dev.mayfly.proto.RowsTaken.CHANGED_ROWS;
 import static dev.mayfly.proto.RowsTaken.SOME_ROWS;
 import static dev.mayfly.protocol.Passage.COMBINED;
 import static dev.mayfly.protocol.Passage.COMPUTED;
+import static dev.mayfly.protocol.Passage.EXPIRED;
 import static dev.mayfly.protocol.Passage.EXTREME;
+import static dev.mayfly.protocol.Passage.FILTERED;
+import static dev.mayfly.protocol.Passage.RENEWED;
 import static dev.mayfly.protocol.Passage.REPLACED;
 import static dev.mayfly.protocol.Passage.SUMMARY;
 import static dev.mayfly.protocol.Passage.TESTED;
+import static dev.mayfly.protocol.Passage.UNITED;
 import static dev.mayfly.protocol.Passage.UNTOUCHED;
 
 import dev.mayfly.protocol.Passage;
@@ -31,7 +34,6 @@ final class LostUpdates {
   private final Result newest;
   private final Step job;
   private final Set<Result> fromTheTable;
-  private final boolean keepsEveryRow;
 
   /** All that has been made from the newest version. */
   private final Set<Result> steps;
@@ -47,9 +49,6 @@ final class LostUpdates {
     this.newest = newest;
     this.job = job;
     fromTheTable = lineage.offspring(lineage.at(newest.path));
-    keepsEveryRow =
-        lineage.numbered(job.sources().giving(CHANGED_ROWS)).stream()
-            .anyMatch(lineage.offspring(List.of(newest), CHANGED_ROWS)::contains);
     steps = lineage.offspring(List.of(newest));
     steps.remove(newest);
     current = ColumnTrace.TABLE.extend(lineage, newest::equals, steps, job);
@@ -62,21 +61,44 @@ final class LostUpdates {
             lineage, version -> version.path.equals(newest.path), fromTheTable, Step.of(input));
     ColumnTrace old = held.extend(lineage, input::equals, steps, job);
     boolean givesRows = step.takenFrom(input.number).compareTo(SOME_ROWS) >= 0;
-    for (int column : old.columns()) {
-      for (Passage back : old.returned(column).toList()) {
-        if ((!keepsEveryRow && displaces(column, back, givesRows))
-            || (overwrites(column, back) && hasChanged(column, base))) {
-          return true;
-        }
-      }
+    return old.columns().stream()
+            .anyMatch(
+                column ->
+                    old.returned(column).anyMatch(back -> undoes(column, back, givesRows, base)))
+        || (isOvertaken(input) && setsAChangedColumn(input, base))
+        // An inner join with the table's old keys leaves out the rows that it has gained since.
+        || (held.all().anyMatch(way -> !way.passage().hasAny(SUMMARY)) && testsCurrentRows());
+  }
+
+  /** Whether an old value that comes back to its column may take the place of a newer one. */
+  private boolean undoes(int column, Passage back, boolean givesRows, Result base) {
+    List<Passage> kept = current.kept(column).toList();
+    if (kept.isEmpty()) {
+      return givesRows
+          || hasChanged(column, base)
+          || since(base).kept(column).anyMatch(way -> way.hasAny(UNITED));
     }
-    if (isOvertaken(input) && setsAChangedColumn(input, base)) {
+    if (overwrites(column, back) && hasChanged(column, base)) {
       return true;
     }
-    // An inner join with the table's old keys leaves out the rows that it has gained since.
-    return !keepsEveryRow
-        && held.all().anyMatch(way -> !way.passage().hasAny(SUMMARY))
-        && current.all().allMatch(way -> way.passage().hasAny(TESTED));
+    if (kept.stream().anyMatch(LostUpdates::keepsEveryRow)) {
+      return false;
+    }
+    // Current rows are dropped. A summary beside a retention is most often a score for new rows.
+    return back.hasAny(SUMMARY)
+        ? kept.stream().allMatch(way -> way.hasAny(TESTED, REPLACED))
+            || (givesRows && hasChanged(column, base))
+        : givesRows || kept.stream().allMatch(way -> way.hasAny(TESTED, REPLACED, RENEWED));
+  }
+
+  private static boolean keepsEveryRow(Passage way) {
+    return !way.hasAny(FILTERED, EXPIRED, TESTED, SUMMARY);
+  }
+
+  private boolean testsCurrentRows() {
+    return current.columns().stream()
+        .filter(column -> current.returned(column).noneMatch(LostUpdates::keepsEveryRow))
+        .anyMatch(column -> current.returned(column).anyMatch(way -> way.hasAny(TESTED)));
   }
 
   /** Whether a later day's input, whose path differs only in its numbers, is in the table. */
@@ -98,13 +120,6 @@ final class LostUpdates {
         .anyMatch(column -> overwrites(column, UNTOUCHED) && hasChanged(column, base));
   }
 
-  /** Whether rows with an old value may stand in for current rows that are dropped. */
-  private boolean displaces(int column, Passage back, boolean givesRows) {
-    return back.hasAny(SUMMARY)
-        ? givesRows && current.kept(column).allMatch(way -> way.hasAny(TESTED))
-        : givesRows || current.kept(column).allMatch(way -> way.hasAny(TESTED, REPLACED));
-  }
-
   /** The greater of a current value and a plain copy of an old one undoes nothing. */
   private boolean overwrites(int column, Passage back) {
     return current
@@ -116,14 +131,16 @@ final class LostUpdates {
 
   /** Rows that were only added or deleted leave the others' values as they were. */
   private boolean hasChanged(int column, Result base) {
-    return since
-        .computeIfAbsent(base, _ -> traceFrom(base))
+    return since(base)
         .kept(column)
         .allMatch(way -> way.hasAny(REPLACED, COMBINED, EXTREME, COMPUTED));
   }
 
-  private ColumnTrace traceFrom(Result base) {
-    return ColumnTrace.TABLE.extend(
-        lineage, base::equals, lineage.offspring(List.of(base)), Step.of(newest));
+  private ColumnTrace since(Result base) {
+    return since.computeIfAbsent(
+        base,
+        _ ->
+            ColumnTrace.TABLE.extend(
+                lineage, base::equals, lineage.offspring(List.of(base)), Step.of(newest)));
   }
 }
