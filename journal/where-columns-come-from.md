@@ -22,12 +22,14 @@ None was timed.
 The client follows the plan's columns from the scans to the result (`client.columns`), and sends a `ColumnRecord`. Each way has a `Passage`, which says whether rows are filtered, tested against others or united
 with others, and whether the value is combined, compared or computed. `ColumnTrace` joins the records of several jobs with the same rule. A job without a record may do anything to any column.
 
-`LostUpdates` is asked about an old input beside rows of the newest version. It is stale in four cases.
+`LostUpdates` is asked about an old input beside rows of the newest version. It passes only if all of these hold.
 
-1. An old value of a column comes back to that column and can win there, and the column has changed since. A sum keeps the current value, and so does `max` against a plain copy.
-2. Current rows are dropped, and rows with old values may stand in for them. A summary of the table stands for no row.
-3. It can win in a column that has changed, and an input whose path differs only in its numbers was made later and has been applied.
-4. The current rows go through an inner join, and the input has the table's old keys.
+1. Current rows are dropped for nothing but their own values, and no other rows join them after that, unless the filter is a retention.
+2. No old value comes back to its column and can win there, if the column has changed since. A sum keeps the current value, and so does `max` against a plain copy.
+3. No old value comes back in rows of its own, if current rows are dropped or some have been deleted since. A summary of the table counts only if its column has changed.
+4. It can't win in a column that has changed, if an input whose path differs only in its numbers was made later and has been applied.
+
+A job with no record must keep every row and only join the old input, and the table's levels must show that only its rows have changed.
 
 The record also names the columns that are constant, and the constants that a scan asks for. A result that holds only another value is not among the job's sources (`StoredValues`), provided that some other
 result holds the one asked for. A late copy with `WHERE batch = 1` is then refused as any late copy is, and its day can be run again.
@@ -36,14 +38,16 @@ result holds the one asked for. A late copy with `WHERE batch = 1` is then refus
 
 `DailyUpdatesTest` runs about 35 workflows of real SQL on a cluster, which are all that testers had found and their neighbours. Each runs in turn, overtaken, and in a seeded order.
 
-- **Only values that came from the table can be stale.** Running a day again would set the same values, so a refusal seemed to gain nothing. But day 1's balance then replaced day 2's with exit 0, which the levels had refused. That gave the third case.
-- **The third case holds for any column.** A day that recomputes a column from yesterday's lookup could then never be added late.
+- **Only values that came from the table can be stale.** Running a day again would set the same values, so a refusal seemed to gain nothing. But day 1's balance then replaced day 2's with exit 0, which the levels had refused. That gave the fourth rule.
+- **The fourth rule holds for any column.** A day that recomputes a column from yesterday's lookup could then never be added late.
 - **Any old input that gives rows is stale.** New rows that take only a score from yesterday's model count as the model's rows.
 - **A literal is a literal.** SQL turns a row of constants into `VALUES`, and a date may be a cast. Seven shapes lost a day or stood still until those counted.
+- **The harmful shapes can be listed.** The first form passed whatever it did not know to be harmful, and a tester lost rows in four ways within 20 minutes. The first rule now says what is safe, and `LateStepsTest` has those shapes.
 
 ## Cost
 
-- A reservation grows by about 11 bytes for each column that it copies, up to 16 KiB. A wider plan sends no record, and is guarded as unknown.
+- A reservation grows by about 11 bytes for each column that it copies, up to 16 KiB. A wider plan sends no record.
 - The state keeps the latest 4 MiB of records, beside the lineage's 24 MiB. Results that have lost theirs are guarded as unknown.
-- An HTTP client that sends levels and no record is refused in some cases that the fifth proof used to pass.
-- Some sound workflows are still refused, since a late step has the same plan: an [inner join with yesterday's keys](bugs/append-with-yesterdays-lookup-is-refused.md), and an upsert whose rows took a column from an older version of their table.
+- An update with no record is refused after any change of values in place, which the fifth proof used to pass.
+- Some sound workflows are still refused, since a late step has the same plan. They are those that take columns from an old input and also drop current rows for the sake of other rows, as do an upsert and an
+  [inner join with yesterday's keys](bugs/append-with-yesterdays-lookup-is-refused.md).

@@ -17,4 +17,4 @@ sources was weighed. That would stop a daily report with a date in its query, an
 
 **What is open.** A late copy can go unnoticed if it picks its day by a range, a subquery or a column that is no constant, and the staging step filters or joins the total, or is a `TaskJob`. Those are also
 the plans of a day in two parts, and of a weekly job that takes the last seven of some daily outputs. Counting two results as days if they differ in a constant that the filter reads was
-weighed, and would refuse that weekly job for good. `DailyUpdatesTest.soIsOneThatPicksAmongFilteredCopies` and `StaleInputsTest.aCopyThatJoinsAndPicksAmongFilteredCopiesIsRefused` are marked as expected to fail.
+weighed, and would refuse that weekly job for good. `DailyUpdatesTest.aCopyThatPicksAmongFilteredCopiesIsRefused` and `StaleInputsTest.aCopyThatJoinsAndPicksAmongFilteredCopiesIsRefused` are marked as expected to fail.

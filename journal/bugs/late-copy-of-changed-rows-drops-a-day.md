@@ -7,6 +7,6 @@ exited 0 and dropped day 2. So it did if staging set the total's own `batch` ane
 
 **Cause.** Only unchanged copies counted as two days. All others passed as the parts of one.
 
-**Fix.** Such a copy now [reads only its own day](../where-columns-come-from.md), which covers all three forms. For other filters, copies of every row count as days again, whatever their columns.
+**Fix.** Such a copy now [reads only its own day](../where-columns-come-from.md), which covers all three forms. For other filters, copies of every row count as days again if their constants differ.
 
 **Test.** `DailyUpdatesTest`, with the shapes that begin "picked", and `aCopyThatPicksAmongCopiesOfEveryRowInAnyOtherWayIsRefused`.

@@ -10,3 +10,6 @@
 that change was staged or made in place. The first fix knew no columns, so it had to let changes in place pass, or [refuse a sound workflow every day](table-with-two-daily-updates-is-refused-every-day.md).
 
 **Test.** `RowsTakenTest`; `StaleInputsTest.aLateUpdateDoesNotOverwriteALaterOne` and `norOneThatWasMadeInPlace`; `DailyUpdatesTest.aChainMayRunWithinAnotherOnlyIfItsChangeSurvives`.
+
+**What is open.** An update with no record of its columns, as of a table of over about 1,400, is judged by its levels. It overwrites what a job that filters the table has changed in place meanwhile.
+Refusing that would refuse every such update around an append with a retention. `StaleInputsTest.norAnUpsertIfTheUpdateHasNoRecordOfItsColumns` is marked as expected to fail.

@@ -30,10 +30,17 @@ import java.util.stream.Stream;
 
 /** Follows the columns of a plan's tables to its result. */
 final class Origins {
+  /** A column with more ways may come from any column of their tables, which bounds the work. */
+  private static final int MOST_WAYS = 16;
+
   /** One way from a column of the table at a location. */
   record Origin(String location, int column, Passage passage) {
     Origin then(Passage next) {
       return new Origin(location, column, passage.then(next));
+    }
+
+    Origin blurred() {
+      return new Origin(location, ColumnRecords.ANY, passage.then(COMPUTED));
     }
   }
 
@@ -44,8 +51,9 @@ final class Origins {
    */
   private record Column(Set<Origin> origins, boolean isRelative) {
     static Column of(List<Column> parts) {
+      Set<Origin> all = parts.stream().flatMap(part -> part.origins.stream()).collect(toSet());
       return new Column(
-          parts.stream().flatMap(part -> part.origins.stream()).collect(toSet()),
+          all.size() > MOST_WAYS ? all.stream().map(Origin::blurred).collect(toSet()) : all,
           parts.stream().anyMatch(Column::isRelative));
     }
 

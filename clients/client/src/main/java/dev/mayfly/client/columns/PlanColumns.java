@@ -43,6 +43,9 @@ public final class PlanColumns {
    * @param locations by the path of each output that is read, the locations that hold it
    */
   public static ColumnRecord of(Plan written, Plan rewritten, Map<String, Set<String>> locations) {
+    if (written.schema().size() > ColumnRecords.MOST_BYTES / Long.BYTES) {
+      return ColumnRecord.getDefaultInstance();
+    }
     try {
       ColumnRecord record = record(written, rewritten, locations);
       return ColumnRecords.isValid(record) ? record : ColumnRecord.getDefaultInstance();

@@ -127,6 +127,25 @@ class StaleInputsTest {
         .isEqualTo(ofTheTotal == ALL_ROWS ? DONE : "failed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"appended", "upserted", "staged"})
+  void aTableMayGetNewRowsBetweenItsUseAndItsUpdate(String how) {
+    Map<String, RowsTaken> update = new HashMap<>(Map.of("total", CHANGED_ROWS));
+    for (int day = 1; day <= 3; day++) {
+      flow.plan("orders/" + day, Map.of("total", UNKNOWN_ROWS), "orders/" + day);
+      if (how.equals("staged")) {
+        stage(day, "staged/" + day);
+        copy(day, "staged/" + day);
+      } else {
+        RowsTaken kept = how.equals("appended") ? ALL_ROWS : SOME_ROWS;
+        assertThat(flow.plan("new/" + day, Map.of("total", kept), "total")).isEqualTo(DONE);
+      }
+      update.put("orders/" + day, UNKNOWN_ROWS);
+
+      assertThat(flow.plan("update/" + day, update, "total")).isEqualTo(DONE);
+    }
+  }
+
   private String update(int day) {
     var reads = Map.of("total", CHANGED_ROWS, "staged/" + day, UNKNOWN_ROWS);
     return flow.plan("update/" + day, reads, "total");
@@ -149,6 +168,18 @@ class StaleInputsTest {
     flow.plan("direct", Map.of("total", CHANGED_ROWS), "total");
 
     assertThat(update(1)).contains("would lose rows");
+  }
+
+  @Test
+  void norAnUpsertIfTheUpdateHasNoRecordOfItsColumns() {
+    flow.plan("stage/1", Map.of("total", SOME_ROWS), "staged/1");
+    flow.plan("direct", Map.of("total", SOME_ROWS), "total");
+    String late = update(1);
+
+    KnownBug.shows(
+        "late-update-by-left-join-drops-a-day",
+        "would lose rows",
+        () -> assertThat(late).contains("would lose rows"));
   }
 
   @Test

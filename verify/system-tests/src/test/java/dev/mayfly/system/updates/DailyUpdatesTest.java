@@ -139,7 +139,15 @@ class DailyUpdatesTest {
   }
 
   @Test
-  void soIsOneThatPicksAmongFilteredCopies() throws IOException {
+  void twoPostingsOfADayAreNoSuchCopies() throws IOException {
+    Run run = new Run(cluster, Shape.twoPostings(), "in turn");
+    for (int day = 1; day <= DAYS; day++) {
+      run.mustPass(0, day);
+    }
+  }
+
+  @Test
+  void aCopyThatPicksAmongFilteredCopiesIsRefused() throws IOException {
     Run run = overtaken(Shape.pickedByARange(true));
 
     KnownBug.shows(

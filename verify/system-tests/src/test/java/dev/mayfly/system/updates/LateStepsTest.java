@@ -26,6 +26,7 @@ class LateStepsTest {
       Map.of(
           "copy", "SELECT * FROM [total] WHERE id > 0",
           "counts", "SELECT id, count(*) AS n FROM [total] GROUP BY id",
+          "count", "SELECT 1 AS id, 0 AS day, 'eu' AS region, count(*) AS a, 0 AS b FROM [total]",
           "values", "SELECT id, a + 1 AS a FROM [total]",
           "summary",
               "SELECT 1 AS id, 0 AS day, 'eu' AS region, max(a) + 1 AS a, 0 AS b FROM [total]");
@@ -36,6 +37,7 @@ class LateStepsTest {
           "retention", "SELECT * FROM [total] WHERE day > -30" + NEW,
           "rolling", "SELECT * FROM [total] WHERE (SELECT max(day) FROM [total]) - 30 <= day" + NEW,
           "overwrite", "SELECT * FROM [total] WHERE day < 2" + NEW,
+          "purge", "SELECT * FROM [total] WHERE id <> 2",
           "add to a", "SELECT id, day, region, a + 20 AS a, b FROM [total]",
           "add to b", "SELECT id, day, region, a, b + 20 AS b FROM [total]");
 
@@ -65,6 +67,9 @@ class LateStepsTest {
           false | counts  | append    | SELECT id, day, region, a + coalesce(n, 0) AS a, b FROM t LEFT JOIN s USING (id)
           true  | summary | add to a  | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id <> 1
           true  | summary | add to a  | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id > 1
+          true  | count   | append    | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id <> 1
+          true  | values  | purge     | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t FULL JOIN s USING (id)
+          false | values  | purge     | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
           true  | values  | append    | SELECT id, day, region, s.a, b FROM t LEFT JOIN s USING (id)
           false | values  | add to b  | SELECT id, day, region, s.a, b FROM t LEFT JOIN s USING (id)
           false | values  | retention | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)

@@ -132,6 +132,20 @@ record Shape(String name, List<Mark> marks, List<List<Task>> chains) {
         UPDATE);
   }
 
+  /** Two results of one version belong to each day, and a range picks them. */
+  static Shape twoPostings() {
+    String posting = "SELECT id, %s AS n, $D AS day FROM [total] GROUP BY id";
+    return one(
+        "two postings",
+        Mark.A,
+        new Task("post/$D-fee", posting.formatted("0 * sum(a)")),
+        new Task("post/$D-pay", posting.formatted("$BIT")),
+        total(
+            "SELECT id, 0 AS day, 'eu' AS region, sum(a) AS a, 0 AS b FROM (SELECT id, a FROM"
+                + " [total] WHERE a <> 0 UNION ALL SELECT id, n FROM [post/*] WHERE day > $Y) GROUP"
+                + " BY id"));
+  }
+
   private static Stream<Shape> appends() {
     String check = "SELECT * FROM [staged/$D] s WHERE ";
     return Stream.of(

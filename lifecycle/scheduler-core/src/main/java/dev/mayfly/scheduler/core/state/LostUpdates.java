@@ -1,6 +1,9 @@
 package dev.mayfly.scheduler.core.state;
 
+import static dev.mayfly.proto.RowsTaken.ALL_ROWS;
+import static dev.mayfly.proto.RowsTaken.CHANGED_ROWS;
 import static dev.mayfly.proto.RowsTaken.SOME_ROWS;
+import static dev.mayfly.proto.RowsTaken.UNKNOWN_ROWS;
 import static dev.mayfly.protocol.Passage.COMBINED;
 import static dev.mayfly.protocol.Passage.COMPUTED;
 import static dev.mayfly.protocol.Passage.EXPIRED;
@@ -24,8 +27,8 @@ import java.util.regex.Pattern;
 
 /**
  * Judges a job that takes rows from a table's newest version, and also from an input that was made
- * from an older one. That is harmless unless the table's old values come back through the input, in
- * the place of newer ones.
+ * from an older one. It passes only if no other row can take the place of a current one, and no old
+ * value that of a newer one.
  */
 final class LostUpdates {
   private static final Pattern NUMBERS = Pattern.compile("[0-9]+");
@@ -56,6 +59,12 @@ final class LostUpdates {
 
   /** Whether the job could undo a change by what a step takes from an input made from a version. */
   boolean mayComeFrom(Sources step, Result input, Result base) {
+    if (job.columns().getNamesCount() == 0) {
+      return !joinsItToEveryRow(step, input) || !onlyItsRowsChanged(base);
+    }
+    if (!keepsCurrentRows()) {
+      return true;
+    }
     ColumnTrace held =
         ColumnTrace.TABLE.extend(
             lineage, version -> version.path.equals(newest.path), fromTheTable, Step.of(input));
@@ -65,9 +74,37 @@ final class LostUpdates {
             .anyMatch(
                 column ->
                     old.returned(column).anyMatch(back -> undoes(column, back, givesRows, base)))
-        || (isOvertaken(input) && setsAChangedColumn(input, base))
-        // An inner join with the table's old keys leaves out the rows that it has gained since.
-        || (held.all().anyMatch(way -> !way.passage().hasAny(SUMMARY)) && testsCurrentRows());
+        || (isOvertaken(input) && setsAChangedColumn(input, base));
+  }
+
+  /** What the levels alone can show. */
+  private boolean joinsItToEveryRow(Sources step, Result input) {
+    return step.takenFrom(input.number) == UNKNOWN_ROWS
+        && lineage.numbered(job.sources().giving(CHANGED_ROWS)).stream()
+            .anyMatch(lineage.offspring(List.of(newest), CHANGED_ROWS)::contains);
+  }
+
+  /** Whether the levels show that rows were only added since, or added and dropped in place. */
+  private boolean onlyItsRowsChanged(Result base) {
+    Set<Result> made = lineage.offspring(List.of(base), UNKNOWN_ROWS);
+    Set<Result> behindIt = lineage.ancestry(new long[] {newest.number}, base.number + 1);
+    return lineage.offspring(List.of(base), ALL_ROWS).contains(newest)
+        || (made.contains(newest)
+            && made.stream()
+                .filter(behindIt::contains)
+                .allMatch(
+                    step ->
+                        step.path.equals(newest.path)
+                            && !step.sources.taken().contains(CHANGED_ROWS)));
+  }
+
+  /** Whether the newest version's rows arrive, or are dropped only for their own values. */
+  private boolean keepsCurrentRows() {
+    return current.all().anyMatch(way -> !way.passage().hasAny(SUMMARY))
+        && current.columns().stream()
+            .filter(column -> current.returned(column).noneMatch(LostUpdates::keepsEveryRow))
+            .flatMap(current::returned)
+            .noneMatch(way -> way.hasAny(TESTED, REPLACED));
   }
 
   /** Whether an old value that comes back to its column may take the place of a newer one. */
@@ -81,24 +118,25 @@ final class LostUpdates {
     if (overwrites(column, back) && hasChanged(column, base)) {
       return true;
     }
+    if (givesRows
+        && !back.hasAny(SUMMARY)
+        && since(base).kept(column).noneMatch(LostUpdates::keepsEveryRow)) {
+      // It would bring back rows that have been deleted.
+      return true;
+    }
     if (kept.stream().anyMatch(LostUpdates::keepsEveryRow)) {
       return false;
     }
-    // Current rows are dropped. A summary beside a retention is most often a score for new rows.
-    return back.hasAny(SUMMARY)
-        ? kept.stream().allMatch(way -> way.hasAny(TESTED, REPLACED))
-            || (givesRows && hasChanged(column, base))
-        : givesRows || kept.stream().allMatch(way -> way.hasAny(TESTED, REPLACED, RENEWED));
+    // Some current rows are dropped. A summary beside them is most often a score for new rows.
+    if (back.hasAny(SUMMARY)) {
+      return givesRows && hasChanged(column, base);
+    }
+    return givesRows
+        || kept.stream().anyMatch(way -> way.hasAny(RENEWED, FILTERED) && way.hasAny(UNITED));
   }
 
   private static boolean keepsEveryRow(Passage way) {
     return !way.hasAny(FILTERED, EXPIRED, TESTED, SUMMARY);
-  }
-
-  private boolean testsCurrentRows() {
-    return current.columns().stream()
-        .filter(column -> current.returned(column).noneMatch(LostUpdates::keepsEveryRow))
-        .anyMatch(column -> current.returned(column).anyMatch(way -> way.hasAny(TESTED)));
   }
 
   /** Whether a later day's input, whose path differs only in its numbers, is in the table. */

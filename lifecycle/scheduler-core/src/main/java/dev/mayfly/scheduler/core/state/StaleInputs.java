@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -152,20 +153,27 @@ final class StaleInputs {
     Map<Result, Result> originals = originals();
     Set<Result> whole = lineage.offspring(lineage.at(newest.path), ALL_ROWS);
     Set<Result> everyRow = lineage.offspring(lineage.at(newest.path), CHANGED_ROWS);
+    Set<Result> versions = Set.copyOf(lineage.at(newest.path));
     List<Sources> history =
         Stream.concat(behindIt.stream(), Stream.of(newest)).map(made -> made.sources).toList();
     Map<Result, Result> rivals = new HashMap<>();
     Stream.concat(history.stream(), steps.stream())
         .forEach(
             step -> {
-              pair(pickedBy(step).filter(whole::contains), originals, rivals);
-              // Two that are joined may hold different columns.
-              pair(filteredBy(step).filter(everyRow::contains), originals, rivals);
+              pair(pickedBy(step).filter(whole::contains), originals, (_, _) -> true, rivals);
+              // Two that are joined may hold other columns, and two that are added to it postings.
+              if (!takes(step, UNKNOWN_ROWS, versions)) {
+                pair(
+                    filteredBy(step).filter(everyRow::contains),
+                    originals,
+                    StoredValues::differ,
+                    rivals);
+              }
             });
     // Copies of a part may be the parts of one day. The next day then reads a current input too.
     steps.stream()
         .filter(step -> !takes(step, NO_ROWS, current))
-        .forEach(step -> pair(filteredBy(step), originals, rivals));
+        .forEach(step -> pair(filteredBy(step), originals, (_, _) -> true, rivals));
     return steps.stream()
         .flatMap(this::pickedBy)
         .flatMap(copy -> Stream.ofNullable(rivals.get(copy)).map(rival -> List.of(copy, rival)))
@@ -184,11 +192,14 @@ final class StaleInputs {
   }
 
   private static void pair(
-      Stream<Result> copies, Map<Result, Result> originals, Map<Result, Result> rivals) {
+      Stream<Result> copies,
+      Map<Result, Result> originals,
+      BiPredicate<Result, Result> areDays,
+      Map<Result, Result> rivals) {
     Map<Result, Result> firsts = new HashMap<>();
     for (Result copy : copies.filter(originals::containsKey).toList()) {
       Result first = firsts.putIfAbsent(originals.get(copy), copy);
-      if (first != null) {
+      if (first != null && areDays.test(first, copy)) {
         rivals.put(first, copy);
         rivals.put(copy, first);
       }

@@ -13,6 +13,7 @@ import dev.mayfly.protocol.ColumnRecords;
 import dev.mayfly.protocol.Passage;
 import dev.mayfly.scheduler.core.state.Lineage.Result;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -46,6 +47,13 @@ final class StoredValues {
     return alike.stream()
         .filter(input -> constantIn(input.columns, columnOf(pick)).orElse(pick) != pick)
         .toList();
+  }
+
+  /** Whether two results have constants, and none in common. */
+  static boolean differ(Result one, Result other) {
+    List<Long> constants = one.columns.getConstantsList();
+    return !constants.isEmpty()
+        && Collections.disjoint(constants, other.columns.getConstantsList());
   }
 
   /** A plan's record, with the constants that it copies from a table of one output. */
