@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,11 @@ public abstract class ForwardingStore implements ObjectStore {
   @Override
   public List<ObjectInfo> listSome(String prefix) throws IOException {
     return behind.listSome(prefix);
+  }
+
+  @Override
+  public void browse(Consumer<String> keys) throws IOException {
+    behind.browse(keys);
   }
 
   @Override

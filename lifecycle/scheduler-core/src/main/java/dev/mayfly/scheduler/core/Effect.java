@@ -91,8 +91,12 @@ public sealed interface Effect {
   /** Finds the manifests of one job at a path. */
   record FindManifest(String path, String job) implements StorageWork {}
 
-  /** Finds out which versions at a path have all their files: the newest, and these jobs'. */
-  record SurveyOutput(String path, List<String> jobs) implements StorageWork {}
+  /**
+   * Finds out which versions at a path have all their files: the newest, and these jobs'.
+   *
+   * @param known if false, a path that storage denies counts as empty
+   */
+  record SurveyOutput(String path, List<String> jobs, boolean known) implements StorageWork {}
 
   /** Writes a manifest again as a higher version, with the same job and files. */
   record Reissue(ManifestKey manifest, long version) implements StorageWork {}

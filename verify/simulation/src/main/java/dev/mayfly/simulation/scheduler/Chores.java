@@ -71,7 +71,7 @@ final class Chores {
     return switch (work) {
       case Effect.CheckOutput check -> check(check);
       case Effect.FindManifest(String path, String job) -> Listing.publishedBy(bucket, path, job);
-      case Effect.SurveyOutput(String path, _) -> survey(path);
+      case Effect.SurveyOutput(String path, _, _) -> survey(path);
       case Effect.FindKey(String key) ->
           new Event.Listed(bucket.get(key).map(_ -> key).stream().toList());
       case Effect.Get(String key, _) -> new Event.Got(bucket.get(key).orElse(ByteString.EMPTY));

@@ -90,10 +90,10 @@ final class Restoration {
         allSites(),
         (site, done) ->
             witness.run(
-                new Effect.SurveyOutput(site.path, site.jobIds()),
+                new Effect.SurveyOutput(site.path, site.jobIds(), site.isKnown()),
                 found -> {
                   site.surveyed((Event.Surveyed) found);
-                  if (site.isSoundAndUnknown()) {
+                  if (!site.isKnown() && site.found.broken().isEmpty()) {
                     sites.remove(site.path);
                   }
                   done.run();

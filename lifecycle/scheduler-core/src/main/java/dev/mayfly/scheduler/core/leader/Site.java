@@ -48,9 +48,9 @@ final class Site {
         .toList();
   }
 
-  /** Whether there is nothing here to mend, and nothing to tell the log. */
-  boolean isSoundAndUnknown() {
-    return jobs.isEmpty() && receipts.isEmpty() && results.isEmpty() && found.broken().isEmpty();
+  /** Whether the log or a receipt names it, and not only the bucket's listing. */
+  boolean isKnown() {
+    return !jobs.isEmpty() || !receipts.isEmpty() || !results.isEmpty();
   }
 
   Optional<ManifestKey> wholeOf(String job) {

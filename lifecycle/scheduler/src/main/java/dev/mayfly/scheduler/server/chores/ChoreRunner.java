@@ -107,8 +107,9 @@ public final class ChoreRunner implements AutoCloseable {
       case Effect.ListOutputs _ -> {
         return new Event.Listed(new OutputSurvey(store).paths());
       }
-      case Effect.SurveyOutput(var path, var jobs) -> {
-        return new OutputSurvey(store).survey(path, jobs);
+      case Effect.SurveyOutput(var path, var jobs, var known) -> {
+        OutputSurvey survey = new OutputSurvey(store);
+        return known ? survey.survey(path, jobs) : survey.surveyIfAllowed(path);
       }
       case Effect.BesideWitness(var witness, var witnessed) -> {
         return new WitnessedWork(store, witness, this::run).run(witnessed);

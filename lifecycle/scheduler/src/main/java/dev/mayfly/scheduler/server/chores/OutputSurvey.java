@@ -11,6 +11,7 @@ import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.storage.DamagedObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.ReadDeniedException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -56,6 +57,15 @@ record OutputSurvey(ObjectStore store) {
       }
     }
     return new Event.Surveyed(whole, broken, unread, copiedAtMs.get());
+  }
+
+  /** What looks like a manifest may lie in an archive that is none of the cluster's business. */
+  Event.Surveyed surveyIfAllowed(String path) throws IOException {
+    try {
+      return survey(path, List.of());
+    } catch (ReadDeniedException denied) {
+      return new Event.Surveyed(List.of(), List.of());
+    }
   }
 
   private boolean hasItsFiles(ManifestKey key, LongAccumulator copiedAtMs) throws IOException {
