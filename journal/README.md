@@ -158,6 +158,8 @@ The testers are models.
 | [a-key-for-retried-tasks](a-key-for-retried-tasks.md) | With `--retry`, the log decides whether a key starts another job. Its loops among paths are **superseded** |
 | [which-versions-made-a-result](which-versions-made-a-result.md) | A retry is judged by the versions that jobs read and published |
 | [receipts](receipts.md) | Each job leaves its key and sources in the bucket, so that a log that went back can learn them |
+| [what-makes-two-inputs-the-same](what-makes-two-inputs-the-same.md) | A retry compares files by their bytes, and outputs by how they were made and what they hold |
+| [where-columns-come-from](where-columns-come-from.md) | A record of each result's columns tells a harmless late update from one that loses rows |
 | [what-a-step-takes](what-a-step-takes.md) | An old input of an append is stale unless its step's plan proves it harmless |
 | [ordering-puts](ordering-puts.md) | Puts take turns in the log |
 | [planning-from-one-state](planning-from-one-state.md) | A plan counts only between two equal stamps from the leader |

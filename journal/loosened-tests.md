@@ -128,3 +128,20 @@ Two models that wrote none of these changes read them. They did not run the test
 | `FailureOwnerTest` | A marked case is now required, with exact counts | Stricter. It allows 23 lives where the mark asked for 21 |
 | `ShapeSurveyTest` | Removed | It hides nothing. It counted footers for an early stop that is gone |
 | `GuardsTest`, `SlowJoinTest`, `DriftingFilesTest`, `FullDiskTest` | More cases, and marked ones now required | As strict or stricter |
+
+## Changed after `2a2f4682`
+
+Models that wrote none of these changes read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Minio.startAll` (`9d15d459`) | After `MinioNodeLossTest` failed once, it waits for every node's health before a test may kill one | As strict, **but it steers round a fault** that users can meet: [a node that dies as it starts](bugs/minio-node-killed-as-it-starts.md) holds up the others for two minutes. That is in the known issues, and has no test |
+| `ChangedDiskTest` (`8492e3ee`) | Lost two cases of a job with no receipt | **Weaker:** with their rule turned off, every test passed. Both are back, with a job of 0.3.0 |
+| `aTableMayGetNewRowsBetweenItsUseAndItsUpdate` (`faea22a0`) | Replaced by a case with one favourable record | **Weaker:** it missed two new refusals. It is back |
+| `ListingTest`, `HealingNodeTest`, `MisbehavingServerTest` (`a6b1b4e9`) | List the cluster's own bucket, where they listed another | As strict, but nothing then checked that no upload begins in another's bucket. A test of that was added |
+| `MinioNodesTest` (`a6b1b4e9`) | The put that let the nodes meet is gone | Stricter. The fault that it steered round is fixed |
+| `FencingTest`, `FolderOwnerTest`, `PublishingTest`, `VouchingTest` | Their lists of objects leave out receipts | As strict |
+| `LastVersionTest`, `StaleInputsTest`, `KeptDaysTest`, `KeyedSubmitTest` | New set-up, or a new message | As strict |
+| `CopiedBucketTest`, `RetriedKeyTest`, `DriftingFilesTest` | Marked cases are now required, or cases were added | Stricter |
+
+`MinioFoldersTest` has its starts after crashes again, and `RetriedAppendTest` a lookup that is joined.
