@@ -19,7 +19,7 @@ None was timed.
 
 ## The record
 
-The client follows the plan's columns from the scans to the result (`client.columns`), and sends a `ColumnRecord`. Each way has a `Passage`, which says whether rows are filtered, tested against others or united
+The client follows the plan's columns from the scans to the result (`client.columns`), and the log keeps the answer as a `ColumnRecord`. Each way has a `Passage`, which says whether rows are filtered, tested against others or united
 with others, and whether the value is combined, compared or computed. `ColumnTrace` joins the records of several jobs with the same rule. A job without a record may do anything to any column.
 
 `LostUpdates` is asked about an old input beside rows of the newest version. It passes only if all of these hold.
@@ -43,6 +43,7 @@ result holds the one asked for. A late copy with `WHERE batch = 1` is then refus
 - **Any old input that gives rows is stale.** New rows that take only a score from yesterday's model count as the model's rows.
 - **A literal is a literal.** SQL turns a row of constants into `VALUES`, and a date may be a cast. Seven shapes lost a day or stood still until those counted.
 - **The harmful shapes can be listed.** The first form passed whatever it did not know to be harmful, and a tester lost rows in four ways within 20 minutes. The first rule now says what is safe, and `LateStepsTest` has those shapes.
+- **The client can send the log's own message.** Protobuf then printed four lines of warnings for every query that read an output, so the request has JSON.
 
 ## Cost
 

@@ -2,14 +2,15 @@ package dev.mayfly.protocol;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mayfly.proto.ColumnRecord;
 import dev.mayfly.proto.ColumnSource;
-import java.util.Base64;
 import java.util.Locale;
 import java.util.Optional;
 
-/** How a {@link ColumnRecord} names things, and what it may hold. */
+/**
+ * How a {@link ColumnRecord} names things, and what it may hold. Clients call only what takes no
+ * message, since protobuf prints warnings as it starts.
+ */
 public final class ColumnRecords {
   /** Enough to copy a table of about 1,400 columns. */
   public static final int MOST_BYTES = 16 << 10;
@@ -58,21 +59,6 @@ public final class ColumnRecords {
         .filter(source -> source.getPathsList().contains(hash))
         .findFirst()
         .or(() -> plan.getSourcesList().stream().filter(s -> s.getPathsCount() == 0).findFirst());
-  }
-
-  /** As a reservation holds it. */
-  public static String encode(ColumnRecord record) {
-    return Base64.getEncoder().encodeToString(record.toByteArray());
-  }
-
-  /** Empty unless the text is that of a valid record. */
-  public static Optional<ColumnRecord> parse(String text) {
-    try {
-      return Optional.of(ColumnRecord.parseFrom(Base64.getDecoder().decode(text)))
-          .filter(ColumnRecords::isValid);
-    } catch (InvalidProtocolBufferException | IllegalArgumentException _) {
-      return Optional.empty();
-    }
   }
 
   /** Whether it is within its limits, and each way is whole and leads to a column. */

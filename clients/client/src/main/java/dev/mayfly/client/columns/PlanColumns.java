@@ -6,20 +6,20 @@ import static java.util.stream.Collectors.toList;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.client.columns.Origins.Origin;
 import dev.mayfly.operators.planner.Plans;
-import dev.mayfly.proto.ColumnRecord;
-import dev.mayfly.proto.ColumnSource;
 import dev.mayfly.protocol.ColumnRecords;
 import dev.mayfly.protocol.Passage;
+import dev.mayfly.scheduler.api.ColumnOrigins;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Writes the {@link ColumnRecord} of a plan. */
+/** Finds the {@link ColumnOrigins} of a plan. */
 public final class PlanColumns {
   private final List<Set<Origin>> origins;
 
@@ -36,34 +36,36 @@ public final class PlanColumns {
   }
 
   /**
-   * It says nothing of a plan that is too wide or too deep.
+   * Empty for a plan that is too wide or too deep.
    *
    * @param written has its joins as they were written
    * @param rewritten has its filters on its scans
    * @param locations by the path of each output that is read, the locations that hold it
    */
-  public static ColumnRecord of(Plan written, Plan rewritten, Map<String, Set<String>> locations) {
+  public static Optional<ColumnOrigins> of(
+      Plan written, Plan rewritten, Map<String, Set<String>> locations) {
     if (written.schema().size() > ColumnRecords.MOST_BYTES / Long.BYTES) {
-      return ColumnRecord.getDefaultInstance();
+      return Optional.empty();
     }
     try {
-      ColumnRecord record = record(written, rewritten, locations);
-      return ColumnRecords.isValid(record) ? record : ColumnRecord.getDefaultInstance();
+      return Optional.of(find(written, rewritten, locations))
+          .filter(columns -> columns.loggedBytes() <= ColumnRecords.MOST_BYTES);
     } catch (StackOverflowError _) {
-      return ColumnRecord.getDefaultInstance();
+      return Optional.empty();
     }
   }
 
-  private static ColumnRecord record(
+  private static ColumnOrigins find(
       Plan written, Plan rewritten, Map<String, Set<String>> locations) {
     Set<String> all = new HashSet<>();
     locations.values().forEach(all::addAll);
     PlanColumns plan = new PlanColumns(written, rewritten, all);
     List<String> names = Plans.names(written.schema());
-    ColumnRecord.Builder record = ColumnRecord.newBuilder();
-    names.forEach(name -> record.addNames(ColumnRecords.name(name)));
+    List<Long> constants = new ArrayList<>();
     Constants.written(written)
-        .forEach((at, value) -> record.addConstants(ColumnRecords.constant(names.get(at), value)));
+        .forEach((at, value) -> constants.add(ColumnRecords.constant(names.get(at), value)));
+    List<ColumnOrigins.Source> sources = new ArrayList<>();
+    // The source with the most paths goes without them.
     locations.keySet().stream()
         .sorted()
         .collect(groupingBy(locations::get, toList()))
@@ -71,40 +73,45 @@ public final class PlanColumns {
         .stream()
         .sorted(Comparator.comparingInt(alike -> -alike.getValue().size()))
         .forEach(
-            alike -> {
-              ColumnSource.Builder source = plan.source(alike.getKey());
-              // The source with the most paths goes without them.
-              if (record.getSourcesCount() > 0) {
-                alike.getValue().forEach(path -> source.addPaths(ColumnRecords.hash(path)));
-              }
-              record.addSources(source);
-            });
-    return record.build();
+            alike ->
+                sources.add(
+                    plan.source(alike.getKey(), sources.isEmpty() ? List.of() : alike.getValue())));
+    return new ColumnOrigins(names.stream().map(ColumnRecords::name).toList(), constants, sources);
   }
 
-  private ColumnSource.Builder source(Set<String> locations) {
-    ColumnSource.Builder source = ColumnSource.newBuilder();
-    List<Set<Long>> scans =
-        locations.stream()
-            .flatMap(at -> picks.getOrDefault(at, List.of(Set.of())).stream())
-            .toList();
-    scans.getFirst().stream()
-        .filter(pick -> scans.stream().allMatch(scan -> scan.contains(pick)))
-        .limit(ColumnRecords.MOST_PICKS)
-        .forEach(source::addPicks);
+  private ColumnOrigins.Source source(Set<String> locations, List<String> paths) {
     // Code that resolves a location and has no scan of it may do anything with its rows.
     List<Origin> unscanned =
         locations.stream()
             .filter(location -> !picks.containsKey(location))
             .map(location -> new Origin(location, ColumnRecords.ANY, Passage.UNKNOWN))
             .toList();
-    for (int to = 0; to < origins.size(); to++) {
-      for (Origin way : Stream.concat(origins.get(to).stream(), unscanned.stream()).toList()) {
+    List<Origin> ways = new ArrayList<>();
+    List<Integer> to = new ArrayList<>();
+    for (int at = 0; at < origins.size(); at++) {
+      for (Origin way : Stream.concat(origins.get(at).stream(), unscanned.stream()).toList()) {
         if (locations.contains(way.location())) {
-          source.addFrom(way.column()).addTo(to).addPassage(way.passage().bits());
+          ways.add(way);
+          to.add(at);
         }
       }
     }
-    return source;
+    return new ColumnOrigins.Source(
+        paths.stream().map(ColumnRecords::hash).toList(),
+        pickedByEveryScan(locations),
+        ways.stream().map(Origin::column).toList(),
+        to,
+        ways.stream().map(way -> way.passage().bits()).toList());
+  }
+
+  private List<Long> pickedByEveryScan(Set<String> locations) {
+    List<Set<Long>> scans =
+        locations.stream()
+            .flatMap(at -> picks.getOrDefault(at, List.of(Set.of())).stream())
+            .toList();
+    return scans.getFirst().stream()
+        .filter(pick -> scans.stream().allMatch(scan -> scan.contains(pick)))
+        .limit(ColumnRecords.MOST_PICKS)
+        .toList();
   }
 }

@@ -8,8 +8,8 @@ import dev.mayfly.api.task.Catalog.RowsTaken;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.client.columns.PlanColumns;
 import dev.mayfly.manifest.Manifest;
-import dev.mayfly.proto.ColumnRecord;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.api.ColumnOrigins;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -81,7 +81,7 @@ final class OutputsRead {
   }
 
   /** Of code that makes several plans, nothing shows which gives the result. */
-  Optional<ColumnRecord> columns() {
+  Optional<ColumnOrigins> columns() {
     Map<String, Set<String>> locations = new HashMap<>();
     found.forEach(
         (location, keys) ->
@@ -91,8 +91,7 @@ final class OutputsRead {
                         locations.computeIfAbsent(key.path(), _ -> new HashSet<>()).add(location)));
     return plans.size() != 1 || locations.isEmpty()
         ? Optional.empty()
-        : Optional.of(
-            PlanColumns.of(plans.getFirst().written(), plans.getFirst().rewritten(), locations));
+        : PlanColumns.of(plans.getFirst().written(), plans.getFirst().rewritten(), locations);
   }
 
   private List<ManifestKey> keysRead(String location, List<ManifestKey> keys) {

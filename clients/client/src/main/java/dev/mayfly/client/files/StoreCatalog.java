@@ -12,10 +12,10 @@ import dev.mayfly.client.Parallel;
 import dev.mayfly.client.files.Fingerprint.Likeness;
 import dev.mayfly.formats.OutputFormat;
 import dev.mayfly.manifest.Manifest;
-import dev.mayfly.protocol.ColumnRecords;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.ClusterStatus;
+import dev.mayfly.scheduler.api.ColumnOrigins;
 import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.OutputPaths;
@@ -179,8 +179,8 @@ public final class StoreCatalog implements Catalog {
   }
 
   /** Where the result's columns come from, as a reservation says it, if the plan reads outputs. */
-  public Optional<String> columns() {
-    return outputsRead.columns().map(ColumnRecords::encode);
+  public Optional<ColumnOrigins> columns() {
+    return outputsRead.columns();
   }
 
   @Override

@@ -7,8 +7,8 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.proto.ColumnRecord;
 import dev.mayfly.protocol.ColumnRecords;
+import dev.mayfly.scheduler.api.ColumnOrigins;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,9 +27,9 @@ class PlanColumnsTest {
         new Plan.Project(
             new Plan.Scan("t", table, Map.of()), columns.stream().map(_ -> whole).toList(), names);
 
-    ColumnRecord record = PlanColumns.of(plan, plan, Map.of("t", Set.of("t")));
+    ColumnOrigins record = PlanColumns.of(plan, plan, Map.of("t", Set.of("t"))).orElseThrow();
 
-    assertThat(record.getSourcesList()).hasSize(1);
-    assertThat(record.getSources(0).getFromList()).hasSize(200).containsOnly(ColumnRecords.ANY);
+    assertThat(record.sources()).hasSize(1);
+    assertThat(record.sources().getFirst().from()).hasSize(200).containsOnly(ColumnRecords.ANY);
   }
 }

@@ -8,15 +8,17 @@ import static dev.mayfly.scheduler.api.RowsTaken.UNKNOWN_ROWS;
 import static dev.mayfly.scheduler.core.Workflow.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mayfly.proto.ColumnRecord;
-import dev.mayfly.proto.ColumnSource;
 import dev.mayfly.protocol.ColumnRecords;
 import dev.mayfly.protocol.Passage;
+import dev.mayfly.scheduler.api.ColumnOrigins;
+import dev.mayfly.scheduler.api.ColumnOrigins.Source;
 import dev.mayfly.scheduler.api.RowsTaken;
+import dev.mayfly.scheduler.core.leader.LoggedColumns;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,30 +34,27 @@ class RecordedColumnsTest {
   }
 
   /** Every result has the columns {@code region} and {@code spent}. */
-  private static ColumnRecord.Builder record() {
-    return ColumnRecord.newBuilder().addNames(name("region")).addNames(name("spent"));
+  private static ColumnOrigins record(Source... sources) {
+    return new ColumnOrigins(List.of(name("region"), name("spent")), List.of(), List.of(sources));
   }
 
-  private static ColumnSource.Builder giving(String column, Passage passage) {
-    return ColumnSource.newBuilder()
-        .addFrom(name(column))
-        .addTo(column.equals("region") ? 0 : 1)
-        .addPassage(passage.bits());
+  private static Source giving(String column, Passage passage, String... paths) {
+    return new Source(
+        Stream.of(paths).map(ColumnRecords::hash).toList(),
+        List.of(),
+        List.of(name(column)),
+        List.of(column.equals("region") ? 0 : 1),
+        List.of(passage.bits()));
   }
 
-  private String run(
-      String key, Map<String, RowsTaken> reads, String to, ColumnRecord.Builder says) {
-    flow.nextColumns = says.build();
+  private String run(String key, Map<String, RowsTaken> reads, String to, ColumnOrigins says) {
+    flow.nextColumns = says;
     return flow.plan(key, reads, to);
   }
 
   private void loadOrders(int day, String column) {
     String path = "orders/" + day;
-    run(
-        path,
-        Map.of("total", UNKNOWN_ROWS),
-        path,
-        record().addSources(giving(column, Passage.TESTED)));
+    run(path, Map.of("total", UNKNOWN_ROWS), path, record(giving(column, Passage.TESTED)));
   }
 
   /** Replaces {@code spent} with that of the orders. */
@@ -66,9 +65,7 @@ class RecordedColumnsTest {
         "update/" + days,
         reads,
         "total",
-        record()
-            .addSources(giving("spent", Passage.TESTED))
-            .addSources(giving("region", Passage.UNTOUCHED).addPaths(ColumnRecords.hash("total"))));
+        record(giving("spent", Passage.TESTED), giving("region", Passage.UNTOUCHED, "total")));
   }
 
   @ParameterizedTest
@@ -105,8 +102,8 @@ class RecordedColumnsTest {
   void theOldestRecordsMakeRoomAndTheirResultsAreThenGuardedAsUnknown() {
     loadOrders(1, "region");
     flow.plan("direct", Map.of("total", CHANGED_ROWS), "total");
-    ColumnRecord.Builder wide = ColumnRecord.newBuilder();
-    IntStream.rangeClosed(1, 4000).forEach(wide::addNames);
+    var wide =
+        new ColumnOrigins(IntStream.rangeClosed(1, 4000).boxed().toList(), List.of(), List.of());
     for (int job = 0; job < 400; job++) {
       run("wide/" + job, Map.of("total", SOME_ROWS), "wide", wide);
     }
@@ -117,10 +114,11 @@ class RecordedColumnsTest {
 
   @Test
   void aWayThatLeadsToNoColumnIsNoRecord() {
-    ColumnRecord.Builder record = record().addSources(giving("spent", Passage.UNTOUCHED));
-    assertThat(ColumnRecords.parse(ColumnRecords.encode(record.build()))).isPresent();
+    ColumnOrigins sound = record(giving("spent", Passage.UNKNOWN, "total"));
+    assertThat(LoggedColumns.of(sound).orElseThrow().getSerializedSize())
+        .isLessThan((int) sound.loggedBytes());
 
-    assertThat(ColumnRecords.parse(ColumnRecords.encode(record.clearNames().build()))).isEmpty();
-    assertThat(ColumnRecords.parse("not Base64")).isEmpty();
+    assertThat(LoggedColumns.of(new ColumnOrigins(List.of(1), List.of(), sound.sources())))
+        .isEmpty();
   }
 }

@@ -5,12 +5,11 @@ import static dev.mayfly.scheduler.core.Rig.idOf;
 import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mayfly.proto.ColumnRecord;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.PublishedVersion;
-import dev.mayfly.protocol.ColumnRecords;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.api.ColumnOrigins;
 import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -47,7 +46,7 @@ final class Workflow {
   RowsTaken ofTheOther = RowsTaken.UNKNOWN_ROWS;
 
   /** What the next job says of its columns. */
-  @Nullable ColumnRecord nextColumns;
+  @Nullable ColumnOrigins nextColumns;
 
   private final Map<String, Output> outputs = new HashMap<>();
 
@@ -118,7 +117,7 @@ final class Workflow {
       String to,
       List<String> reads,
       @Nullable List<RowsTaken> taken) {
-    String columns = nextColumns == null ? null : ColumnRecords.encode(nextColumns);
+    ColumnOrigins columns = nextColumns;
     nextColumns = null;
     return new ReserveRequest(
         key,

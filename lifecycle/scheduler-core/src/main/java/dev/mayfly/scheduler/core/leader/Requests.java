@@ -7,7 +7,6 @@ import dev.mayfly.proto.ReleaseReservation;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.RowsTaken;
 import dev.mayfly.proto.SubmitJob;
-import dev.mayfly.protocol.ColumnRecords;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
@@ -105,7 +104,7 @@ final class Requests {
                     .setFilesUnsure(listing.filesUnsure())
                     .setQueryUnsure(listing.queryUnsure()));
     Optional.ofNullable(body.columns())
-        .flatMap(ColumnRecords::parse)
+        .flatMap(LoggedColumns::of)
         .ifPresent(reservation::setColumns);
     if (body.rowsTaken() != null) {
       body.rowsTaken().forEach(rows -> reservation.addRowsTaken(logged(rows)));

@@ -27,6 +27,7 @@ import dev.mayfly.scheduler.api.Totals;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.leader.LoggedColumns;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.loop.Driver;
@@ -127,8 +128,8 @@ final class JobRoutes {
         rows.isEmpty() || rows.size() == reads.size(),
         "rowsTaken needs one entry for each of reads");
     Json.check(
-        body.columns() == null || ColumnRecords.parse(body.columns()).isPresent(),
-        "columns must be a ColumnRecord in Base64, of %d bytes at most"
+        body.columns() == null || LoggedColumns.of(body.columns()).isPresent(),
+        "columns must make a valid ColumnRecord, of %d bytes at most"
             .formatted(ColumnRecords.MOST_BYTES));
     InputListing listing = body.inputListing();
     return new ReserveRequest(
