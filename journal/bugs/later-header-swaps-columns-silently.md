@@ -20,7 +20,7 @@ record that is bad anyway takes less: two names anywhere, or a name as the bad v
 aside.
 
 That refused the sound row `7,plan,region,0.5` in a test of the Python client. So where exactly half are
-names, one of them must have [taken another's place](row-that-names-other-columns-fails-as-a-header.md), and no other field may start as a number or a date does. A header
+names, one of them must have [moved](row-that-names-other-columns-fails-as-a-header.md), and no other field may start as a number or a date does. A header
 that passes this way is still caught if a typed column meets it.
 
 A header with new names is told by the declared types, of all columns and not only those that the query

@@ -298,11 +298,16 @@ class MisleadingFilesTest {
         "7,plan,region,0.5",
         "7,region,plan,0.5",
         "a,plan,region,b",
-        "a,b,account,plan",
         "a,region,plan,\"-1\""
       })
   void aRowMayHaveNamesInHalfOfItsFields(String row) throws IOException {
     assertThat(csv("account,plan,region,rate\n" + row + "\n").rows()).hasSize(1);
+  }
+
+  @Test
+  void aHeaderThatMovesHalfOfItsNamesAndRenamesTheRestIsRefused() {
+    String text = "first,last,account,plan\nann,lee,a,free\naccount,plan,given,family\n";
+    assertRefused(csv(text), "line 3", "a header");
   }
 
   @Test

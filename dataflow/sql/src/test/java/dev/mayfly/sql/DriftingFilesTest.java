@@ -318,6 +318,27 @@ final class DriftingFilesTest {
   }
 
   @Test
+  void aRowThatNamesHalfOfTheColumnsIsNoHeader() throws IOException {
+    tester.put("t/a.csv", "c,away,winner,loser\nA,B,c,away\n");
+
+    KnownBug.shows(
+        "row-that-names-other-columns-fails-as-a-header",
+        "seems to be a header",
+        () -> assertThat(run(TABLE + "SELECT c FROM t")).containsExactly("A"));
+  }
+
+  @Test
+  void strayQuotesHideNoRowsOfTextWhenTheLineThatOpensThemIsBadToo() throws IOException {
+    tester.put("t/a.csv", "c,query\na,\"red, shoes\n" + "b,socks\n".repeat(9) + "d,tv 55\"\n");
+
+    KnownBug.shows(
+        "json-in-a-csv-is-taken-for-rows",
+        "Expecting code to raise",
+        () ->
+            assertThatThrownBy(() -> run(TABLE + "SELECT c FROM t")).hasMessageContaining("quote"));
+  }
+
+  @Test
   void aFractionAmongWholeNumbersIsKept() throws Exception {
     put(2, "{'n': 9007199254740993}", "{'n': 5.5::DOUBLE}");
     assertThat(run(TABLE + "SELECT c->>'n' FROM t")).containsExactly("5.5", "9007199254740993");

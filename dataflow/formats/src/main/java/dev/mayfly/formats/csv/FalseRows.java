@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.formats.text.ByteOrderMark;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -255,7 +254,6 @@ final class FalseRows {
     int empty = 0;
     int others = 0;
     int inPlace = 0;
-    Set<String> displaced = Set.of();
     Set<String> seen = Set.of();
     for (int field = 0; field < count; field++) {
       String name = nameIn(bytes, cuts, at + field);
@@ -269,10 +267,6 @@ final class FalseRows {
       if (!name.isEmpty()) {
         seen = seen.isEmpty() ? new HashSet<>() : seen;
         seen.add(name);
-        if (!name.equals(names.get(field))) {
-          displaced = displaced.isEmpty() ? new HashSet<>() : displaced;
-          displaced.add(names.get(field));
-        }
       } else if (isEmpty(bytes, cuts[at + field] + 1, cuts[at + field + 1])) {
         empty++;
       }
@@ -284,12 +278,11 @@ final class FalseRows {
     if (inPlace == names.size()) {
       return Kind.SAME_HEADER;
     }
-    // Where only half are names, one must have taken the place of another, and nothing else may
-    // look like a value. A row may well name other columns, as a winner is home or away.
+    // Where only half are names, they must have moved, and nothing else may look like a value.
     boolean doubtful =
         2 * seen.size() > count
             || (2 * seen.size() == count
-                && !Collections.disjoint(displaced, seen)
+                && inPlace < seen.size()
                 && !hasANumber(bytes, cuts, at, count));
     return seen.size() > 1 && doubtful ? Kind.OTHER_HEADER : Kind.ROW;
   }
