@@ -7,6 +7,7 @@
 **Cause.** `java.time` does that only for `yy`.
 
 **Fix.** `TimeParser` reads a lone `y` or `u` as two to four digits, of which exactly two count from 2000. So `0026` is still the year 26.
+A pattern with an era is left alone, since another tester showed that my first version read `44 BC` as 2044 BC.
 
 **Test.** `ValuesTest.reads`.
 

@@ -53,6 +53,7 @@ class ValuesTest {
           DATE          | 1/5/26                       | 2026-01-05                 | date_format=M/d/y
           DATE          | 1/5/1926                     | 1926-01-05                 | date_format=M/d/y
           DATE          | 1/5/0026                     | 0026-01-05                 | date_format=M/d/y
+          DATE          | 1/5/44 AD                    | 0044-01-05                 | date_format=M/d/y G
           DATE          | 260105                       | 2026-01-05                 | date_format=uMMdd
           DATE          | 0105999                      | 0999-01-05                 | date_format=MMddy
           TIMESTAMP     | y 1/5/26 3:04                | 2026-01-05T03:04           | timestamp_format='y' M/d[/y H:mm]

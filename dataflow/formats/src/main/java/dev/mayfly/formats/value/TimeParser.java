@@ -34,8 +34,10 @@ final class TimeParser extends ValueParser {
       " If its zone's name is unknown or has several meanings, as CST and IST do, set time_zones,"
           + " such as 'CST=-06:00'.";
 
+  private static final String QUOTED = "'[^']*'";
+
   /** A literal in quotes, or a year of one letter with no padding. */
-  private static final Pattern LONE_YEAR = Pattern.compile("'[^']*'|(?<![pyu])([yu])(?![yu])");
+  private static final Pattern LONE_YEAR = Pattern.compile(QUOTED + "|(?<![pyu])([yu])(?![yu])");
 
   private static final int CENTURY = 2000;
 
@@ -198,8 +200,10 @@ final class TimeParser extends ValueParser {
    * The JDK counts two digits from 2000 only for {@code yy}, and reads {@code y} as the year 26.
    */
   private static DateTimeFormatterBuilder append(String pattern, DateTimeFormatterBuilder builder) {
+    // Beside an era, a year is written in full.
+    boolean hasEra = pattern.replaceAll(QUOTED, "").contains("G");
     int done = 0;
-    for (Matcher found = LONE_YEAR.matcher(pattern); found.find(); ) {
+    for (Matcher found = LONE_YEAR.matcher(pattern); !hasEra && found.find(); ) {
       if (found.group(1) != null) {
         ChronoField year = found.group(1).equals("y") ? ChronoField.YEAR_OF_ERA : ChronoField.YEAR;
         builder.appendPattern(pattern.substring(done, found.start()));
