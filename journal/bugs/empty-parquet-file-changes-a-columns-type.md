@@ -12,7 +12,7 @@ The test's empty output had none.
 [the pages show a value](null-field-changes-other-files-values.md), where the footer can't say.
 
 A tester of that fix, also a model, showed a month with three days of rows, none of which was among the 16 sampled files. For a column with no value in the sample, `TableColumns` now reads on, the largest files first,
-until one has a value. A nested column of an empty file no longer counts either, and no reader is opened for such a file's columns.
+until one has a value. If those further files disagree, only a scan that reads the column refuses one; at first that refused every query. A nested column of an empty file no longer counts either, and no reader is opened for such a file's columns.
 
 **Test.** `TableColumnsTest.aColumnWithNoValueInTheSampleGetsItsTypeFromAnotherFile`, `DriftingFilesTest.aRowGroupOfNoRowsDoesNotChangeOtherFiles`, `TableColumnsTest.anOutputWithNoRowsAddsItsColumnsButNoType`, and `DurationsTest.aFileOfOnlyNullsAgreesWithAnyEvenWithNoStatistics`.
 

@@ -29,6 +29,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -118,12 +119,12 @@ public final class TableColumns {
           "%s has no column in common with %s; leave one out with a glob in the location"
               .formatted(source.name(), byName.values().iterator().next().source()));
     }
-    merge(source);
+    merge(source, TableColumns::widen);
   }
 
-  private void merge(Source source) {
+  private void merge(Source source, BinaryOperator<Known> join) {
     for (Column column : source.columns()) {
-      byName.merge(key(column.name()), new Known(column, source.name()), TableColumns::widen);
+      byName.merge(key(column.name()), new Known(column, source.name()), join);
     }
   }
 
@@ -145,7 +146,7 @@ public final class TableColumns {
       Set<String> keys = open.stream().map(each -> key(each.name())).collect(toSet());
       List<InputFile> next = files.subList(from, Math.min(files.size(), from + Parallel.TRANSFERS));
       Parallel.map(next, Parallel.TRANSFERS, file -> soundColumns(file, keys, catalog))
-          .forEach(this::merge);
+          .forEach(source -> merge(source, TableColumns::widenIfAlike));
     }
   }
 
@@ -159,6 +160,15 @@ public final class TableColumns {
     } catch (BadInputException e) {
       // A scan that needs the file will refuse it.
       return new Source(file.key(), List.of());
+    }
+  }
+
+  /** The query may not use the column. If it does, its scan refuses the file that differs. */
+  private static Known widenIfAlike(Known first, Known second) {
+    try {
+      return widen(first, second);
+    } catch (BadInputException e) {
+      return first;
     }
   }
 

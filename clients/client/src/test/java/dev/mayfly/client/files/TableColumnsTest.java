@@ -113,6 +113,16 @@ class TableColumnsTest {
   }
 
   @Test
+  void filesOutsideTheSampleThatDisagreeAreLeftToTheScan() throws IOException {
+    for (int file = 0; file < 100; file++) {
+      parquet("t/%02d.parquet".formatted(file), "pad VARCHAR, id DOUBLE", "x", null);
+    }
+    parquet("t/01.parquet", "pad VARCHAR, id BIGINT", "x".repeat(50), 1L);
+    parquet("t/02.parquet", "pad VARCHAR, id BOOLEAN", "x".repeat(20), true);
+    assertColumns("t", "pad VARCHAR, id BIGINT");
+  }
+
+  @Test
   void theLastOfManyFilesIsAlwaysLookedAt() throws IOException {
     for (int file = 0; file < 40; file++) {
       parquet("t/%02d.parquet".formatted(file), "id INTEGER", file);
