@@ -54,8 +54,10 @@ whatever the types. In a file that starts with none, a later mark more likely ca
 A row of different words with a pasted mark, in a file that starts with one, now needs `repeated_headers 'data'`.
 `MisleadingFilesTest.aByteOrderMarkShowsALaterHeaderInAFileThatStartsWithOne` shows each case.
 
-A tester of that rule, a model, showed that pandas writes a mark each time it appends to a compressed file, so its sound rows were refused. The rule now leaves compressed files out.
-Such a row also kept the mark in its first value, as in 0.3.0. It is now dropped wherever the header has one. `aByteOrderMarkInACompressedFileMayStartARow` shows both.
+A tester of that rule, a model, showed that pandas writes a mark each time it appends to a compressed file, so its sound rows of different words are refused.
+I left compressed files out, and another tester showed that joined exports then swapped columns again once they were compressed. `cat a.csv.gz b.csv.gz` gives the very bytes of such an append,
+so both are refused, and the message names the mark. `DriftingFilesTest.anAppendedRowOfWordsAfterAByteOrderMarkIsNoHeader` is marked as expected to fail.
+An appended row also kept the mark in its first value, as in 0.3.0. It is now dropped wherever the header has one. `MisleadingFilesTest.aByteOrderMarkInACompressedFileIsInDoubtToo` shows that.
 
 **Still open, with no fix possible.** With no such mark, a header with new names can't be told from a row if the table declares
 fewer than two columns of other types than text. The bytes `name,city⏎bob,oslo⏎customer,town⏎` are both two

@@ -185,16 +185,18 @@ class MisleadingFilesTest {
     assertThat(csv(text.replace("customer", "7")).rows()).contains(Row.of("tier", "7"));
   }
 
-  /** Pandas writes a mark each time that it appends to a compressed file. */
+  /** Pandas writes a mark each time that it appends, but so do exports that were joined. */
   @Test
-  void aByteOrderMarkInACompressedFileMayStartARow() throws IOException {
+  void aByteOrderMarkInACompressedFileIsInDoubtToo() throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     for (String part : List.of("\ufeffaccount,plan\na,free\n", "\ufeffb,paid\n")) {
       try (GZIPOutputStream member = new GZIPOutputStream(file)) {
         member.write(part.getBytes(UTF_8));
       }
     }
-    assertThat(new MemoryTable(TEXT).with("a.csv.gz", file.toByteArray()).rows()).isEqualTo(ROWS);
+    assertRefused(new MemoryTable(TEXT).with("a.csv.gz", file.toByteArray()), "byte order mark");
+    MemoryTable told = new MemoryTable(TEXT, "repeated_headers", "data");
+    assertThat(told.with("a.csv.gz", file.toByteArray()).rows()).isEqualTo(ROWS);
   }
 
   @ParameterizedTest

@@ -328,6 +328,16 @@ final class DriftingFilesTest {
   }
 
   @Test
+  void anAppendedRowOfWordsAfterAByteOrderMarkIsNoHeader() throws IOException {
+    tester.put("t/a.csv", "\ufeffc,city\nann,rome\n\ufeffbob,oslo\n");
+
+    KnownBug.shows(
+        "later-header-swaps-columns-silently",
+        "seems to be a header",
+        () -> assertThat(run(TABLE + "SELECT c FROM t")).containsExactly("ann", "bob"));
+  }
+
+  @Test
   void strayQuotesHideNoRowsOfTextWhenTheLineThatOpensThemIsBadToo() throws IOException {
     tester.put("t/a.csv", "c,query\na,\"red, shoes\n" + "b,socks\n".repeat(9) + "d,tv 55\"\n");
 

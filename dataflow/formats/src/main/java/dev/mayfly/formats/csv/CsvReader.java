@@ -280,7 +280,7 @@ public final class CsvReader extends TextReader {
       if (options.header() && window.bytes()[cuts[at] + 1] != dialect.quote()) {
         cuts[at] = start - 1;
       }
-    } else if (file.seekable() && falseRows.mayBeNames(window.bytes(), cuts, at, width)) {
+    } else if (falseRows.mayBeNames(window.bytes(), cuts, at, width)) {
       refuseOtherHeader(start);
     }
     return true;
