@@ -25,9 +25,10 @@ with others, and whether the value is combined, compared or computed. `ColumnTra
 `LostUpdates` is asked about an old input beside rows of the newest version. It passes only if all of these hold.
 
 1. Current rows are dropped for nothing but their own values, and no other rows join them after that, unless the filter is a retention.
-2. No old value comes back to its column and can win there, if the column has changed since. A sum keeps the current value, and so does `max` against a plain copy.
-3. No old value comes back in rows of its own, if current rows are dropped or some have been deleted since. A summary of the table counts only if its column has changed.
-4. It can't win in a column that has changed, if an input whose path differs only in its numbers was made later and has been applied.
+2. No old value comes back to its column and can win there, if the column has changed since. A sum keeps the current value, and so does `max` against a plain copy if the column has only grown.
+3. No old value comes back in rows of its own, if current rows are dropped or some have been deleted since.
+4. It can't win in a column that has changed, if another input was staged later and has been applied.
+5. No later step drops rows, if the old input alone gave a column. It may if that column is kept, no old value comes back, and only the table's rows have changed since.
 
 A job with no record must keep every row and only join the old input, and the table's levels must show that only its rows have changed.
 
@@ -40,9 +41,9 @@ result holds the one asked for. A late copy with `WHERE batch = 1` is then refus
 
 - **Only values that came from the table can be stale.** Running a day again would set the same values, so a refusal seemed to gain nothing. But day 1's balance then replaced day 2's with exit 0, which the levels had refused. That gave the fourth rule.
 - **The fourth rule holds for any column.** A day that recomputes a column from yesterday's lookup could then never be added late.
-- **Any old input that gives rows is stale.** New rows that take only a score from yesterday's model count as the model's rows.
 - **A literal is a literal.** SQL turns a row of constants into `VALUES`, and a date may be a cast. Seven shapes lost a day or stood still until those counted.
 - **The harmful shapes can be listed.** The first form passed whatever it did not know to be harmful, and a tester lost rows in four ways within 20 minutes. The first rule now says what is safe, and `LateStepsTest` has those shapes.
+- **The exceptions can be wide.** A second tester [lost changes through five of them](bugs/record-of-columns-passes-five-late-steps.md), and each was narrowed.
 - **The client can send the log's own message.** Protobuf then printed four lines of warnings for every query that read an output, so the request has JSON.
 
 ## Cost

@@ -6,6 +6,6 @@
 
 **Cause.** A summary was taken to stand for no row.
 
-**Fix.** No old input may be united with current rows after a filter, unless that is a retention. A summary that gives rows is refused even then if its column has changed.
+**Fix.** No old input may be united with current rows after a filter, unless that is a retention. A summary that gives rows is refused even then.
 
 **Test.** `LateStepsTest`.

@@ -6,6 +6,7 @@
 
 **Cause.** Any two results with every row of one version counted as [two days](late-copy-of-changed-rows-drops-a-day.md).
 
-**Fix.** Changed copies count only if they have constants and share none, in a step that takes no rows from the table itself.
+**Fix.** Changed copies count only if their constants differ, in a step that takes no rows from the table itself. Asking that they share no constant was tried first, and
+[lost a day](shared-constant-hides-a-rival-day.md).
 
 **Test.** `DailyUpdatesTest.twoPostingsOfADayAreNoSuchCopies`.

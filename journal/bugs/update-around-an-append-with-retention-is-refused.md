@@ -6,6 +6,6 @@
 
 **Cause.** That is also the plan of an upsert by a filter.
 
-**Fix.** A filter of nothing but lower bounds counts as a retention, and the rows that join after it as new ones. An upsert of the lowest keys by `id > 1` has that plan too, and would go unnoticed as the job in between.
+**Fix.** A filter of nothing but lower bounds counts as a retention, and the rows that join after it as new ones. An upsert of the lowest keys by `id > 1` has that plan too, and goes unnoticed as the job in between unless its rows come from the table.
 
 **Test.** `LateStepsTest`.

@@ -7,6 +7,7 @@ import dev.mayfly.system.updates.Shape.Mark;
 import dev.mayfly.system.updates.Shape.Task;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -33,13 +34,23 @@ class LateStepsTest {
 
   private static final Map<String, String> BETWEEN =
       Map.of(
-          "append", "SELECT * FROM [total]" + NEW,
-          "retention", "SELECT * FROM [total] WHERE day > -30" + NEW,
-          "rolling", "SELECT * FROM [total] WHERE (SELECT max(day) FROM [total]) - 30 <= day" + NEW,
-          "overwrite", "SELECT * FROM [total] WHERE day < 2" + NEW,
-          "purge", "SELECT * FROM [total] WHERE id <> 2",
-          "add to a", "SELECT id, day, region, a + 20 AS a, b FROM [total]",
-          "add to b", "SELECT id, day, region, a, b + 20 AS b FROM [total]");
+          "append",
+          "SELECT * FROM [total]" + NEW,
+          "retention",
+          "SELECT * FROM [total] WHERE day > -30" + NEW,
+          "rolling",
+          "SELECT * FROM [total] WHERE (SELECT max(day) FROM [total]) - 30 <= day" + NEW,
+          "overwrite",
+          "SELECT * FROM [total] WHERE day < 2" + NEW,
+          "purge",
+          "SELECT * FROM [total] WHERE id <> 2",
+          "correct",
+          "SELECT * FROM [total] WHERE day > 5 UNION ALL SELECT id, day, region, a + 20, b FROM"
+              + " [total] WHERE day <= 5",
+          "add to a",
+          "SELECT id, day, region, a + 20 AS a, b FROM [total]",
+          "add to b",
+          "SELECT id, day, region, a, b + 20 AS b FROM [total]");
 
   @TempDir static Path folder;
   private static TestCluster cluster;
@@ -70,6 +81,11 @@ class LateStepsTest {
           true  | count   | append    | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id <> 1
           true  | values  | purge     | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t FULL JOIN s USING (id)
           false | values  | purge     | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          true  | summary | append    | SELECT * FROM s UNION ALL SELECT * FROM t WHERE day > 5
+          true  | copy    | add to a  | SELECT id, max(day) AS day, max(region) AS region, max(a) AS a, max(b) AS b FROM (SELECT * FROM t UNION ALL SELECT * FROM s) GROUP BY id
+          true  | values  | correct   | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          true  | counts  | append    | SELECT t.*, n > 0 AS ok FROM t LEFT JOIN s USING (id); SELECT id, day, region, a, b FROM [next] WHERE ok
+          false | counts  | append    | SELECT id, day, region, a, b, s.n FROM t LEFT JOIN s USING (id); SELECT * FROM [next] QUALIFY row_number() OVER (PARTITION BY id ORDER BY day) = 1
           true  | values  | append    | SELECT id, day, region, s.a, b FROM t LEFT JOIN s USING (id)
           false | values  | add to b  | SELECT id, day, region, s.a, b FROM t LEFT JOIN s USING (id)
           false | values  | retention | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
@@ -81,7 +97,10 @@ class LateStepsTest {
     String query =
         last.replaceAll("(FROM|JOIN) t\\b", "$1 [total] t")
             .replaceAll("(FROM|JOIN) s\\b", "$1 [staged] s");
-    List<Task> steps = List.of(new Task("staged", STAGED.get(staged)), new Task("total", query));
+    List<String> parts = List.of(query.split(";", -1));
+    List<Task> steps = new ArrayList<>(List.of(new Task("staged", STAGED.get(staged))));
+    parts.forEach(
+        part -> steps.add(new Task(steps.size() < parts.size() ? "next" : "total", part)));
     List<Task> other = List.of(new Task("total", BETWEEN.get(between)));
     Run run =
         new Run(
@@ -91,7 +110,12 @@ class LateStepsTest {
     run.mustPass(0, 1, 0);
     run.mustPass(1, 1);
 
-    assertThat(run.step(0, 1, 1)).as("%s", run).contains(refused ? "would lose rows" : Run.DONE);
+    if (parts.size() > 1) {
+      run.mustPass(0, 1, 1);
+    }
+    assertThat(run.step(0, 1, parts.size()))
+        .as("%s", run)
+        .contains(refused ? "would lose rows" : Run.DONE);
     run.mustPass(0, 1);
   }
 }

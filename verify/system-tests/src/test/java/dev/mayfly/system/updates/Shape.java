@@ -119,7 +119,7 @@ record Shape(String name, List<Mark> marks, List<List<Task>> chains) {
     return one(
         "picked by a range",
         Mark.ROW,
-        batch("id, day, region, a, b + 1 AS b", withRetention ? RECENT : "", "$D"),
+        batch("id, day, 'eu' AS region, a, b + 1 AS b", withRetention ? RECENT : "", "$D"),
         total("SELECT " + ALL + " FROM [staged/*] WHERE batch > $Y AND batch <= $D"));
   }
 
@@ -307,7 +307,7 @@ record Shape(String name, List<Mark> marks, List<List<Task>> chains) {
   private static Stream<Shape> lookups() {
     Task model = new Task("model/$D", "SELECT 1 AS k, max(b) AS s FROM [total]");
     String scored =
-        " UNION ALL SELECT 100 + $D, $D, 'eu', 0, m.s FROM (SELECT 1 AS k) n JOIN [model/$Y] m"
+        " UNION ALL SELECT 100 + $D, $D, 'eu', n.k, m.s FROM (SELECT 1 AS k) n JOIN [model/$Y] m"
             + " USING (k)";
     return Stream.of(
         beside(

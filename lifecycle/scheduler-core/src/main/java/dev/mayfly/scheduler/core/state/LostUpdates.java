@@ -15,15 +15,18 @@ import static dev.mayfly.protocol.Passage.SUMMARY;
 import static dev.mayfly.protocol.Passage.TESTED;
 import static dev.mayfly.protocol.Passage.UNITED;
 import static dev.mayfly.protocol.Passage.UNTOUCHED;
+import static java.util.stream.Collectors.toSet;
 
 import dev.mayfly.protocol.Passage;
 import dev.mayfly.scheduler.core.state.ColumnTrace.Step;
+import dev.mayfly.scheduler.core.state.ColumnTrace.Way;
 import dev.mayfly.scheduler.core.state.Lineage.Result;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 
 /**
  * Judges a job that takes rows from a table's newest version, and also from an input that was made
@@ -31,8 +34,6 @@ import java.util.regex.Pattern;
  * value that of a newer one.
  */
 final class LostUpdates {
-  private static final Pattern NUMBERS = Pattern.compile("[0-9]+");
-
   private final Lineage lineage;
   private final Result newest;
   private final Step job;
@@ -60,28 +61,51 @@ final class LostUpdates {
   /** Whether the job could undo a change by what a step takes from an input made from a version. */
   boolean mayComeFrom(Sources step, Result input, Result base) {
     if (job.columns().getNamesCount() == 0) {
-      return !joinsItToEveryRow(step, input) || !onlyItsRowsChanged(base);
-    }
-    if (!keepsCurrentRows()) {
-      return true;
+      return !passesByLevels(step, input, base, job.sources());
     }
     ColumnTrace held =
         ColumnTrace.TABLE.extend(
             lineage, version -> version.path.equals(newest.path), fromTheTable, Step.of(input));
     ColumnTrace old = held.extend(lineage, input::equals, steps, job);
+    Optional<Result> earlier = steps.stream().filter(made -> made.sources.equals(step)).findFirst();
+    if (earlier.isPresent()) {
+      // A later step may drop rows by a column that the old input gave. A mere flag is not kept.
+      ColumnTrace after = ColumnTrace.TABLE.extend(lineage, earlier.get()::equals, steps, job);
+      Set<Integer> given = givenOnlyBy(input, Step.of(earlier.get()));
+      if (passesByLevels(step, input, base, step)
+          && after.all().map(Way::column).collect(toSet()).containsAll(given)
+          && old.columns().stream().flatMap(old::returned).findAny().isEmpty()) {
+        return false;
+      }
+      if (!given.isEmpty() && !after.all().map(Way::passage).allMatch(LostUpdates::keepsEveryRow)) {
+        return true;
+      }
+    }
     boolean givesRows = step.takenFrom(input.number).compareTo(SOME_ROWS) >= 0;
-    return old.columns().stream()
+    return !keepsCurrentRows()
+        || old.columns().stream()
             .anyMatch(
                 column ->
                     old.returned(column).anyMatch(back -> undoes(column, back, givesRows, base)))
         || (isOvertaken(input) && setsAChangedColumn(input, base));
   }
 
-  /** What the levels alone can show. */
-  private boolean joinsItToEveryRow(Sources step, Result input) {
+  /** The columns of a step that have values from an input, and not those of the newest version. */
+  private Set<Integer> givenOnlyBy(Result input, Step step) {
+    ColumnTrace given = ColumnTrace.TABLE.extend(lineage, input::equals, steps, step);
+    ColumnTrace kept = ColumnTrace.TABLE.extend(lineage, newest::equals, steps, step);
+    return given.columns().stream()
+        .filter(column -> given.to(column).findAny().isPresent())
+        .filter(column -> kept.kept(column).findAny().isEmpty())
+        .collect(toSet());
+  }
+
+  /** Whether a step only joins the input, and every current row gets as far as the keeper. */
+  private boolean passesByLevels(Sources step, Result input, Result base, Sources keeper) {
     return step.takenFrom(input.number) == UNKNOWN_ROWS
-        && lineage.numbered(job.sources().giving(CHANGED_ROWS)).stream()
-            .anyMatch(lineage.offspring(List.of(newest), CHANGED_ROWS)::contains);
+        && lineage.numbered(keeper.giving(CHANGED_ROWS)).stream()
+            .anyMatch(lineage.offspring(List.of(newest), CHANGED_ROWS)::contains)
+        && onlyItsRowsChanged(base);
   }
 
   /** Whether the levels show that rows were only added since, or added and dropped in place. */
@@ -115,7 +139,7 @@ final class LostUpdates {
           || hasChanged(column, base)
           || since(base).kept(column).anyMatch(way -> way.hasAny(UNITED));
     }
-    if (overwrites(column, back) && hasChanged(column, base)) {
+    if (overwrites(column, back, base) && hasChanged(column, base)) {
       return true;
     }
     if (givesRows
@@ -127,23 +151,20 @@ final class LostUpdates {
     if (kept.stream().anyMatch(LostUpdates::keepsEveryRow)) {
       return false;
     }
-    // Some current rows are dropped. A summary beside them is most often a score for new rows.
-    if (back.hasAny(SUMMARY)) {
-      return givesRows && hasChanged(column, base);
-    }
+    // Some current rows are dropped. A summary that is joined to others is a score for new rows.
     return givesRows
-        || kept.stream().anyMatch(way -> way.hasAny(RENEWED, FILTERED) && way.hasAny(UNITED));
+        || (!back.hasAny(SUMMARY)
+            && kept.stream().anyMatch(way -> way.hasAny(RENEWED, FILTERED) && way.hasAny(UNITED)));
   }
 
   private static boolean keepsEveryRow(Passage way) {
     return !way.hasAny(FILTERED, EXPIRED, TESTED, SUMMARY);
   }
 
-  /** Whether a later day's input, whose path differs only in its numbers, is in the table. */
+  /** Whether something that was staged from the table later has already gone into it. */
   private boolean isOvertaken(Result input) {
-    String series = NUMBERS.matcher(input.path).replaceAll("");
     return lineage.ancestry(newest.sources.numbers, input.number + 1).stream()
-        .anyMatch(later -> NUMBERS.matcher(later.path).replaceAll("").equals(series));
+        .anyMatch(later -> fromTheTable.contains(later) && !later.path.equals(newest.path));
   }
 
   /**
@@ -155,23 +176,32 @@ final class LostUpdates {
     return given.columns().stream()
         .filter(column -> given.to(column).findAny().isPresent())
         .filter(column -> current.kept(column).findAny().isPresent())
-        .anyMatch(column -> overwrites(column, UNTOUCHED) && hasChanged(column, base));
+        .anyMatch(column -> overwrites(column, UNTOUCHED, base) && hasChanged(column, base));
   }
 
-  /** The greater of a current value and a plain copy of an old one undoes nothing. */
-  private boolean overwrites(int column, Passage back) {
+  /** A plain copy of an old value is never greater than one that has only grown since. */
+  private boolean overwrites(int column, Passage back, Result base) {
     return current
         .kept(column)
         .allMatch(
             way ->
-                way.hasAny(COMPUTED) || (way.hasAny(EXTREME) && back.hasAny(COMBINED, COMPUTED)));
+                way.hasAny(COMPUTED)
+                    || (way.hasAny(EXTREME)
+                        && (back.hasAny(COMBINED, COMPUTED) || !hasOnlyGrown(column, base))));
+  }
+
+  private boolean hasOnlyGrown(int column, Result base) {
+    return since(base)
+        .kept(column)
+        .anyMatch(way -> keepsEveryRow(way) && !way.hasAny(COMBINED, COMPUTED));
   }
 
   /** Rows that were only added or deleted leave the others' values as they were. */
   private boolean hasChanged(int column, Result base) {
-    return since(base)
-        .kept(column)
-        .allMatch(way -> way.hasAny(REPLACED, COMBINED, EXTREME, COMPUTED));
+    List<Passage> ways = since(base).kept(column).toList();
+    Predicate<Passage> changes = way -> way.hasAny(REPLACED, COMBINED, EXTREME, COMPUTED);
+    return ways.stream().allMatch(changes)
+        || (ways.stream().anyMatch(changes) && ways.stream().noneMatch(LostUpdates::keepsEveryRow));
   }
 
   private ColumnTrace since(Result base) {

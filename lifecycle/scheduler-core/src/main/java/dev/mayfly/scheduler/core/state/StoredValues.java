@@ -13,7 +13,6 @@ import dev.mayfly.protocol.ColumnRecords;
 import dev.mayfly.protocol.Passage;
 import dev.mayfly.scheduler.core.state.Lineage.Result;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,11 +48,10 @@ final class StoredValues {
         .toList();
   }
 
-  /** Whether two results have constants, and none in common. */
+  /** Whether two results have other constants, as two days' have. */
   static boolean differ(Result one, Result other) {
-    List<Long> constants = one.columns.getConstantsList();
-    return !constants.isEmpty()
-        && Collections.disjoint(constants, other.columns.getConstantsList());
+    return !Set.copyOf(one.columns.getConstantsList())
+        .equals(Set.copyOf(other.columns.getConstantsList()));
   }
 
   /** A plan's record, with the constants that it copies from a table of one output. */
