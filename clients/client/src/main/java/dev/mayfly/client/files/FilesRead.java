@@ -3,6 +3,7 @@ package dev.mayfly.client.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
@@ -16,6 +17,7 @@ import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
@@ -28,7 +30,10 @@ final class FilesRead {
 
   private final Queue<Found> found = new ConcurrentLinkedQueue<>();
 
-  private record Found(String location, List<InputFile> files) {}
+  /** Whether a location with no files is an empty table. Such a plan is never run. */
+  volatile boolean passesOverMissing;
+
+  private record Found(String location, List<InputFile> files, List<Manifest> versions) {}
 
   void clear() {
     locations.clear();
@@ -36,9 +41,31 @@ final class FilesRead {
   }
 
   /** Notes the files of a location. */
-  void found(String location, List<InputFile> files) {
-    locations.add(hash(files.stream().map(FilesRead::entry)));
-    found.add(new Found(location, files));
+  void found(String location, StoreCatalog.Table table) {
+    locations.add(hash(table.files().stream().map(FilesRead::entry)));
+    found.add(new Found(location, table.files(), table.versions()));
+  }
+
+  /** Of the tables in which the plan's scans find anything, be it an output with no files. */
+  TableHashes tables(OutputsRead scans) {
+    Set<String> hashes = new TreeSet<>();
+    for (Found table : found) {
+      List<String> read =
+          Stream.concat(
+                  table.versions().stream()
+                      .filter(version -> scans.reach(table.location(), version.path()))
+                      .map(Manifest::job),
+                  table.files().stream()
+                      .filter(
+                          file ->
+                              !file.isPublished() && scans.reach(table.location(), file.folder()))
+                      .map(FilesRead::entry))
+              .toList();
+      if (!read.isEmpty()) {
+        hashes.add(hash(Stream.concat(Stream.of(table.location()), read.stream())));
+      }
+    }
+    return TableHashes.of(hashes);
   }
 
   private static String entry(InputFile file) {
@@ -65,7 +92,7 @@ final class FilesRead {
     NavigableMap<String, InputFile> byKey = new TreeMap<>();
     for (Found table : found) {
       table.files().stream()
-          .filter(file -> scans.reach(table.location(), file))
+          .filter(file -> scans.reach(table.location(), file.folder()))
           .forEach(file -> byKey.put(file.key(), file));
     }
     Set<String> folders =

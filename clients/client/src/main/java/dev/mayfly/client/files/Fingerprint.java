@@ -135,7 +135,7 @@ final class Fingerprint {
       this.earlier = earlier;
       this.store = store;
       this.notices = notices;
-      Matcher run = RUN.matcher(earlier.substring(earlier.lastIndexOf('.') + 1));
+      Matcher run = RUN.matcher(earlier.substring(earlier.lastIndexOf('.') + 1).split(" ", 2)[0]);
       while (run.find()) {
         UploadStyle style = UploadStyle.named(run.group(1).charAt(0));
         files.subList(styles.size(), files.size()).stream()

@@ -99,9 +99,9 @@ final class OutputsRead {
     return keys.stream().filter(key -> paths.test(key.path())).toList();
   }
 
-  /** Whether a scan of a location may read one of its files. */
-  boolean reach(String location, InputFile file) {
-    return scanned.getOrDefault(location, Scans.UNKNOWN).paths().test(file.folder());
+  /** Whether a scan of a location may read the files of a folder. */
+  boolean reach(String location, String folder) {
+    return scanned.getOrDefault(location, Scans.UNKNOWN).paths().test(folder);
   }
 
   private static boolean reads(Predicate<InputFile> inFolder, String path) {

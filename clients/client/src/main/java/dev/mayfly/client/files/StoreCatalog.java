@@ -26,6 +26,7 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -210,10 +211,32 @@ public final class StoreCatalog implements Catalog {
     Likeness likeness =
         earlier == null ? Likeness.CHANGED : files.compare(earlier, key.copied(), store, notices);
     return new InputListing(
-        files.text(),
+        files.text() + filesRead.tables(outputsRead).text(),
         likeness == Likeness.SAME ? earlier : null,
         likeness == Likeness.UNKNOWN,
         likeness != Likeness.CHANGED && hashesEtags && key.copied());
+  }
+
+  /**
+   * Whether the plan finds nothing in some tables that a key's job read, and the rest as they were.
+   */
+  public boolean isCleanedUp(KeyStatus key) {
+    return TableHashes.in(key.listing()).hasLostSomeTo(filesRead.tables(outputsRead));
+  }
+
+  /** The same, after a plan has failed for a missing table. It plans again to see the others. */
+  public boolean isCleanedUp(KeyStatus key, Reading<?> planning) throws IOException {
+    if (TableHashes.in(key.listing()).isOfOneTable()) {
+      return true;
+    }
+    StoreCatalog lenient = new StoreCatalog(store, slots, speeds, output, _ -> {});
+    lenient.filesRead.passesOverMissing = true;
+    try {
+      var _ = lenient.inOneState(planning);
+    } catch (RuntimeException needsThatTable) {
+      return false;
+    }
+    return lenient.isCleanedUp(key);
   }
 
   @Override
@@ -243,15 +266,22 @@ public final class StoreCatalog implements Catalog {
       return Snapshot.read(
           store, state -> new StoreCatalog(this, state, notices).table(location, hidden));
     }
-    Table table = find(snapshot, location, hidden);
-    filesRead.found(location, table.files());
-    return table;
+    try {
+      Table table = find(snapshot, location, hidden);
+      filesRead.found(location, table);
+      return table;
+    } catch (BadInputException e) {
+      if (filesRead.passesOverMissing && e.getCause() instanceof NoSuchFileException) {
+        return new Table(List.of(), List.of());
+      }
+      throw e;
+    }
   }
 
   private Table find(Snapshot snapshot, String location, HiddenFiles hidden) throws IOException {
     BucketKey url = urlOf(location);
     if (url != null) {
-      return resolveIn(url, hidden);
+      return resolveIn(snapshot, url, hidden);
     }
     String name = location.replaceFirst("^/+", "");
     if (name.isEmpty()) {
@@ -273,14 +303,14 @@ public final class StoreCatalog implements Catalog {
     return new Table(pinned, members.versions());
   }
 
-  private Table resolveIn(BucketKey url, HiddenFiles hidden) throws IOException {
+  private Table resolveIn(Snapshot snapshot, BucketKey url, HiddenFiles hidden) throws IOException {
     if (!url.bucket().matches("[A-Za-z0-9][\\w.-]+")) {
       throw new BadInputException("'" + url + "' does not start with the name of a bucket");
     }
     ObjectStore bucket = store.bucket(url.bucket());
     String location = url.key().isEmpty() ? "**" : url.key();
     if (bucket.equals(store)) {
-      return table(location, hidden);
+      return find(snapshot, location, hidden);
     }
     String prefix = new BucketKey(url.bucket(), "").toString();
     try {

@@ -75,6 +75,9 @@ public final class Submitter {
       StoreCatalog catalog = bucket.publishingAt(submission.output());
       try {
         EncodedJob encoded = catalog.inOneState(state -> encode(submission, state));
+        if (earlier.isPresent() && known.standing() && catalog.isCleanedUp(known)) {
+          return earlier.get();
+        }
         return reserveAndStart(submission, key, known, encoded, catalog, reserved);
       } catch (ReservationEnded e) {
         if (plans == MOST_PLANS) {
@@ -84,7 +87,9 @@ public final class Submitter {
         // A task may clean up its input. That is no change which would need a new job.
         if (e.getCause() instanceof NoSuchFileException
             && earlier.isPresent()
-            && known.standing()) {
+            && known.standing()
+            && (known.appended()
+                || catalog.isCleanedUp(known, state -> encode(submission, state)))) {
           return earlier.get();
         }
         // A plan that names an old version by its manifest would only read the same again.

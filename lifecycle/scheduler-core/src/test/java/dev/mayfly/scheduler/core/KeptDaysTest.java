@@ -58,7 +58,7 @@ class KeptDaysTest {
       assertThat(report(flow, rate)).isEqualTo(Workflow.DONE);
       assertThat(flow.days("report")).containsExactly(rate);
       flow.retry = false;
-      flow.run("by hand " + rate, null, "report", 99);
+      flow.task("by hand " + rate, "file", List.of(), "report", List.of(99));
       flow.retry = true;
     }
     flow.task("next day", "file", List.of(), "report", List.of(7));

@@ -93,7 +93,7 @@ final class Workflow {
             true,
             null,
             "try" + rig.nextNumber(),
-            true,
+            retry,
             etags,
             false,
             0,

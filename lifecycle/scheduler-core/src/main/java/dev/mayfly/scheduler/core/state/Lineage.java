@@ -86,6 +86,9 @@ final class Lineage {
 
     long sealedAtMs;
 
+    /** Its job was a task that may be retried, and no run by hand. */
+    boolean retried;
+
     /** As in its seal. */
     long content;
 
@@ -470,6 +473,7 @@ final class Lineage {
             .setQuery(result.query)
             .setListingHash(result.listing)
             .setSealedAtMs(result.sealedAtMs)
+            .setRetried(result.retried)
             .setContent(result.content)
             .setLost(result.lost);
     Arrays.stream(result.sources.numbers).forEach(n -> saved.addSourcesBack(result.number - n));
@@ -504,6 +508,7 @@ final class Lineage {
       result.receiptMarker = saved.hasReceiptMarker() ? saved.getReceiptMarker() : null;
       result.listing = saved.getListingHash();
       result.sealedAtMs = saved.getSealedAtMs();
+      result.retried = saved.getRetried();
       result.content = saved.getContent();
       add(result);
     }

@@ -67,7 +67,7 @@ final class OldKeyRules {
 
   private boolean isFollowedByAnotherTask(Result own) {
     return lineage.at(own.path).stream()
-        .filter(other -> other.number > own.number && !other.gone && !other.listing.isEmpty())
+        .filter(other -> other.number > own.number && !other.gone && other.retried)
         .anyMatch(other -> isLater(other, own));
   }
 

@@ -55,6 +55,7 @@ final class Sameness {
   void describe(Result result, Job job) {
     ReserveJob request = job.reservation;
     result.sealedAtMs = job.seal.getAtMs();
+    result.retried = request.getRetry();
     result.content = job.seal.getContent();
     boolean listed = !request.getListingHash().isEmpty();
     if (request.getContested() || !(listed || request.getRetry())) {

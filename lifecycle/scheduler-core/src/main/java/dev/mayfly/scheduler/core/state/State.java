@@ -86,6 +86,7 @@ public final class State {
         job.map(report).orElse(null),
         job.map(Job::requestHash).orElse(null),
         job.filter(this::keepsResult).isPresent(),
+        job.flatMap(lineage::of).filter(its -> its.appends).isPresent(),
         result.map(last -> last.listing).orElse(null),
         result.filter(last -> markers.wasCopiedSince(last.sealedAtMs)).isPresent());
   }

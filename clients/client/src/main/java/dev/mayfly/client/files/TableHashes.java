@@ -1,0 +1,41 @@
+package dev.mayfly.client.files;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A short hash of what a plan reads in each of its tables, to tell a clean-up from a change. They
+ * follow a {@link Fingerprint} in a listing, each after a space.
+ */
+record TableHashes(List<String> hashes) {
+  private static final int MOST = 10;
+  private static final int CHARACTERS = 8;
+
+  static TableHashes of(Collection<String> hashes) {
+    return new TableHashes(hashes.stream().map(hash -> hash.substring(0, CHARACTERS)).toList());
+  }
+
+  static TableHashes in(@Nullable String listing) {
+    return new TableHashes(
+        Stream.of(Objects.requireNonNullElse(listing, "").split(" ", -1)).skip(1).toList());
+  }
+
+  /** Empty for a plan of too many tables, whose clean-up is then not recognised. */
+  String text() {
+    return hashes.size() > MOST
+        ? ""
+        : hashes.stream().map(hash -> " " + hash).collect(Collectors.joining());
+  }
+
+  boolean isOfOneTable() {
+    return hashes.size() == 1;
+  }
+
+  boolean hasLostSomeTo(TableHashes now) {
+    return now.hashes.size() < hashes.size() && hashes.containsAll(now.hashes);
+  }
+}
