@@ -37,8 +37,8 @@ final class Fingerprint {
 
   private static final int HASH_CHARACTERS = 16;
 
-  /** The files after so many runs have an unknown style. */
-  private static final int MOST_RUNS = 16;
+  /** The files after so many runs have an unknown style. A listing has 200 characters at most. */
+  private static final int MOST_RUNS = 9;
 
   /** Up to so many files whose ETags may have been of two kinds, every mixture is tried. */
   private static final int MOST_TO_MIX = 8;

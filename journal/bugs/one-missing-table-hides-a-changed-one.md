@@ -1,0 +1,13 @@
+# One missing table made a retry skip the new rows of another
+
+**Found by** a tester of the fixes, a model. 0.3.0 failed instead.
+
+**How it showed.** One of a task's two tables was removed and the other got a new file. The retry exited 0 as a repeat.
+
+**Cause.** Planning stops at the first missing table, and that was taken for a clean-up.
+
+**Fix.** A listing ends with a short hash of each table. The client plans again with missing tables as empty ones, and returns the job only if the others are as they were. A step of an append, or a job of one table, needs no such look. A location counts as one table, even with several names in braces.
+
+**Test.** `CleanedUpInputTest.aMissingTableHidesNoChangeOfAnother`.
+
+**Cost.** Up to 90 more bytes for a remembered result. The retry fails for its missing input, as in 0.3.0, if the job is of that version, read over ten tables, or can't be planned without the missing one, or if a copy has changed the other tables' ETags.
