@@ -32,7 +32,7 @@ A job whose source was made again still runs if its own result is the newest, wh
 checked once more with every file read. A count of parts seemed to show their size, and does not.
 
 **The model.** `RepeatedDaysTest` runs 300 seeds of 80 steps: days, corrections that may be taken back, copies, old and empty logs, removals, runs by hand and forgotten jobs. It knows only rows. A task whose rows would differ
-must run, one whose rows would not must replace no later task's, and only a forgotten one may be refused. It takes the client's comparison as given, which `FingerprintTest` checks. A correction that is taken back across a copy counts as one more change, since files are compared only with their key's last run, so no seed has both. Its first run found `old-job-answers-for-its-forgotten-successor`.
+must run, one whose rows would not must replace no later task's, and only a forgotten one may be refused. It takes the client's comparison as given, which `FingerprintTest` checks. Some seeds are marked for [a correction that is taken back across a copy](bugs/correction-taken-back-across-a-copy-reruns-a-day.md). Its first run found `old-job-answers-for-its-forgotten-successor`.
 
 **Cost.** A retry no longer lists each file that is named by itself. A remembered result has about 60 more bytes. After a copy, each retry of an earlier job reads the files that the tool uploaded in another style,
 and all its files if one was corrected at the same size. Without a copy, it reads at most 1 GiB.

@@ -25,6 +25,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ETags here are those of S3. {@code CopiedBucketTest} has the bundled store's. */
 class FingerprintTest {
@@ -97,10 +99,11 @@ class FingerprintTest {
     assertThat(read).isEmpty();
   }
 
-  @Test
-  void aMismatchProvesNothingIfThePartsMayHaveHadAnotherSize() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {15 * MIB, 7 * MIB + MIB / 2})
+  void aMismatchProvesNothingIfThePartsMayHaveHadAnotherSize(int part) throws Exception {
     create("in/a", 20 * MIB, Tool.AWS);
-    etags.put("in/a", inParts(bytes.get("in/a"), 7 * MIB + MIB / 2));
+    etags.put("in/a", inParts(bytes.get("in/a"), part));
     String earlier = now().text();
     upload("in/a", Tool.AWS);
 

@@ -4,11 +4,13 @@ import static dev.mayfly.scheduler.core.Workflow.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.testports.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -20,6 +22,10 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RepeatedDaysTest {
   private static final int STEPS = 80;
+
+  /** These take a correction back across a copy, and the unchanged task then runs. */
+  private static final Set<Integer> TAKEN_BACK =
+      Set.of(87, 101, 111, 116, 126, 128, 143, 156, 221, 228, 282);
 
   private final Workflow flow = new Workflow();
   private final Rig rig = flow.rig;
@@ -34,7 +40,6 @@ class RepeatedDaysTest {
   private final List<String> byFirstRun = new ArrayList<>();
   private final Map<String, String> holders = new HashMap<>();
   private int numbers = 10;
-  private boolean copies;
 
   static IntStream seeds() {
     return IntStream.range(0, 300);
@@ -43,19 +48,21 @@ class RepeatedDaysTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void noTaskIsWrongOrRefusedWithoutCause(int seed) {
+    if (TAKEN_BACK.contains(seed)) {
+      KnownBug.shows(
+          "correction-taken-back-across-a-copy-reruns-a-day", "left the history", () -> play(seed));
+    } else {
+      play(seed);
+    }
+  }
+
+  private void play(int seed) {
     Random random = new Random(seed);
-    copies = seed % 2 == 0;
     for (int step = 0; step < STEPS; step++) {
       int day = 1 + random.nextInt(3);
       switch (random.nextInt(20)) {
         case 0 -> correct(random.nextInt(files.length));
-        case 1 -> {
-          if (copies) {
-            copyBucket();
-          } else {
-            correct(day);
-          }
-        }
+        case 1 -> copyBucket();
         case 2 -> loseLog(logs.get(random.nextInt(logs.size())));
         case 3 -> logs.add(rig.core.snapshot());
         case 4, 5 -> passDays(1 + random.nextInt(8));
@@ -75,9 +82,8 @@ class RepeatedDaysTest {
 
   private void correct(int day) {
     story.add("correct " + day);
-    // A correction may be taken back. Across a copy that counts as one more change, since files are
-    // compared only with their task's last run.
-    files[day] = files[day] == day || copies ? numbers++ : day;
+    // A correction may be taken back.
+    files[day] = files[day] == day ? numbers++ : day;
   }
 
   private void copyBucket() {
