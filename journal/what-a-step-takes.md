@@ -1,6 +1,6 @@
 # What a step takes from each input
 
-This extends [which-versions-made-a-result](which-versions-made-a-result.md), and [where-columns-come-from](where-columns-come-from.md) extends this.
+This extends [which-versions-made-a-result](which-versions-made-a-result.md). [A record of columns](where-columns-come-from.md) was tried in its place, and undone.
 
 ## Problem
 
@@ -26,7 +26,7 @@ result's columns back to the scans, and the log, its snapshots and the receipts 
 2. The step takes rows from the newest version, and the old input gives none, or went into that version, or is a new edition of a joined table that did.
 3. The step only consults the newest version, and the old input is one from which that was made.
 4. The old input has all that the newest version got from its own path.
-5. The step takes rows from the newest version, and the [record of columns](where-columns-come-from.md) shows that no old value can replace a newer one.
+5. The step keeps every row and joins the old input, and the table has since only gained rows or been changed in place.
 
 ## Options
 
@@ -47,7 +47,7 @@ None was timed.
 - **Three proofs are enough.** In 64 of 300 seeds a sound refresh was refused, since from the lookup's side the append looks overtaken. The fourth proof ended that.
 - **Any new edition of an input is harmless.** A shared staging path has editions too. The proof now needs a joined table.
 
-A tester then broke the first form in five ways, which gave the level for changed rows and a fifth proof by how the table had changed. The next tester broke that too.
+A tester then broke the first form in five ways, which gave the level for changed rows and the fifth proof. See [the late update](bugs/late-update-by-left-join-drops-a-day.md) for what is left.
 
 With the three guesses mended, both halves passed 3,000 seeds. The second begins with one whole day. Without that, and before the last of these, it lost a day in 66 seeds, all with a
 [shared staging path](bugs/copy-key-is-spent-on-another-days-rows.md).
@@ -55,4 +55,5 @@ With the three guesses mended, both halves passed 3,000 seeds. The second begins
 ## Cost
 
 - A late merge that filters or changes the total is refused if its other input holds rows or columns of an older total. Running its tasks again from the first mends that.
+- A step that is the first to take columns from a lookup of an older total is refused unless it keeps all of the total's rows. It needs a refresh, or one run without `--retry`.
 - A source takes 9 bytes of the lineage's 24 MiB, not 8. The reservation, the snapshot and the receipt each gained a field.

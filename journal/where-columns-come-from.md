@@ -1,6 +1,6 @@
 # Where a result's columns come from
 
-This extends [what-a-step-takes](what-a-step-takes.md).
+This attempt to extend [what-a-step-takes](what-a-step-takes.md) was built, and **undone** before any release. Its first commit is faea22a0, and its last 485ab48a. The classes named here are gone.
 
 ## Problem
 
@@ -15,41 +15,43 @@ None was timed.
 | Judge by the order in which keys were first seen | On paper it fails both ways. Two feeds that are loaded and then applied in turn have the order of two overlapping days, the second of which undoes the first. Sign-ups that run within an update have the order of a late day |
 | Count at run time which files gave rows | It would settle every filter on a stored column, but no update. It needs a count for each file in every checkpoint, and refuses only after the job has run |
 | Keep each column's origins in the manifest | A public format would grow with each step, and the seal could not check it |
-| **Each reservation says how its inputs' columns reach its result** | Chosen |
+| **Each reservation says how its inputs' columns reach its result** | Built |
 
-## The record
+## What was built
 
-The client follows the plan's columns from the scans to the result (`client.columns`), and the log keeps the answer as a `ColumnRecord`. Each way has a `Passage`, which says whether rows are filtered, tested against others or united
-with others, and whether the value is combined, compared or computed. `ColumnTrace` joins the records of several jobs with the same rule. A job without a record may do anything to any column.
+The client followed the plan's columns from the scans to the result. Each way said whether rows were filtered, tested against others or united with others, and whether the value was combined, compared or computed.
+The log kept that record, up to 16 KiB a job and 4 MiB in all, and joined the records of several jobs. An old input passed if no old value of the table could come back in the place of a newer one.
 
-`LostUpdates` is asked about an old input beside rows of the newest version. It passes only if all of these hold.
+The record also named the columns that were constant, and the constants that a scan asked for. A copy with `WHERE batch = 1` then counted as reading only that day.
 
-1. Current rows are dropped for nothing but their own values, and no other rows join them after that, unless the filter is a retention.
-2. No old value comes back to its column and can win there, if the column has changed since. A sum keeps the current value, and so does `max` against a plain copy if the column has only grown.
-3. No old value comes back in rows of its own, if current rows are dropped or some have been deleted since.
-4. It can't win in a column that has changed, if another input was staged later and has been applied.
-5. No later step drops rows, if the old input alone gave a column. It may if that column is kept, no old value comes back, and only the table's rows have changed since.
+It passed every script that testers had written until then, and about 35 workflows of real SQL in turn, overtaken and in seeded orders. That included
+[two updates a day](bugs/second-update-of-a-day-is-refused-every-day.md), [yesterday's lookup](bugs/append-with-yesterdays-lookup-is-refused.md),
+[a change in place](bugs/late-update-by-left-join-drops-a-day.md) and [a filtered copy](bugs/copy-that-filters-a-stored-column-drops-a-day.md).
 
-A job with no record must keep every row and only join the old input, and the table's levels must show that only its rows have changed.
+## Why it was undone
 
-The record also names the columns that are constant, and the constants that a scan asks for. A result that holds only another value is not among the job's sources (`StoredValues`), provided that some other
-result holds the one asked for. A late copy with `WHERE batch = 1` is then refused as any late copy is, and its day can be run again.
+Two testers in a row, both models, lost rows through it within minutes, in steps that the levels had refused. Each find was mended, but every mend was one more case. A refusal can be got round, and a lost row can't.
 
-## Wrong guesses
+| What the testers found | Cause |
+|---|---|
+| A late copy that added subtotals dropped a day | Any grouping counted as keeping every row |
+| A late inner join of one region dropped new rows | A second branch hid the join |
+| A late upsert of an aggregated row undid an update, and a late roll-up dropped a row | A summary was taken to stand for no row |
+| A late `FULL JOIN` brought back a deleted row | Deleting rows was no change of a column |
+| `max` over an old copy undid a debit | A plain copy was thought never to win |
+| `staged/mon` set a value over `staged/tue` | Days were told by the numbers in their paths |
+| A flag from a left join dropped new rows in the next step | The record did not say which columns a filter reads |
+| An update undid a correction of old days | Any lower bound passed for a retention |
+| A [shared constant](bugs/shared-constant-hides-a-rival-day.md) hid a rival day | Such results passed for the parts of one day |
+| An update was refused around an append with a retention, or before a step that removed duplicates | The same plans can be upserts |
+| An update of a very wide table was refused | It had no record |
+| Two postings a day were refused for good | Sums by key counted as copies |
+| A query of 2,000 columns ran the command out of memory | Each step held the square of its columns |
+| Every query of an output printed four warnings | The client started protobuf to build the record |
 
-`DailyUpdatesTest` runs about 35 workflows of real SQL on a cluster, which are all that testers had found and their neighbours. Each runs in turn, overtaken, and in a seeded order.
+## What stays
 
-- **Only values that came from the table can be stale.** Running a day again would set the same values, so a refusal seemed to gain nothing. But day 1's balance then replaced day 2's with exit 0, which the levels had refused. That gave the fourth rule.
-- **The fourth rule holds for any column.** A day that recomputes a column from yesterday's lookup could then never be added late.
-- **A literal is a literal.** SQL turns a row of constants into `VALUES`, and a date may be a cast. Seven shapes lost a day or stood still until those counted.
-- **The harmful shapes can be listed.** The first form passed whatever it did not know to be harmful, and a tester lost rows in four ways within 20 minutes. The first rule now says what is safe, and `LateStepsTest` has those shapes.
-- **The exceptions can be wide.** A second tester [lost changes through five of them](bugs/record-of-columns-passes-five-late-steps.md), and each was narrowed.
-- **The client can send the log's own message.** Protobuf then printed four lines of warnings for every query that read an output, so the request has JSON.
+`DailyUpdatesTest` and `LateStepsTest` hold the levels to these workflows on a real cluster. What the levels get wrong is marked there.
 
-## Cost
-
-- A reservation grows by about 11 bytes for each column that it copies, up to 16 KiB. A wider plan sends no record.
-- The state keeps the latest 4 MiB of records, beside the lineage's 24 MiB. Results that have lost theirs are guarded as unknown.
-- An update with no record is refused after any change of values in place, which the fifth proof used to pass.
-- Some sound workflows are still refused, since a late step has the same plan. They are those that take columns from an old input and also drop current rows for the sake of other rows, as do an upsert and an
-  [inner join with yesterday's keys](bugs/append-with-yesterdays-lookup-is-refused.md).
+The part on constants only removes sources that give no row, and no tester broke it. It could be tried again alone. The rest would also need the columns that each filter reads, and an oracle that runs
+random queries late and again from their first step, and compares the rows.

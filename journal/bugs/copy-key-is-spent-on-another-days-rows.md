@@ -22,6 +22,3 @@ versions, six days in seven, so that ordinary job would be refused every week.
 
 [What each step takes](../what-a-step-takes.md) does not tell them apart either. Let the daily job add the week so far to a base, and the weekly one copy that over the base. Its first two days and its first copy
 are then the marked test's three jobs, with the same plans, paths and versions. Only the names of the keys differ, which mean nothing to the cluster. One must succeed and the other must not, so no rule can serve both.
-
-[A record of columns](../where-columns-come-from.md) changes nothing, since the plans are the same. Matching the numbers in the copy's key to those in the staging steps' keys was weighed last.
-Airflow names a weekly run by the first day of its week, so the sound weekly job would match an overwritten day every time.

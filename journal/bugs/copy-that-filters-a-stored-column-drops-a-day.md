@@ -6,15 +6,13 @@
 
 **Cause.** Both copies had the same sources, so the second seemed to lack nothing that the first had.
 
-**Fix.** If the staging step writes its day as a constant, and the copy asks for a column to equal one, the copy [reads only that day](../where-columns-come-from.md), as with a folder's name.
-
-For any other filter, a step is refused if it picks rows among two copies of one older version, unless its query is the one that made the newest version. Refusing any other query with the same
+**Fix.** A step is refused if it picks rows among two copies of one older version, unless its query is the one that made the newest version. Refusing any other query with the same
 sources was weighed. That would stop a daily report with a date in its query, and would miss the late copy once day 3 is staged, when its sources are no longer the same.
 
-**Test.** `DailyUpdatesTest`, with the shapes that begin "picked"; `StaleInputsTest.aCopyThatPicksAmongTwoCopiesOfAnOldTotalIsRefused` and `aCopyMayPickAmongDaysThatWereStagedInTurn`; `KeyedSubmitTest.aLateCopyThatPicksItsDayByAStoredColumnDropsNoDay`.
+**Test.** `StaleInputsTest.aCopyThatPicksAmongTwoCopiesOfAnOldTotalIsRefused` and `aCopyMayPickAmongDaysThatWereStagedInTurn`; `KeyedSubmitTest.aLateCopyThatPicksItsDayByAStoredColumnDropsNoDay`.
 
-**Cost.** With such another filter, day 3's sound copy reads just what day 1's late one does, so it is refused too until the two are removed.
+**Cost.** Day 3's sound copy reads just what day 1's late one does, so it is refused too until the two are removed.
 
-**What is open.** A late copy can go unnoticed if it picks its day by a range, a subquery or a column that is no constant, and the staging step filters or joins the total, or is a `TaskJob`. Those are also
-the plans of a day in two parts, and of a weekly job that takes the last seven of some daily outputs. Counting two results as days if they differ in a constant that the filter reads was
-weighed, and would refuse that weekly job for good. `DailyUpdatesTest.aCopyThatPicksAmongFilteredCopiesIsRefused` and `StaleInputsTest.aCopyThatJoinsAndPicksAmongFilteredCopiesIsRefused` are marked as expected to fail.
+**What is open.** The guard is complete only if the staging step keeps every row of the total. If it filters the total, the late copy goes unnoticed when it joins what it picks, or once
+[a later day is staged](two-staged-parts-block-the-next-day.md). It always does if the staging step is a `TaskJob` or takes the total through an inner join. Those are also the plans of a job with two lookups, of a day in two parts, and of daily outputs that
+look something up in a table which is rebuilt from them. All would be refused for good. [A record of each result's columns](../where-columns-come-from.md) mended this for a day that is a constant, and was undone. `StaleInputsTest.aCopyThatJoinsAndPicksAmongFilteredCopiesIsRefused` and `DailyUpdatesTest.aCopyThatPicksAmongFilteredCopiesIsRefused` are marked as expected to fail.

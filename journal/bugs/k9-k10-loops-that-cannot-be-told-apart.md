@@ -17,9 +17,6 @@ Matching a stored file's checksum to a published one was weighed. It catches onl
 Running a key again if its result was [only consulted](../what-a-step-takes.md) was weighed too, since no row of it can then be doubled. But let the first task list the ids that the total lacks, the second add
 those, and a third report them. A retry of the first would replace its list with an empty one, and the report would lose its rows.
 
-With [a record of columns](../where-columns-come-from.md), a key could run again if its job only copies rows and adds none. But the copy from a shared staging path is such a job, with the same versions,
-and an old day's retry would then publish the rows that a later day has staged and not yet checked.
-
 **What was fixed of them.** A plain `--key` of a forgotten append is refused, a reservation names 4,096 outputs and not 20, and a loop among
 paths alone no longer counts. [which-versions-made-a-result](../which-versions-made-a-result.md) has the design.
 

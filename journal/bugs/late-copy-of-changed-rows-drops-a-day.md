@@ -7,6 +7,9 @@ exited 0 and dropped day 2. So it did if staging set the total's own `batch` ane
 
 **Cause.** Only unchanged copies counted as two days. All others passed as the parts of one.
 
-**Fix.** Such a copy now [reads only its own day](../where-columns-come-from.md), which covers all three forms. For other filters, copies of every row count as days again if their constants differ.
+**Fix.** Copies of every row count as days again, unless they are joined, or the job takes rows from the table itself. Without that exception, fees and interest that were summed from the total each day were refused for good.
+The form with a retention is [still open](copy-that-filters-a-stored-column-drops-a-day.md).
 
-**Test.** `DailyUpdatesTest`, with the shapes that begin "picked", and `aCopyThatPicksAmongCopiesOfEveryRowInAnyOtherWayIsRefused`.
+**Test.** `DailyUpdatesTest.aCopyThatPicksAmongCopiesOfEveryRowIsRefusedOnlyIfItIsLate` and `twoPostingsOfADayAreNoSuchCopies`.
+
+**Cost.** Two such postings are refused if one step picks them among all days', and two more steps merge and copy them.

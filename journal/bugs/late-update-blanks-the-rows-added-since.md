@@ -1,11 +1,13 @@
-# A late update by a left join set the values of newer rows to null
+# A late join with staged values blanks or drops the rows added since
+
+This is **open**.
 
 **Found by** a tester of the fixes, a model.
 
-**How it showed.** `total LEFT JOIN staged` took a column from the staged side alone. A row that had been appended meanwhile lost its value, with exit 0.
+**How it shows.** `total LEFT JOIN staged` takes a column from the staged side alone. A row that was appended meanwhile gets a null, with exit 0. It is dropped if the next step filters by that column, or if the step keeps only a `GROUP BY` or `DISTINCT` of the total whole.
 
-**Cause.** Added rows did not count as a change of the column.
+**Cause.** A step that keeps every row may join an old input if the table has only gained rows. The levels do not show which columns it keeps, and count a grouping as every row.
 
-**Fix.** They do if the current value has no way to the result. In the same way, deleted rows count if the old input can bring them back, as in a `FULL JOIN`.
+**What was tried.** [A record of each result's columns](../where-columns-come-from.md) mended it, but let other late steps lose rows, and was undone.
 
-**Test.** `LateStepsTest`.
+**Test.** Four cases of `LateStepsTest` are marked as expected to fail.

@@ -6,10 +6,9 @@
 
 **Cause.** A column counted as kept if any expression mentioned it.
 
-**Fix.** It is kept only as it is, through a cast or in a sum. Any other step is refused if it [puts an old value over one that has changed](../where-columns-come-from.md), whether
-that change was staged or made in place. The first fix knew no columns, so it had to let changes in place pass, or [refuse a sound workflow every day](table-with-two-daily-updates-is-refused-every-day.md).
+**Fix.** It is kept only as it is, through a cast or in a sum. Any other step that keeps every row [is checked](../what-a-step-takes.md).
 
-**Test.** `RowsTakenTest`; `StaleInputsTest.aLateUpdateDoesNotOverwriteALaterOne` and `norOneThatWasMadeInPlace`; `DailyUpdatesTest.aChainMayRunWithinAnotherOnlyIfItsChangeSurvives`.
+**Test.** `RowsTakenTest` and `StaleInputsTest.aLateUpdateDoesNotOverwriteALaterOne`.
 
-**What is open.** An update with no record of its columns, as of a table of over about 1,400, is judged by its levels. It overwrites what a job that filters the table has changed in place meanwhile.
-Refusing that would refuse every such update around an append with a retention. `StaleInputsTest.norAnUpsertIfTheUpdateHasNoRecordOfItsColumns` is marked as expected to fail.
+**What is open.** A late update still overwrites a value that one job has changed in place meanwhile. Refusing that was the first form, and it [refused a sound workflow every day](table-with-two-daily-updates-is-refused-every-day.md).
+The two differ only in whether both jobs change the same column. [A record of each result's columns](../where-columns-come-from.md) told them apart, but lost other rows and was undone. `StaleInputsTest.norOneThatWasMadeInPlace` and two cases of `LateStepsTest` are marked as expected to fail.

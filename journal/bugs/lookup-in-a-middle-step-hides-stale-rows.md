@@ -10,4 +10,4 @@
 
 **Test.** `RetriedAppendTest.aFreshLookupInAMiddleStepDoesNotHideStaleStagedRows`, with `aFirstStepMayReadTheTotalAndAnOldLookup` for the other side.
 
-**Cost.** A step that is the first to take columns from a lookup of an older total can be refused: see [the record of columns](../where-columns-come-from.md#cost).
+**Cost.** A step that is the first to take columns from a lookup of an older total is refused, unless it keeps all of the total's rows.

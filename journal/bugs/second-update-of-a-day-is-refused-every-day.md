@@ -1,12 +1,14 @@
-# The second of two daily updates was refused every day
+# The second of two daily updates is refused every day
 
-**Found by** a tester of the fixes, a model. The [levels](../what-a-step-takes.md) had brought it in, and no release had it.
+This is **open**, and 0.3.0 ran it.
 
-**How it showed.** `orders/DAY` and `returns/DAY` each took a column from `customers`, and two jobs then added them to two of its columns. All ran in order, and the second was always refused.
-So were sign-ups that took their referrer's region, and two feeds that were merged by `max`.
+**Found by** a tester of the fixes, a model.
 
-**Cause.** The versions and levels were those of a [late update](late-update-by-left-join-drops-a-day.md).
+**How it shows.** `orders/DAY` and `returns/DAY` each take a column from `customers`, and two jobs then add them to two of its columns. All run in order, and the second is always refused. So are two feeds that are merged by `max`.
+Loading each feed just before its update, or leaving out `--retry`, gets past it.
 
-**Fix.** The [record of columns](../where-columns-come-from.md) tells them apart.
+**Cause.** The versions and levels are those of a [late update](late-update-by-left-join-drops-a-day.md).
 
-**Test.** `DailyUpdatesTest`, with the shapes "orders and returns", "two feeds of one column", "two feeds that are grouped in" and "sign-ups with a referrer's region".
+**What was tried.** [A record of each result's columns](../where-columns-come-from.md) mended it, but let other late steps lose rows, and was undone.
+
+**Test.** `DailyUpdatesTest.twoFeedsMayBeLoadedBeforeEitherIsApplied` is marked as expected to fail.

@@ -6,7 +6,10 @@
 
 **Cause.** A left join that replaces a column counted as unknown, and the orders had a column of an older version.
 
-**Fix.** The [record of columns](../where-columns-come-from.md) shows that no old value of the table comes back through the orders. The first fix asked instead how the table had changed
-meanwhile, and still refused the task after a change through a staging path.
+**Fix.** Such a step now has a level of its own. It may join an old input if the table has since only gained rows, or been changed in place.
 
-**Test.** `RecordedColumnsTest.aTableMayChangeInAnyWayBetweenItsUseAndItsUpdate`, and `DailyUpdatesTest` with the shape "orders and a purge through staging".
+**Test.** `StaleInputsTest.aTableMayGetNewRowsBetweenItsUseAndItsUpdate`.
+
+**What is open.** If the table is filtered or updated through a staging path in between, the jobs are those of a [late update](late-update-by-left-join-drops-a-day.md), and are still refused.
+Making the orders after that update, or leaving out `--retry`, gets past it. [A record of each result's columns](../where-columns-come-from.md) told such pairs apart, but lost other rows and was undone.
+`StaleInputsTest.orBeFilteredThroughAStagingPathMeanwhile` is marked as expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `StaleInputsTest.eachDayMayBeStagedInTwoPartsButNoOldOneIsCopiedAgain`.
 
-**Cost.** The late copy of a filtered total goes unnoticed once a later day is staged, unless it [picks its day by a constant](../where-columns-come-from.md).
+**Cost.** The late copy of a filtered total goes unnoticed once a later day is staged. It then reads just what that day's sound copy does.

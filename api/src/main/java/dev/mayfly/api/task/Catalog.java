@@ -1,6 +1,5 @@
 package dev.mayfly.api.task;
 
-import dev.mayfly.api.plan.Plan;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -53,14 +52,6 @@ public interface Catalog {
    * @param inFolder whether the scan reads the files of a file's folder
    */
   default void willScan(String location, Predicate<InputFile> inFolder, RowsTaken rows) {}
-
-  /**
-   * Hears of a finished plan of SQL or a dataflow, after its scans.
-   *
-   * @param written has its joins as they were written
-   * @param rewritten has its filters on its scans
-   */
-  default void willRun(Plan written, Plan rewritten) {}
 
   /** Streams a range of a pinned file. */
   InputStream read(InputFile file, long offset, long length) throws IOException;

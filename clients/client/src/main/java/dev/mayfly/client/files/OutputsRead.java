@@ -2,27 +2,20 @@ package dev.mayfly.client.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog.RowsTaken;
 import dev.mayfly.api.task.InputFile;
-import dev.mayfly.client.columns.PlanColumns;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.ManifestKey;
-import dev.mayfly.scheduler.api.ColumnOrigins;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
@@ -52,12 +45,7 @@ final class OutputsRead {
     }
   }
 
-  private record Planned(Plan written, Plan rewritten) {}
-
-  private final List<Planned> plans = new CopyOnWriteArrayList<>();
-
   void clear() {
-    plans.clear();
     found.clear();
     scanned.clear();
   }
@@ -74,29 +62,6 @@ final class OutputsRead {
   /** Notes a scan that reads the files of some folders. */
   void scanned(String location, Predicate<InputFile> inFolder, RowsTaken rows) {
     scanned.merge(location, new Scans(path -> reads(inFolder, path), rows), Scans::or);
-  }
-
-  void planned(Plan written, Plan rewritten) {
-    plans.add(new Planned(written, rewritten));
-  }
-
-  /** Of code that makes several plans, nothing shows which gives the result. */
-  Optional<ColumnOrigins> columns() {
-    Map<String, Set<String>> locations = new HashMap<>();
-    found.forEach(
-        (location, keys) ->
-            keysRead(location, keys)
-                .forEach(
-                    key ->
-                        locations.computeIfAbsent(key.path(), _ -> new HashSet<>()).add(location)));
-    return plans.size() != 1 || locations.isEmpty()
-        ? Optional.empty()
-        : PlanColumns.of(plans.getFirst().written(), plans.getFirst().rewritten(), locations);
-  }
-
-  private List<ManifestKey> keysRead(String location, List<ManifestKey> keys) {
-    Predicate<String> paths = scanned.getOrDefault(location, Scans.UNKNOWN).paths();
-    return keys.stream().filter(key -> paths.test(key.path())).toList();
   }
 
   /** Whether a scan of a location may read the files of a folder. */
@@ -122,11 +87,11 @@ final class OutputsRead {
     found.forEach(
         (location, keys) -> {
           Scans scans = scanned.getOrDefault(location, Scans.UNKNOWN);
-          read.add(keysRead(location, keys));
+          read.add(keys.stream().filter(key -> scans.paths().test(key.path())).toList());
           read.getLast().forEach(key -> taken.merge(key.toString(), scans.rows(), MOST));
         });
     // JSON may spell a byte as two, and the rest of the request needs room too.
-    AtomicInteger room = new AtomicInteger(ReserveRequest.MOST_BYTES / 2 - (32 << 10));
+    AtomicInteger room = new AtomicInteger(ReserveRequest.MOST_BYTES / 2 - (16 << 10));
     return IntStream.range(0, ReserveRequest.MOST_READS)
         .boxed()
         .flatMap(age -> read.stream().filter(all -> age < all.size()).map(all -> all.get(age)))

@@ -2,7 +2,6 @@ package dev.mayfly.client.files;
 
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.data.Type;
-import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.CheckedInput;
@@ -15,7 +14,6 @@ import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.ClusterStatus;
-import dev.mayfly.scheduler.api.ColumnOrigins;
 import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.OutputPaths;
@@ -177,16 +175,6 @@ public final class StoreCatalog implements Catalog {
   /** The keys of the manifests that the plan reads, as a reservation names them. */
   public SequencedMap<String, RowsTaken> outputsRead() {
     return outputsRead.keys();
-  }
-
-  /** Where the result's columns come from, as a reservation says it, if the plan reads outputs. */
-  public Optional<ColumnOrigins> columns() {
-    return outputsRead.columns();
-  }
-
-  @Override
-  public void willRun(Plan written, Plan rewritten) {
-    outputsRead.planned(written, rewritten);
   }
 
   @Override

@@ -191,8 +191,7 @@ public final class Submitter {
             List.copyOf(reads.keySet()),
             submission.key() == null ? null : known.stamp(),
             reads.values().stream().map(rows -> RowsTaken.valueOf(rows.name())).toList(),
-            listing,
-            catalog.columns().orElse(null));
+            listing);
     // The leader may reserve the path although its answer never comes.
     openTries.put(tryId, key);
     try {

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * @param rowsTaken for each of {@code reads}, which of its rows reach the result. Without it, all
  *     are unknown
  * @param inputListing lets a retry find its input unchanged in a copy of the bucket
- * @param columns where the result's columns come from. Without it, any may come from any input
  */
 public record ReserveRequest(
     String key,
@@ -43,8 +42,7 @@ public record ReserveRequest(
     @Nullable List<String> reads,
     @Nullable String plannedAfter,
     @Nullable List<RowsTaken> rowsTaken,
-    @Nullable InputListing inputListing,
-    @Nullable ColumnOrigins columns) {
+    @Nullable InputListing inputListing) {
   public static final int MOST_READS = 4096;
 
   /** The most bytes of a request's JSON. */
@@ -81,7 +79,6 @@ public record ReserveRequest(
         reads,
         plannedAfter,
         rowsTaken,
-        null,
         null);
   }
 

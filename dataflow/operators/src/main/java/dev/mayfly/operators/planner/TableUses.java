@@ -71,7 +71,6 @@ final class TableUses {
             tables.byLocation.getOrDefault(scan.location(), UNKNOWN_ROWS));
       }
     }
-    catalog.willRun(written, rewritten);
   }
 
   /** Passes a step's use on to its inputs. Every step that reads it has come before. */

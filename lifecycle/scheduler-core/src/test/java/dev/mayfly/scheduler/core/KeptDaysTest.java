@@ -113,8 +113,7 @@ class KeptDaysTest {
             List.of(reads),
             null,
             null,
-            new InputListing(reads.length == 0 ? input : "no files", null, false, false),
-            null));
+            new InputListing(reads.length == 0 ? input : "no files", null, false, false)));
   }
 
   private String succeed(Effect reserved) {

@@ -146,6 +146,20 @@ class StaleInputsTest {
     }
   }
 
+  @Test
+  void orBeFilteredThroughAStagingPathMeanwhile() {
+    flow.plan("orders/1", Map.of("total", UNKNOWN_ROWS), "orders/1");
+    flow.plan("stage/1", Map.of("total", SOME_ROWS), "staged/1");
+    copy(1, "staged/1");
+    String update =
+        flow.plan("update/1", Map.of("total", CHANGED_ROWS, "orders/1", UNKNOWN_ROWS), "total");
+
+    KnownBug.shows(
+        "table-with-two-daily-updates-is-refused-every-day",
+        "would lose rows",
+        () -> assertThat(update).isEqualTo(DONE));
+  }
+
   private String update(int day) {
     var reads = Map.of("total", CHANGED_ROWS, "staged/" + day, UNKNOWN_ROWS);
     return flow.plan("update/" + day, reads, "total");
@@ -166,14 +180,6 @@ class StaleInputsTest {
   void norOneThatWasMadeInPlace() {
     flow.plan("stage/1", Map.of("total", SOME_ROWS), "staged/1");
     flow.plan("direct", Map.of("total", CHANGED_ROWS), "total");
-
-    assertThat(update(1)).contains("would lose rows");
-  }
-
-  @Test
-  void norAnUpsertIfTheUpdateHasNoRecordOfItsColumns() {
-    flow.plan("stage/1", Map.of("total", SOME_ROWS), "staged/1");
-    flow.plan("direct", Map.of("total", SOME_ROWS), "total");
     String late = update(1);
 
     KnownBug.shows(

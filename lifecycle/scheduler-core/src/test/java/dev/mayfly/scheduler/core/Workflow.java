@@ -9,7 +9,6 @@ import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.ManifestKey;
-import dev.mayfly.scheduler.api.ColumnOrigins;
 import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.ReserveRequest;
@@ -44,10 +43,6 @@ final class Workflow {
 
   @Nullable String alsoReads;
   RowsTaken ofTheOther = RowsTaken.UNKNOWN_ROWS;
-
-  /** What the next job says of its columns. */
-  @Nullable ColumnOrigins nextColumns;
-
   private final Map<String, Output> outputs = new HashMap<>();
 
   List<Integer> days(String path) {
@@ -100,8 +95,7 @@ final class Workflow {
             isEarlier ? reads : keys,
             null,
             null,
-            isEarlier ? null : new InputListing(files + copies, sameAs(key, files), false, false),
-            null),
+            isEarlier ? null : new InputListing(files + copies, sameAs(key, files), false, false)),
         days);
   }
 
@@ -117,8 +111,6 @@ final class Workflow {
       String to,
       List<String> reads,
       @Nullable List<RowsTaken> taken) {
-    ColumnOrigins columns = nextColumns;
-    nextColumns = null;
     return new ReserveRequest(
         key,
         query,
@@ -135,9 +127,7 @@ final class Workflow {
         0,
         reads,
         null,
-        taken,
-        null,
-        columns);
+        taken);
   }
 
   private String run(ReserveRequest request, List<Integer> days) {

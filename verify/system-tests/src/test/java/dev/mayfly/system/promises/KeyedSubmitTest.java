@@ -199,11 +199,9 @@ class KeyedSubmitTest {
     String copy =
         "CREATE EXTERNAL TABLE s (n BIGINT, batch INT) LOCATION 'to-pick';"
             + " SELECT n FROM s WHERE batch = ";
-    Command picked = task(copy + 2, "batches", 2);
-    picked.assertSucceeded();
-    assertThat(picked.err()).doesNotContain("WARNING");
+    task(copy + 2, "batches", 2).assertSucceeded();
 
-    task(copy + 1, "batches", 1).assertFailedWith("would lose rows");
+    task(copy + 1, "batches", 1).assertFailedWith("picks rows among");
     assertThat(cluster.lines("batches")).contains("2");
   }
 

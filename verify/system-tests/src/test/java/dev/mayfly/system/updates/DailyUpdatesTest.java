@@ -20,8 +20,9 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every {@link Shape} is never refused while its days run in turn, and never loses one. */
+/** A sound {@link Shape} is never refused while its days run in turn, and never loses one. */
 @Execution(ExecutionMode.CONCURRENT)
 class DailyUpdatesTest {
   private static final int SEEDS = Integer.getInteger("mayfly.updates.seeds", 1);
@@ -44,12 +45,12 @@ class DailyUpdatesTest {
     return Shape.sound();
   }
 
-  static Stream<Shape> racing() {
-    return Shape.racing();
+  static Stream<Shape> feeds() {
+    return Shape.feeds();
   }
 
   static Stream<Shape> all() {
-    return Stream.concat(sound(), racing());
+    return Stream.of(sound(), feeds(), Stream.of(Shape.yesterdaysModel())).flatMap(each -> each);
   }
 
   /** On the first day the chains take turns, and on the second one runs within the other. */
@@ -112,30 +113,35 @@ class DailyUpdatesTest {
   }
 
   @ParameterizedTest
-  @MethodSource("racing")
-  void aChainMayRunWithinAnotherOnlyIfItsChangeSurvives(Shape shape) throws IOException {
-    Run run = new Run(cluster, shape, "within");
+  @MethodSource("feeds")
+  void twoFeedsMayBeLoadedBeforeEitherIsApplied(Shape shape) throws IOException {
+    Run run = new Run(cluster, shape, "in turn");
     run.mustPass(0, 1, 0);
     run.mustPass(1, 1);
 
-    boolean changesTheColumn = shape.marks().getLast() == Shape.Mark.HIGH;
-    assertThat(run.step(0, 1, 1)).contains(changesTheColumn ? "would lose rows" : DONE);
-    run.mustPass(0, 1);
+    KnownBug.shows(
+        "second-update-of-a-day-is-refused-every-day",
+        "would lose rows",
+        () -> run.mustPass(0, 1, 1));
   }
 
   @Test
   void anEarlierDayDoesNotSetAValueThatALaterOneHasSet() throws IOException {
     Run run = overtaken(Shape.settingAValue());
     assertThat(run.step(0, 1, 1)).contains("would lose rows");
-
-    run.mustPass(0, 4, 0);
-    run.mustPass(0, 3, 1);
-    run.mustPass(0, 4, 1);
   }
 
-  @Test
-  void aCopyThatPicksAmongCopiesOfEveryRowInAnyOtherWayIsRefused() throws IOException {
-    assertThat(overtaken(Shape.pickedByARange(false)).step(0, 1, 1)).contains("picks rows among");
+  @ParameterizedTest
+  @ValueSource(strings = {"id, day, region, a, b", "id, day, 'eu' AS region, a, b + 1 AS b"})
+  void aCopyThatPicksAmongCopiesOfEveryRowIsRefusedOnlyIfItIsLate(String columns)
+      throws IOException {
+    Shape shape = Shape.picked(columns, false);
+    Run inTurn = new Run(cluster, shape, "in turn");
+    for (int day = 1; day <= DAYS; day++) {
+      inTurn.mustPass(0, day);
+    }
+
+    assertThat(overtaken(shape).step(0, 1, 1)).contains("picks rows among");
   }
 
   @Test
@@ -148,7 +154,7 @@ class DailyUpdatesTest {
 
   @Test
   void aCopyThatPicksAmongFilteredCopiesIsRefused() throws IOException {
-    Run run = overtaken(Shape.pickedByARange(true));
+    Run run = overtaken(Shape.picked("id, day, region, a, b", true));
 
     KnownBug.shows(
         "copy-that-filters-a-stored-column-drops-a-day",
@@ -157,8 +163,8 @@ class DailyUpdatesTest {
   }
 
   @Test
-  void anInnerJoinWithYesterdaysKeysIsNotRefused() throws IOException {
-    Run run = new Run(cluster, Shape.joiningAnOldLookup("INNER"), "in turn");
+  void anAppendWithARetentionMayJoinYesterdaysModel() throws IOException {
+    Run run = new Run(cluster, Shape.yesterdaysModel(), "in turn");
     run.mustPass(1, 1);
     run.mustPass(0, 1);
 

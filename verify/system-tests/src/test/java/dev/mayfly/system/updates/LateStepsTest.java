@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.updates.Shape.Mark;
 import dev.mayfly.system.updates.Shape.Task;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -52,6 +53,13 @@ class LateStepsTest {
           "add to b",
           "SELECT id, day, region, a, b + 20 AS b FROM [total]");
 
+  /** The outcomes that should be refusals, with their files in the journal. */
+  private static final Map<String, String> OPEN =
+      Map.of(
+          "blanks", "late-update-blanks-the-rows-added-since",
+          "undoes", "late-update-by-left-join-drops-a-day",
+          "doubles", "late-union-doubles-changed-rows");
+
   @TempDir static Path folder;
   private static TestCluster cluster;
 
@@ -71,29 +79,30 @@ class LateStepsTest {
       quoteCharacter = '"',
       textBlock =
           """
-          true  | copy    | append    | SELECT * FROM s UNION ALL SELECT 0, 0, region, count(*), 0 FROM t GROUP BY region
-          true  | copy    | append    | SELECT id, day, region, a, b FROM (SELECT DISTINCT region FROM t) LEFT JOIN s USING (region)
-          true  | counts  | append    | SELECT id, day, region, a + n AS a, b FROM t JOIN s USING (id) WHERE region = 'eu' UNION ALL SELECT * FROM t WHERE region <> 'eu'
-          true  | counts  | append    | SELECT id, day, region, a + n AS a, b FROM t JOIN s USING (id) UNION ALL SELECT 0, 0, region, count(*), 0 FROM t GROUP BY region
-          false | counts  | append    | SELECT id, day, region, a + coalesce(n, 0) AS a, b FROM t LEFT JOIN s USING (id)
-          true  | summary | add to a  | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id <> 1
-          true  | summary | add to a  | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id > 1
-          true  | count   | append    | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id <> 1
-          true  | values  | purge     | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t FULL JOIN s USING (id)
-          false | values  | purge     | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
-          true  | summary | append    | SELECT * FROM s UNION ALL SELECT * FROM t WHERE day > 5
-          true  | copy    | add to a  | SELECT id, max(day) AS day, max(region) AS region, max(a) AS a, max(b) AS b FROM (SELECT * FROM t UNION ALL SELECT * FROM s) GROUP BY id
-          true  | values  | correct   | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
-          true  | counts  | append    | SELECT t.*, n > 0 AS ok FROM t LEFT JOIN s USING (id); SELECT id, day, region, a, b FROM [next] WHERE ok
-          false | counts  | append    | SELECT id, day, region, a, b, s.n FROM t LEFT JOIN s USING (id); SELECT * FROM [next] QUALIFY row_number() OVER (PARTITION BY id ORDER BY day) = 1
-          true  | values  | append    | SELECT id, day, region, s.a, b FROM t LEFT JOIN s USING (id)
-          false | values  | add to b  | SELECT id, day, region, s.a, b FROM t LEFT JOIN s USING (id)
-          false | values  | retention | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
-          false | values  | rolling   | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
-          true  | values  | overwrite | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          refused | copy    | append    | SELECT * FROM s UNION ALL SELECT 0, 0, region, count(*), 0 FROM t GROUP BY region
+          blanks  | copy    | append    | SELECT id, day, region, a, b FROM (SELECT DISTINCT region FROM t) LEFT JOIN s USING (region)
+          refused | counts  | append    | SELECT id, day, region, a + n AS a, b FROM t JOIN s USING (id) WHERE region = 'eu' UNION ALL SELECT * FROM t WHERE region <> 'eu'
+          blanks  | counts  | append    | SELECT id, day, region, a + n AS a, b FROM t JOIN s USING (id) UNION ALL SELECT 0, 0, region, count(*), 0 FROM t GROUP BY region
+          done    | counts  | append    | SELECT id, day, region, a + coalesce(n, 0) AS a, b FROM t LEFT JOIN s USING (id)
+          refused | summary | add to a  | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id <> 1
+          refused | summary | add to a  | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id > 1
+          refused | count   | append    | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id <> 1
+          refused | values  | purge     | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t FULL JOIN s USING (id)
+          done    | values  | purge     | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          refused | summary | append    | SELECT * FROM s UNION ALL SELECT * FROM t WHERE day > 5
+          refused | copy    | add to a  | SELECT id, max(day) AS day, max(region) AS region, max(a) AS a, max(b) AS b FROM (SELECT * FROM t UNION ALL SELECT * FROM s) GROUP BY id
+          undoes  | values  | correct   | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          blanks  | counts  | append    | SELECT t.*, n > 0 AS ok FROM t LEFT JOIN s USING (id); SELECT id, day, region, a, b FROM [next] WHERE ok
+          done    | counts  | append    | SELECT id, day, region, a, b, s.n FROM t LEFT JOIN s USING (id); SELECT * FROM [next] QUALIFY row_number() OVER (PARTITION BY id ORDER BY day) = 1
+          blanks  | values  | append    | SELECT id, day, region, s.a, b FROM t LEFT JOIN s USING (id)
+          done    | values  | add to b  | SELECT id, day, region, s.a, b FROM t LEFT JOIN s USING (id)
+          done    | values  | retention | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          done    | values  | rolling   | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          undoes  | values  | overwrite | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          doubles | copy    | add to a  | SELECT * FROM t UNION SELECT * FROM s
           """)
   void aStepIsRefusedIfItCouldUndoTheChange(
-      boolean refused, String staged, String between, String last) throws IOException {
+      String outcome, String staged, String between, String last) throws IOException {
     String query =
         last.replaceAll("(FROM|JOIN) t\\b", "$1 [total] t")
             .replaceAll("(FROM|JOIN) s\\b", "$1 [staged] s");
@@ -113,9 +122,17 @@ class LateStepsTest {
     if (parts.size() > 1) {
       run.mustPass(0, 1, 1);
     }
-    assertThat(run.step(0, 1, parts.size()))
+    String answer = run.step(0, 1, parts.size());
+    if (OPEN.containsKey(outcome)) {
+      KnownBug.shows(
+          OPEN.get(outcome),
+          "would lose rows",
+          () -> assertThat(answer).contains("would lose rows"));
+      return;
+    }
+    assertThat(answer)
         .as("%s", run)
-        .contains(refused ? "would lose rows" : Run.DONE);
+        .contains(outcome.equals("refused") ? "would lose rows" : Run.DONE);
     run.mustPass(0, 1);
   }
 }

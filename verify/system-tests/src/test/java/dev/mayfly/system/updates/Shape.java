@@ -83,44 +83,27 @@ record Shape(String name, List<Mark> marks, List<List<Task>> chains) {
 
   /** Every order of a day's chains is sound. */
   static Stream<Shape> sound() {
-    return Stream.of(appends(), picks(), updates(), feeds(), lookups()).flatMap(shapes -> shapes);
+    return Stream.of(appends(), updates(), lookups()).flatMap(shapes -> shapes);
   }
 
-  /** One chain can undo what the other has done, so not every order is sound. */
-  static Stream<Shape> racing() {
-    Shape purged =
-        two(
-            "orders and a purge through staging",
-            Mark.A,
-            feed("orders", "t.a + coalesce(f.n, 0) AS a, t.b"),
-            Mark.NONE,
-            List.of(new Task("staged/$D", "SELECT * FROM [total]" + RECENT), COPY));
-    Stream<Shape> updates =
-        Stream.of(
-                "SELECT id, day, region, a + 1024 * $BIT AS a, b FROM [total]",
-                "SELECT id, day, region, a + 1024 * $BIT AS a, b FROM [total] WHERE id = 1"
-                    + " UNION ALL SELECT * FROM [total] WHERE id <> 1")
-            .flatMap(
-                inPlace ->
-                    Stream.of(BALANCES, JOINED_BALANCES)
-                        .map(
-                            staging ->
-                                two(
-                                    "in place",
-                                    Mark.A,
-                                    List.of(staging, UPDATE),
-                                    Mark.HIGH,
-                                    List.of(total(inPlace)))));
-    return Stream.concat(updates, Stream.of(purged));
-  }
-
-  /** Nothing in the plans shows which day's rows the copy picks. */
-  static Shape pickedByARange(boolean withRetention) {
+  /** The copy reads every day's path, and picks its own by a stored column. */
+  static Shape picked(String columns, boolean withRetention) {
     return one(
-        "picked by a range",
+        "picked",
         Mark.ROW,
-        batch("id, day, 'eu' AS region, a, b + 1 AS b", withRetention ? RECENT : "", "$D"),
-        total("SELECT " + ALL + " FROM [staged/*] WHERE batch > $Y AND batch <= $D"));
+        batch(columns, withRetention ? RECENT : "", "$D"),
+        total("SELECT " + ALL + " FROM [staged/*] WHERE batch = $D"));
+  }
+
+  static Shape yesterdaysModel() {
+    return beside(
+        "yesterday's model",
+        new Task("model/$D", "SELECT 1 AS k, max(b) AS s FROM [total]"),
+        new Task(
+            "staged/$D",
+            "SELECT * FROM [total] UNION ALL SELECT 100 + $D, $D, 'eu', n.k, m.s"
+                + " FROM (SELECT 1 AS k) n JOIN [model/$Y] m USING (k)"),
+        total(COPY.query + RECENT));
   }
 
   /** Each day sets a value that does not depend on the one before. */
@@ -172,48 +155,6 @@ record Shape(String name, List<Mark> marks, List<List<Task>> chains) {
                     + NEW),
             total(
                 "SELECT * FROM [total] WHERE region <> 'eu' UNION ALL SELECT * FROM [staged/$D]")));
-  }
-
-  /** The copy reads every day's path, and picks its own by a stored column. */
-  private static Stream<Shape> picks() {
-    String copy = "SELECT " + ALL + " FROM [staged/*] WHERE ";
-    return Stream.of(
-        one("picked", Mark.ROW, batch(ALL, "", "$D"), total(copy + "batch = $D")),
-        one(
-            "picked, computed",
-            Mark.ROW,
-            batch("id, day, region, a, b + 1 AS b", "", "$D"),
-            total(copy + "batch = $D")),
-        one("picked, retention", Mark.ROW, batch(ALL, RECENT, "$D"), total(copy + "$D = batch")),
-        one(
-            "picked by a date",
-            Mark.ROW,
-            batch(ALL, RECENT, "DATE '2027-01-0$D'"),
-            total(copy + "batch = DATE '2027-01-0$D'")),
-        one(
-            "picked by a text",
-            Mark.ROW,
-            batch(ALL, RECENT, "'run $D'"),
-            total(copy + "batch = 'run $D'")),
-        one(
-            "picked, joined",
-            Mark.ROW,
-            batch(ALL, " JOIN (SELECT 0 AS k) k ON k <= day", "$D"),
-            total(
-                "SELECT id, day, region, a, b + k AS b FROM [staged/*] JOIN (SELECT 0 AS k) k ON k"
-                    + " <= day WHERE batch = $D")),
-        one(
-            "picked after a middle step",
-            Mark.ROW,
-            batch(ALL, RECENT, "CAST('$D' AS INT)"),
-            new Task("clean/$D", "SELECT " + ALL + ", batch AS run FROM [staged/$D] WHERE a >= 0"),
-            total("SELECT " + ALL + " FROM [clean/*] WHERE run = $Y + 1")),
-        one(
-            "picked, two parts",
-            Mark.ROW,
-            new Task("staged/$D-eu", batch(ALL, " WHERE region = 'eu'", "$D").query),
-            new Task("staged/$D-us", "SELECT *, $D AS batch FROM [total] WHERE region = 'us'"),
-            total(copy + "batch = $D")));
   }
 
   private static Stream<Shape> updates() {
@@ -268,7 +209,7 @@ record Shape(String name, List<Mark> marks, List<List<Task>> chains) {
   }
 
   /** Facts that take a column from the table, and then go into it. */
-  private static Stream<Shape> feeds() {
+  static Stream<Shape> feeds() {
     String merge =
         "SELECT id, max(day) AS day, max(region) AS region, sum(a) AS a, sum(b) AS b FROM (SELECT *"
             + " FROM [total] UNION ALL SELECT id, 0, region, %s FROM [%s/$D]) GROUP BY id";
@@ -291,36 +232,11 @@ record Shape(String name, List<Mark> marks, List<List<Task>> chains) {
             Mark.A,
             List.of(load("orders"), total(merge.formatted("n, 0", "orders"))),
             Mark.B,
-            List.of(load("returns"), total(merge.formatted("0, n", "returns")))),
-        two(
-            "sign-ups with a referrer's region",
-            Mark.A,
-            orders,
-            Mark.ROW,
-            List.of(
-                load("signups"),
-                total(
-                    "SELECT * FROM [total] UNION ALL SELECT 100 + $D, $D, region, 0, 0 FROM"
-                        + " [signups/$D]"))));
+            List.of(load("returns"), total(merge.formatted("0, n", "returns")))));
   }
 
   private static Stream<Shape> lookups() {
-    Task model = new Task("model/$D", "SELECT 1 AS k, max(b) AS s FROM [total]");
-    String scored =
-        " UNION ALL SELECT 100 + $D, $D, 'eu', n.k, m.s FROM (SELECT 1 AS k) n JOIN [model/$Y] m"
-            + " USING (k)";
     return Stream.of(
-        beside(
-            "yesterday's model",
-            model,
-            new Task("staged/$D", "SELECT * FROM [total]" + scored),
-            total(COPY.query + RECENT)),
-        beside(
-            "yesterday's model, early retention",
-            model,
-            new Task("staged/$D", "SELECT * FROM [total]" + RECENT + scored),
-            COPY),
-        joiningAnOldLookup("LEFT"),
         beside("blocked in the copy", REFRESH, STAGE, total(COPY.query + BLOCKED)),
         beside(
             "blocked in a middle step",
@@ -328,22 +244,6 @@ record Shape(String name, List<Mark> marks, List<List<Task>> chains) {
             STAGE,
             new Task("clean/$D", COPY.query + BLOCKED),
             total("SELECT * FROM [clean/$D]")));
-  }
-
-  /** Every row takes a column from yesterday's lookup, by a join of this kind. */
-  static Shape joiningAnOldLookup(String kind) {
-    return beside(
-        kind + " JOIN with an old lookup",
-        new Task("model/$D", "SELECT region, count(*) AS s FROM [total] GROUP BY region"),
-        new Task(
-            "staged/$D",
-            "SELECT id, day, t.region, a, m.s AS b FROM [total] t "
-                + kind
-                + " JOIN [model/$Y] m ON m.region = t.region"
-                + RECENT
-                + " UNION ALL "
-                + NEW),
-        COPY);
   }
 
   private static Task total(String query) {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.mayfly.proto.Receipt;
 import dev.mayfly.proto.ReserveJob;
-import dev.mayfly.protocol.ColumnRecords;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobState;
@@ -168,7 +167,6 @@ record ReceiptShelf(LeaderContext context, Chores chores, Vouching vouching) {
       boolean sound =
           job.getJob().equals(key.job())
               && !job.getRemove()
-              && ColumnRecords.isValid(job.getColumns())
               && job.getReadVersion() >= 0
               && job.getReadVersion() < receipt.getSeal().getVersion()
               && receipt.getSeal().getMarker() == key.marker()

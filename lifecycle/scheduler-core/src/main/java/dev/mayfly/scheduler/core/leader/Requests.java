@@ -103,9 +103,6 @@ final class Requests {
                     .setSameAs(Objects.requireNonNullElse(listing.sameAs(), ""))
                     .setFilesUnsure(listing.filesUnsure())
                     .setQueryUnsure(listing.queryUnsure()));
-    Optional.ofNullable(body.columns())
-        .flatMap(LoggedColumns::of)
-        .ifPresent(reservation::setColumns);
     if (body.rowsTaken() != null) {
       body.rowsTaken().forEach(rows -> reservation.addRowsTaken(logged(rows)));
     }

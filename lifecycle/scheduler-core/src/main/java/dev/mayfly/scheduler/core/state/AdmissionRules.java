@@ -143,7 +143,7 @@ final class AdmissionRules {
               .setQueryUnsure(by.getQueryUnsure())
               .setContested(true)
               .build();
-      job.readAs(state.lineage.note(state.lineage.readBy(by)), by);
+      job.sources = state.lineage.note(state.lineage.readBy(by));
     }
     return refusal;
   }

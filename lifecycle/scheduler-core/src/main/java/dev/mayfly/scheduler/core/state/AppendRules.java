@@ -48,7 +48,7 @@ final class AppendRules {
       // A plan that reads it makes it known, and is then judged at its seal.
       return refusal.filter(_ -> isOld && !job.hasReadVersion());
     }
-    StaleInputs inputs = new StaleInputs(lineage, newest, sources, job.getColumns());
+    StaleInputs inputs = new StaleInputs(lineage, newest, sources);
     if (isOld && !mayReplace(job, inputs, sources.numbers, base, newest)) {
       return refusal;
     }

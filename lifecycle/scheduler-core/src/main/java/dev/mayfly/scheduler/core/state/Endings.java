@@ -75,7 +75,7 @@ final class Endings {
     job.state = how;
     job.endedAtMs = at;
     job.findings = new JobFindings();
-    job.dropSources();
+    job.sources = Sources.NONE;
     if (how != JobState.SUCCEEDED) {
       state.lineage.of(job).ifPresent(result -> result.gone = true);
     }

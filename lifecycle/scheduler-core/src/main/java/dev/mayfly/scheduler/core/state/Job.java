@@ -56,18 +56,6 @@ public final class Job {
     this.reservedAtMs = reservedAtMs;
   }
 
-  /** The lineage has what is still needed of them. */
-  void dropSources() {
-    sources = Sources.NONE;
-    reservation = reservation.toBuilder().clearColumns().build();
-  }
-
-  /** Takes what another request for this job says of its plan. */
-  void readAs(Sources read, ReserveJob request) {
-    sources = read;
-    reservation = reservation.toBuilder().setColumns(request.getColumns()).build();
-  }
-
   public String id() {
     return reservation.getJob();
   }

@@ -1,6 +1,5 @@
 package dev.mayfly.scheduler.core.state;
 
-import dev.mayfly.proto.ColumnRecord;
 import dev.mayfly.proto.KeepOutput;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.RowsTaken;
@@ -57,9 +56,6 @@ final class Lineage {
     final SubmitKey key;
 
     final Sources sources;
-
-    /** It says nothing once {@link ResultColumns} has no room for it. */
-    ColumnRecord columns = ColumnRecord.getDefaultInstance();
 
     /** It is a step on the way from one version of a path to a later one, or is the later one. */
     boolean appends;
@@ -152,7 +148,6 @@ final class Lineage {
   private final SequencedMap<Long, Result> results = new LinkedHashMap<>();
   private final Map<String, List<Result>> byPath = new HashMap<>();
   private final Map<SubmitKey, List<Result>> byKey = new HashMap<>();
-  private final ResultColumns columns = new ResultColumns();
 
   /** A job's version can rise, so these keys have none. */
   private final Map<Version, Result> byJob = new HashMap<>();
@@ -221,11 +216,6 @@ final class Lineage {
           .map(Version::of)
           .or(() -> newestAt(read))
           .ifPresent(version -> versions.merge(version, rows, MOST));
-    }
-    if (request.getColumns().getSourcesList().stream().anyMatch(its -> its.getPicksCount() > 0)) {
-      Set<Result> unread =
-          StoredValues.passedOver(request.getColumns(), numbered(known(versions).numbers));
-      versions.keySet().removeIf(read -> find(read).filter(unread::contains).isPresent());
     }
     Version own = new Version(request.getOutput(), request.getReadVersion(), "");
     if (own.version() > 0 && versions.keySet().stream().noneMatch(own::isNumberedAs)) {
@@ -353,9 +343,6 @@ final class Lineage {
     describer.accept(result, job);
     addWithinBounds(result);
     result.receiptMarker = job.seal.hasMarker() ? job.seal.getMarker() : null;
-    columns.keep(
-        result,
-        StoredValues.withCopied(job.reservation.getColumns(), numbered(job.sources.numbers)));
     result.appends = base.isPresent() || job.reservation.hasReadVersion();
     base.ifPresent(
         first -> {
@@ -429,7 +416,6 @@ final class Lineage {
       bytes -= oldest.bytes();
       byPath.computeIfPresent(oldest.path, (_, all) -> withoutFirst(all));
       byKey.computeIfPresent(oldest.key, (_, all) -> withoutFirst(all));
-      columns.drop(oldest);
       byJob.remove(new Version(oldest.path, 0, oldest.job), oldest);
       dropped.accept(oldest);
     }
@@ -478,9 +464,6 @@ final class Lineage {
             .setLost(result.lost);
     Arrays.stream(result.sources.numbers).forEach(n -> saved.addSourcesBack(result.number - n));
     Optional.ofNullable(result.receiptMarker).ifPresent(saved::setReceiptMarker);
-    if (result.columns.getNamesCount() > 0) {
-      saved.setColumns(result.columns);
-    }
     return saved.build();
   }
 
@@ -497,7 +480,6 @@ final class Lineage {
               new Sources(
                   saved.getSourcesBackList().stream().mapToLong(back -> number - back).toArray(),
                   saved.getRowsTakenList()));
-      columns.keep(result, saved.getColumns());
       result.appends = saved.getAppends();
       result.gone = saved.getGone();
       result.removedBy = saved.getRemovedBy();

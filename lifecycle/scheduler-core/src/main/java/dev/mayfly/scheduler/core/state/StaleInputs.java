@@ -7,7 +7,6 @@ import static dev.mayfly.proto.RowsTaken.SOME_ROWS;
 import static dev.mayfly.proto.RowsTaken.UNKNOWN_ROWS;
 import static java.util.function.Predicate.not;
 
-import dev.mayfly.proto.ColumnRecord;
 import dev.mayfly.proto.RowsTaken;
 import dev.mayfly.scheduler.core.state.Lineage.Result;
 import java.util.ArrayDeque;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,7 +32,6 @@ import java.util.stream.Stream;
 final class StaleInputs {
   private final Lineage lineage;
   private final Result newest;
-  private final LostUpdates updates;
   private final Set<Result> current;
   private final Set<Result> withItsRows;
   private final Set<Result> withThePathsRows;
@@ -43,10 +40,9 @@ final class StaleInputs {
   private final boolean readsTheSamePaths;
   private final List<Sources> steps = new ArrayList<>();
 
-  StaleInputs(Lineage lineage, Result newest, Sources job, ColumnRecord columns) {
+  StaleInputs(Lineage lineage, Result newest, Sources job) {
     this.lineage = lineage;
     this.newest = newest;
-    updates = new LostUpdates(lineage, newest, new ColumnTrace.Step(job, columns));
     current = lineage.offspring(List.of(newest));
     withItsRows = lineage.offspring(List.of(newest), UNKNOWN_ROWS);
     withThePathsRows = lineage.offspring(lineage.at(newest.path), UNKNOWN_ROWS);
@@ -113,7 +109,7 @@ final class StaleInputs {
       return old(step.numbers).stream().filter(not(lastRound::contains));
     }
     return old(step.giving(UNKNOWN_ROWS)).stream()
-        .filter(input -> !behindIt.contains(input) && !isHarmless(step, input));
+        .filter(input -> !behindIt.contains(input) && !isLookup(step, input));
   }
 
   /** The inputs of the steps that led from the version before to the newest. */
@@ -121,20 +117,33 @@ final class StaleInputs {
     return lineage.base(newest.sources.numbers, newest.path).map(this::readSince).orElse(Set.of());
   }
 
-  private boolean isHarmless(Sources step, Result input) {
-    return !input.path.equals(newest.path)
-        && lineage
-            .base(new long[] {input.number}, newest.path)
-            .filter(
-                base -> isNewEdition(step, input, base) || !updates.mayComeFrom(step, input, base))
-            .isPresent();
+  /** Whether an old input is only joined, and nothing that it has missed was staged as it was. */
+  private boolean isLookup(Sources step, Result input) {
+    if (step.takenFrom(input.number) != UNKNOWN_ROWS || input.path.equals(newest.path)) {
+      return false;
+    }
+    return lineage
+        .base(new long[] {input.number}, newest.path)
+        .filter(
+            base ->
+                isNewEdition(input, base)
+                    || (takes(step, CHANGED_ROWS, withItsRows) && wasNotUpdatedInSteps(base)))
+        .isPresent();
   }
 
-  /** Whether it is only joined, and an earlier version of it has gone into the newest. */
-  private boolean isNewEdition(Sources step, Result input, Result base) {
-    return step.takenFrom(input.number) == UNKNOWN_ROWS
-        && readSince(base).stream()
-            .anyMatch(read -> read.path.equals(input.path) && read.number < input.number);
+  private boolean isNewEdition(Result input, Result base) {
+    return readSince(base).stream()
+        .anyMatch(read -> read.path.equals(input.path) && read.number < input.number);
+  }
+
+  /** Whether the newest version only adds rows to this one, or was made from it in place. */
+  private boolean wasNotUpdatedInSteps(Result base) {
+    Set<Result> since = lineage.offspring(List.of(base), UNKNOWN_ROWS);
+    return lineage.offspring(List.of(base), ALL_ROWS).contains(newest)
+        || (since.contains(newest)
+            && since.stream()
+                .filter(behindIt::contains)
+                .allMatch(step -> step.path.equals(newest.path)));
   }
 
   private Set<Result> readSince(Result base) {
@@ -152,28 +161,23 @@ final class StaleInputs {
   List<Result> rivals() {
     Map<Result, Result> originals = originals();
     Set<Result> whole = lineage.offspring(lineage.at(newest.path), ALL_ROWS);
-    Set<Result> everyRow = lineage.offspring(lineage.at(newest.path), CHANGED_ROWS);
-    Set<Result> versions = Set.copyOf(lineage.at(newest.path));
     List<Sources> history =
         Stream.concat(behindIt.stream(), Stream.of(newest)).map(made -> made.sources).toList();
     Map<Result, Result> rivals = new HashMap<>();
     Stream.concat(history.stream(), steps.stream())
-        .forEach(
-            step -> {
-              pair(pickedBy(step).filter(whole::contains), originals, (_, _) -> true, rivals);
-              // Two that are joined may hold other columns, and two that are added to it postings.
-              if (!takes(step, UNKNOWN_ROWS, versions)) {
-                pair(
-                    filteredBy(step).filter(everyRow::contains),
-                    originals,
-                    StoredValues::differ,
-                    rivals);
-              }
-            });
+        .forEach(step -> pair(pickedBy(step).filter(whole::contains), originals, rivals));
+    // Changed copies that are joined, or added to the table itself, may all be of one day.
+    Set<Result> everyRow = lineage.offspring(lineage.at(newest.path), CHANGED_ROWS);
+    Set<Result> versions = Set.copyOf(lineage.at(newest.path));
+    if (steps.stream().limit(1).noneMatch(job -> takes(job, UNKNOWN_ROWS, versions))) {
+      Stream.concat(history.stream(), steps.stream())
+          .filter(step -> !takes(step, UNKNOWN_ROWS, versions))
+          .forEach(step -> pair(filteredBy(step).filter(everyRow::contains), originals, rivals));
+    }
     // Copies of a part may be the parts of one day. The next day then reads a current input too.
     steps.stream()
         .filter(step -> !takes(step, NO_ROWS, current))
-        .forEach(step -> pair(filteredBy(step), originals, (_, _) -> true, rivals));
+        .forEach(step -> pair(filteredBy(step), originals, rivals));
     return steps.stream()
         .flatMap(this::pickedBy)
         .flatMap(copy -> Stream.ofNullable(rivals.get(copy)).map(rival -> List.of(copy, rival)))
@@ -192,14 +196,11 @@ final class StaleInputs {
   }
 
   private static void pair(
-      Stream<Result> copies,
-      Map<Result, Result> originals,
-      BiPredicate<Result, Result> areDays,
-      Map<Result, Result> rivals) {
+      Stream<Result> copies, Map<Result, Result> originals, Map<Result, Result> rivals) {
     Map<Result, Result> firsts = new HashMap<>();
     for (Result copy : copies.filter(originals::containsKey).toList()) {
       Result first = firsts.putIfAbsent(originals.get(copy), copy);
-      if (first != null && areDays.test(first, copy)) {
+      if (first != null) {
         rivals.put(first, copy);
         rivals.put(copy, first);
       }

@@ -110,9 +110,8 @@ final class VouchingRules {
     if (job == null) {
       job = remade(recall, sources, Math.min(at, receipt.getSeal().getAtMs()));
     } else {
-      job.readAs(sources, receipt.getReservation());
+      job.sources = sources;
       succeed(job, receipt.getSeal(), at);
-      job.dropSources();
     }
     job.pruned = recall.getPruned();
     state.lineage.of(job).ifPresent(result -> result.remove(recall.getRemovedBy()));
@@ -138,7 +137,7 @@ final class VouchingRules {
     job.swept = true;
     job.sources = sources;
     noteResult(job);
-    job.dropSources();
+    job.sources = Sources.NONE;
     state.add(job);
     if (recall.getForgotten()) {
       state.forget(job);

@@ -4,7 +4,6 @@ import static dev.mayfly.scheduler.server.http.Call.await;
 
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.PublishedVersion;
-import dev.mayfly.protocol.ColumnRecords;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.OutputSites;
@@ -27,7 +26,6 @@ import dev.mayfly.scheduler.api.Totals;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
-import dev.mayfly.scheduler.core.leader.LoggedColumns;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.loop.Driver;
@@ -127,10 +125,6 @@ final class JobRoutes {
     Json.check(
         rows.isEmpty() || rows.size() == reads.size(),
         "rowsTaken needs one entry for each of reads");
-    Json.check(
-        body.columns() == null || LoggedColumns.of(body.columns()).isPresent(),
-        "columns must make a valid ColumnRecord, of %d bytes at most"
-            .formatted(ColumnRecords.MOST_BYTES));
     InputListing listing = body.inputListing();
     return new ReserveRequest(
         body.key(),
@@ -157,8 +151,7 @@ final class JobRoutes {
                     ? null
                     : Json.text(listing.sameAs(), "inputListing's sameAs", KEY_CHARACTERS),
                 listing.filesUnsure(),
-                listing.queryUnsure()),
-        body.columns());
+                listing.queryUnsure()));
   }
 
   private static String outputRead(String read) {
