@@ -4,7 +4,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 An entry describes the code of its day. [docs/](../docs) describes today's, and
 [performance.md](../docs/performance.md) has today's figures. **Superseded** marks what a later decision replaced.
 
-[bugs/](bugs) has one file for each bug that was fixed for 0.4.0 or is still open: who found it, its cause, its fix and its test.
+[bugs/](bugs/README.md) has one file for each bug that was fixed for 0.4.0 or is still open: who found it, its cause, its fix and its test.
 The testers are models.
 
 ## Runs
@@ -159,7 +159,7 @@ The testers are models.
 | [which-versions-made-a-result](which-versions-made-a-result.md) | A retry is judged by the versions that jobs read and published |
 | [receipts](receipts.md) | Each job leaves its key and sources in the bucket, so that a log that went back can learn them |
 | [what-makes-two-inputs-the-same](what-makes-two-inputs-the-same.md) | A retry compares files by their bytes, and outputs by how they were made and what they hold |
-| [where-columns-come-from](where-columns-come-from.md) | A record of each result's columns tells a harmless late update from one that loses rows |
+| [where-columns-come-from](where-columns-come-from.md) | **Undone.** A record of each result's columns, to tell a harmless late update from one that loses rows |
 | [what-a-step-takes](what-a-step-takes.md) | An old input of an append is stale unless its step's plan proves it harmless |
 | [ordering-puts](ordering-puts.md) | Puts take turns in the log |
 | [planning-from-one-state](planning-from-one-state.md) | A plan counts only between two equal stamps from the leader |

@@ -140,8 +140,10 @@ Models that wrote none of these changes read them.
 | `aTableMayGetNewRowsBetweenItsUseAndItsUpdate` (`faea22a0`) | Replaced by a case with one favourable record | **Weaker:** it missed two new refusals. It is back |
 | `ListingTest`, `HealingNodeTest`, `MisbehavingServerTest` (`a6b1b4e9`) | List the cluster's own bucket, where they listed another | As strict, but nothing then checked that no upload begins in another's bucket. A test of that was added |
 | `MinioNodesTest` (`a6b1b4e9`) | The put that let the nodes meet is gone | Stricter. The fault that it steered round is fixed |
+| `RepeatedDaysTest` (`38a70562`) | No seed had both a copy and a correction that is taken back | **Weaker:** it hid [a fault](bugs/correction-taken-back-across-a-copy-reruns-a-day.md). Every seed has both again, and 11 of 300 are marked. Another model found that as strict |
 | `FencingTest`, `FolderOwnerTest`, `PublishingTest`, `VouchingTest` | Their lists of objects leave out receipts | As strict |
 | `LastVersionTest`, `StaleInputsTest`, `KeptDaysTest`, `KeyedSubmitTest` | New set-up, or a new message | As strict |
 | `CopiedBucketTest`, `RetriedKeyTest`, `DriftingFilesTest` | Marked cases are now required, or cases were added | Stricter |
 
 `MinioFoldersTest` has its starts after crashes again, and `RetriedAppendTest` a lookup that is joined.
+`CleanedUpInputTest` now expects a refusal, and still the kept rows, for a day whose folder has gone. No other model has read that change.

@@ -6,6 +6,11 @@
 
 **Cause.** A clean-up was known only by a location with no file at all.
 
-**Fix.** A table in which the scans now find nothing counts as cleaned up, if the other tables are as they were. An output with no rows still counts as found.
+**Fix.** If the scans now find nothing in a table, and the other tables are as they were, the retry is refused and the result stays. An output with no rows still counts as found.
+
+At first the retry returned its job. A tester of that fix then emptied `holds/state=active` by moving its last hold, and got stale rows with exit 0 where 0.3.0 was right. The two cases look alike, so both are refused.
 
 **Test.** `CleanedUpInputTest.aDayOutlastsLaterFoldersAndTheLossOfItsOwn`.
+
+**Still open.** If another table has changed too, as when a lookup was made again, the retry runs and publishes no rows. Refusing that as well would stop a nightly task for as long as one of its filters finds nothing.
+`aDayOutlastsTheLossOfItsFolderThoughItsLookupWasMadeAgain` is expected to fail.

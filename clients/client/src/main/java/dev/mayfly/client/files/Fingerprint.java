@@ -3,6 +3,7 @@ package dev.mayfly.client.files;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.files.UploadStyle.Etags;
+import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
@@ -135,7 +136,8 @@ final class Fingerprint {
       this.earlier = earlier;
       this.store = store;
       this.notices = notices;
-      Matcher run = RUN.matcher(earlier.substring(earlier.lastIndexOf('.') + 1).split(" ", 2)[0]);
+      Matcher run =
+          RUN.matcher(InputListing.withoutNotes(earlier.substring(earlier.lastIndexOf('.') + 1)));
       while (run.find()) {
         UploadStyle style = UploadStyle.named(run.group(1).charAt(0));
         files.subList(styles.size(), files.size()).stream()

@@ -214,17 +214,15 @@ public final class StoreCatalog implements Catalog {
 
   /** The same, after a plan has failed for a missing table. It plans again to see the others. */
   public boolean isCleanedUp(KeyStatus key, Reading<?> planning) throws IOException {
-    if (TableHashes.in(key.listing()).isOfOneTable()) {
-      return true;
-    }
+    TableHashes earlier = TableHashes.in(key.listing());
     StoreCatalog lenient = new StoreCatalog(store, slots, speeds, output, _ -> {});
     lenient.filesRead.passesOverMissing = true;
     try {
       var _ = lenient.inOneState(planning);
     } catch (RuntimeException needsThatTable) {
-      return false;
+      return earlier.isOfOneTable();
     }
-    return lenient.isCleanedUp(key);
+    return earlier.include(lenient.filesRead.tables(lenient.outputsRead));
   }
 
   @Override

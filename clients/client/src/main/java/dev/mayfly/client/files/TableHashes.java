@@ -1,15 +1,17 @@
 package dev.mayfly.client.files;
 
+import dev.mayfly.scheduler.api.InputListing;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A short hash of what a plan reads in each of its tables, to tell a clean-up from a change. They
- * follow a {@link Fingerprint} in a listing, each after a space.
+ * follow a {@link Fingerprint} in a listing, each as a note.
  */
 record TableHashes(List<String> hashes) {
   private static final int MOST = 10;
@@ -21,14 +23,17 @@ record TableHashes(List<String> hashes) {
 
   static TableHashes in(@Nullable String listing) {
     return new TableHashes(
-        Stream.of(Objects.requireNonNullElse(listing, "").split(" ", -1)).skip(1).toList());
+        Stream.of(
+                Objects.requireNonNullElse(listing, "").split(Pattern.quote(InputListing.NOTE), -1))
+            .skip(1)
+            .toList());
   }
 
   /** Empty for a plan of too many tables, whose clean-up is then not recognised. */
   String text() {
     return hashes.size() > MOST
         ? ""
-        : hashes.stream().map(hash -> " " + hash).collect(Collectors.joining());
+        : hashes.stream().map(hash -> InputListing.NOTE + hash).collect(Collectors.joining());
   }
 
   boolean isOfOneTable() {
@@ -36,6 +41,10 @@ record TableHashes(List<String> hashes) {
   }
 
   boolean hasLostSomeTo(TableHashes now) {
-    return now.hashes.size() < hashes.size() && hashes.containsAll(now.hashes);
+    return now.hashes.size() < hashes.size() && include(now);
+  }
+
+  boolean include(TableHashes now) {
+    return hashes.containsAll(now.hashes);
   }
 }

@@ -76,7 +76,12 @@ public final class Submitter {
       try {
         EncodedJob encoded = catalog.inOneState(state -> encode(submission, state));
         if (earlier.isPresent() && known.standing() && catalog.isCleanedUp(known)) {
-          return earlier.get();
+          if (known.appended()) {
+            return earlier.get();
+          }
+          throw new IOException(
+              "the query now finds nothing in a table that job %s read, which may be a clean-up or a change. That job's result stands; give a new key to replace it"
+                  .formatted(earlier.get().id()));
         }
         return reserveAndStart(submission, key, known, encoded, catalog, reserved);
       } catch (ReservationEnded e) {

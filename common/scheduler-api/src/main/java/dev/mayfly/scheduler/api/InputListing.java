@@ -11,4 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param queryUnsure such a copy may have changed the request's hash, which covers the ETags
  */
 public record InputListing(
-    String hash, @Nullable String sameAs, boolean filesUnsure, boolean queryUnsure) {}
+    String hash, @Nullable String sameAs, boolean filesUnsure, boolean queryUnsure) {
+  /** What follows this in a hash is for the client's own use, and does not identify the files. */
+  public static final String NOTE = "|";
+
+  public static String withoutNotes(String hash) {
+    return hash.contains(NOTE) ? hash.substring(0, hash.indexOf(NOTE)) : hash;
+  }
+}

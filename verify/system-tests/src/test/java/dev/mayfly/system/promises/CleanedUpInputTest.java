@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
+import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -56,8 +58,84 @@ class CleanedUpInputTest {
     assertThat(cluster.lines("out")).containsExactly("n", "2");
 
     cluster.store().delete(List.of("days/day=2/a.csv"));
-    task(query + 2, "day 2").assertSucceeded();
+    task(query + 2, "day 2").assertFailedWith("a clean-up or a change");
     assertThat(cluster.lines("out")).containsExactly("n", "2");
+  }
+
+  @Test
+  void aTableInWhichTheFilterFoundNothingHidesNoChangeEither() throws Exception {
+    String query =
+        "CREATE EXTERNAL TABLE l (n BIGINT, day BIGINT) LOCATION 'late'; "
+            + table("sales")
+            + "SELECT n FROM l WHERE day = 2 UNION ALL SELECT n FROM sales";
+    store("sales/a.csv", 1);
+    store("late/day=1/a.csv", 100);
+    task(query, "report").assertSucceeded();
+    cluster.store().delete(List.of("late/day=1/a.csv"));
+    task(query, "report").assertSucceeded();
+
+    store("sales/b.csv", 2);
+    task(query, "report").assertFailedWith("late");
+  }
+
+  @Test
+  void aCorrectionThatIsTakenBackDoesNotRunADaysThirdStepAgain() throws Exception {
+    for (int number : List.of(1, 7, 1)) {
+      Path file = Files.writeString(folder.resolve("a.csv"), "n\n" + number + "\n");
+      Command.run(cluster.folder(), "put", file, "raw").assertSucceeded();
+      task(table("raw") + "SELECT n FROM raw", "clean", "clean").assertSucceeded();
+      task(table("clean") + "SELECT n FROM clean", "mid", "mid").assertSucceeded();
+      if (cluster.keys("out/").isEmpty()) {
+        task(table("mid") + "SELECT n FROM mid", "day 1").assertSucceeded();
+        task("SELECT 2 AS n", "day 2").assertSucceeded();
+      }
+    }
+
+    task(table("mid") + "SELECT n FROM mid", "day 1").assertSucceeded();
+    assertThat(cluster.lines("out")).containsExactly("n", "2");
+  }
+
+  @Test
+  void aDayOutlastsTheLossOfItsFolderThoughItsLookupWasMadeAgain() throws Exception {
+    String query =
+        "CREATE EXTERNAL TABLE t (n BIGINT, day BIGINT) LOCATION 'days'; "
+            + table("lookup")
+            + "SELECT t.n FROM t JOIN lookup ON t.n = lookup.n WHERE day = 1";
+    store("days/day=1/a.csv", 1);
+    store("days/day=2/a.csv", 2);
+    task("SELECT 1 AS n", "lookup", "lookup").assertSucceeded();
+    task(query, "day 1").assertSucceeded();
+    cluster.store().delete(List.of("days/day=1/a.csv"));
+    Command.run(cluster.folder(), "rm", "lookup").assertSucceeded();
+    task("SELECT 1 AS n", "lookup", "lookup").assertSucceeded();
+
+    var _ = task(query, "day 1");
+
+    KnownBug.shows(
+        "cleaned-up-day-folder-empties-its-result",
+        "could not find",
+        () -> assertThat(cluster.lines("out")).containsExactly("n", "1"));
+  }
+
+  @Test
+  void aRetryReturnsItsJobOnceATableWithNoColumnListHasGone() throws Exception {
+    String query =
+        "CREATE EXTERNAL TABLE stage LOCATION 'stage'; "
+            + table("lookup")
+            + "SELECT stage.n FROM stage JOIN lookup ON stage.n = lookup.n";
+    store("lookup/a.csv", 1);
+    task("SELECT 1 AS n", "stage", "stage").assertSucceeded();
+    task(query, "day").assertSucceeded();
+    Command.run(cluster.folder(), "rm", "stage").assertSucceeded();
+
+    Command retry = task(query, "day");
+
+    KnownBug.shows(
+        "one-missing-table-hides-a-changed-one", "no input files", retry::assertSucceeded);
+  }
+
+  private static String table(String name) {
+    return "CREATE EXTERNAL TABLE %1$s (n BIGINT) LOCATION '%1$s'; ".formatted(name);
   }
 
   private void store(String key, int number) throws IOException {
@@ -65,7 +143,17 @@ class CleanedUpInputTest {
   }
 
   private Command task(String query, String key) throws Exception {
+    return task(query, key, "out");
+  }
+
+  private Command task(String query, String key, String output) throws Exception {
     return Command.run(
-        cluster.folder(), "sql", query, "--output=out", "--replace", "--retry", "--key=" + key);
+        cluster.folder(),
+        "sql",
+        query,
+        "--output=" + output,
+        "--replace",
+        "--retry",
+        "--key=" + key);
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.protocol.Hashes;
+import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.core.state.Lineage.Result;
 import dev.mayfly.scheduler.core.state.Lineage.Version;
 import java.nio.ByteBuffer;
@@ -64,12 +65,13 @@ final class Sameness {
     Reading reading = new Reading(request, lineage.numbered(result.sources.numbers), List.of());
     result.query = queryOf(request);
     result.listing = listed ? request.getListingHash() : byEtags(request);
+    // The notes name the jobs that were read, which differ though their work does not.
+    String files = InputListing.withoutNotes(result.listing);
     result.work =
         toCompareWith(result.key)
             .filter(last -> reading.doesSameWork(last) || reading.doubt(last).isPresent())
             .map(last -> last.work)
-            .orElseGet(
-                () -> hash(result.query + "\0" + result.listing + reading.names(Sameness::byWork)));
+            .orElseGet(() -> hash(result.query + "\0" + files + reading.names(Sameness::byWork)));
   }
 
   /**

@@ -1,0 +1,417 @@
+# Every bug
+
+This lists each bug that was fixed for 0.4.0 or is still open. Its entry says who found it, what caused it and what was tried. The testers are models.
+Bugs with one cause share an entry. The README's [known issues](../../README.md#known-issues) say what to avoid.
+
+## Open
+
+Many of these are fixed in part, and the table names the part that is left. Each test is expected to fail.
+
+### Wrong rows or lost data
+
+| What is left | What was tried | Test |
+|---|---|---|
+| [An append through `get` and `put` is applied again, and a loop that is no append ignores late data](k9-k10-loops-that-cannot-be-told-apart.md) | Each has the same requests as a sound workflow, so any rule gives both one answer | `RetriedAppendTest.rowsThatGoRoundThroughFilesAreAppendedOnce`, `RetriedAppendTest.aLoopThatIsNoAppendTakesLateData` |
+| [A late copy from a shared staging path takes another day's rows](copy-key-is-spent-on-another-days-rows.md) | Refusing while staged rows wait would refuse the next day's sound copy | `RetriedAppendTest.aCopyFromASharedPathSucceedsOnlyIfItsOwnDayArrives` |
+| [The same on an append's second day](append-that-starts-through-staging-loses-its-guards.md) | Counting any path with three versions stalled the model of a workflow | `RetriedAppendTest.anAppendThatBeganAtItsStagingPathDoesNotAnswerForAnotherDaysRows` |
+| [A late copy that picks its rows by a stored column drops a day](copy-that-filters-a-stored-column-drops-a-day.md) | A record of each result's columns was built and undone | `StaleInputsTest.aCopyThatJoinsAndPicksAmongFilteredCopiesIsRefused`, `DailyUpdatesTest.aCopyThatPicksAmongFilteredCopiesIsRefused` |
+| [A late update overwrites a change that one job made meanwhile](late-update-by-left-join-drops-a-day.md) | The same record | `StaleInputsTest.norOneThatWasMadeInPlace` |
+| [A late join blanks or drops the rows that were appended meanwhile](late-update-blanks-the-rows-added-since.md) | The same record | `LateStepsTest` |
+| [A late union doubles the rows that were changed meanwhile](late-union-doubles-changed-rows.md) | The same record, which did not catch it | `LateStepsTest` |
+| [A retry empties a cleaned-up day if another table has changed too](cleaned-up-day-folder-empties-its-result.md) | It is refused if nothing else has changed. A wider rule would stop sound nightly tasks | `CleanedUpInputTest.aDayOutlastsTheLossOfItsFolderThoughItsLookupWasMadeAgain` |
+| [A correction that is taken back across a copy runs an old day again](correction-taken-back-across-a-copy-reruns-a-day.md) | Knowing a source by its bytes alone would skip sound nightly tasks | `RepeatedDaysTest.noTaskIsWrongOrRefusedWithoutCause` |
+| [A forgotten copy step of an append of three jobs under 0.3.0 drops later days](old-copy-step-of-0.3.0-drops-later-days.md) | It has the form of any monthly job with an old lookup | `UpgradedKeysTest.butNotWithBoth` |
+| [Kept jobs run again after a move from a store that draws its ETags](copied-bucket-reruns-kept-jobs.md) | Files are compared by their bytes, but only the old store knew how it made ETags | `FingerprintTest.aMismatchProvesNothingIfTheStoreDrawsItsEtags` |
+| [A later CSV header of new names is a row, in a table of text](later-header-swaps-columns-silently.md) | Its bytes are also those of a sound row | `DriftingFilesTest.aLaterHeaderWithOnlyNewNamesIsNoRowInATableOfText`, `DriftingFilesTest.aLaterHeaderWithOnlyNewNamesIsNoBadRecordInATableOfOneTypedColumn`, `DriftingFilesTest.anAppendedRowOfWordsAfterAByteOrderMarkIsNoHeader` |
+| [Stray quotes beside a bad line hide rows that look like JSON or a log](json-in-a-csv-is-taken-for-rows.md) | A stricter rule refused ordinary values, and was undone | `DriftingFilesTest.strayQuotesHideNoRowsOfTextWhenTheLineThatOpensThemIsBadToo` |
+| [A glob that has lost its files reads outputs](empty-export-turns-a-glob-into-an-output.md) | The request is that of a glob which was meant for outputs | `LocationsTest.aGlobWhoseLastFileHasGoneStillLeavesOutAnOutput` |
+| [The log and the bucket go back together, unnoticed](k8-log-and-bucket-go-back-together.md) | Every stored byte is then that of a cluster which was started late | `ChangedDiskTest.aLogAndABucketThatGoBackTogetherAreNoticed` |
+| [A half-done copy that keeps the objects' times is trusted](half-copied-bucket-with-its-times-is-trusted.md) | It equals a bucket from which another tool has deleted files | `ChangedDiskTest.aHalfCopiedBucketIsNoticedThoughItsObjectsKeepTheirTimes` |
+| [A lost job of 0.3.0 shows as succeeded on a backup of another history](better-backup-keeps-a-lost-job-succeeded.md) | Every job now has a receipt, but none can be made for those of 0.3.0 | `ChangedDiskTest.soIsOneThatLeftNoReceiptThoughItsRivalWasPruned` |
+| [A job succeeds though another tool has deleted its files since the seal](file-deleted-after-the-seal.md) | Any check leaves a moment after it | `PublishingTest.aJobWhoseFileIsDeletedAfterTheSealDoesNotSucceed` |
+| [MinIO believes a snapshot from the run in which its node crashed](minio-node-on-an-old-disk-gives-a-wrong-count.md) | That disk equals one of a node that crashed earlier | `MinioFoldersTest.aSnapshotFromSinceTheLastStartIsOldAfterACrashToo` |
+| [On MinIO, another tool's file hides a folder of its name](k3-minio-file-hides-a-folder.md) | MinIO's `inspect-data` sees it, but needs the root key and sends small files whole | `MinioContractTest.aFileDoesNotHideTheFolderOfItsName` |
+| [MinIO skips `If-None-Match` for a write that is already on its way](k11-minio-skips-a-condition.md) | The client checks first. Only the store can refuse a late request | `MinioNodesTest.aRepeatedWriteDoesNotDestroyAnObjectThatLacksAReadQuorum` |
+| [A delete that is over 35 minutes late removes a newer file](k15-very-late-delete.md) | The bundled store refuses it. Other stores have no such guard | `VeryLateDeleteTest.aDeleteThatOutlastsItsWaitRemovesNoLaterFile` |
+| [A limited key's listing ends early behind a load balancer](minio-leftovers-cut-a-listing-short.md) | Refusing whenever a disk is away would refuse a single MinIO process for good | `MinioNodesTest.aShortNameWhoseKeeperIsDownIsListedWholeOrRefused` |
+
+### Refusals, failures and delays
+
+| What is left | What was tried | Test |
+|---|---|---|
+| [The second of two daily updates is refused](second-update-of-a-day-is-refused-every-day.md) | A record of each result's columns mended it, but let rows be lost, and was undone | `DailyUpdatesTest.twoFeedsMayBeLoadedBeforeEitherIsApplied` |
+| [An append with a retention and yesterday's lookup is refused](append-with-yesterdays-lookup-is-refused.md) | The same record | `DailyUpdatesTest.anAppendWithARetentionMayJoinYesterdaysModel` |
+| [A join is refused after an update through a staging path](table-with-two-daily-updates-is-refused-every-day.md) | The same record | `StaleInputsTest.orBeFilteredThroughAStagingPathMeanwhile` |
+| [A retry fails once a table with no column list has been removed](one-missing-table-hides-a-changed-one.md) | The other tables can't be seen without a plan | `CleanedUpInputTest.aRetryReturnsItsJobOnceATableWithNoColumnListHasGone` |
+| [The retry of a Java append with no `source` is refused](retried-java-append-without-a-source-is-refused.md) | Its name and class are the same for each day's rows | `SubmitterTest.planningCodeIsTheSameRequestOnOtherInput` |
+| [A CSV row with words in all typed columns is refused as a header](two-missing-words-fail-as-a-header.md) | Common words for a missing value are excepted | `DriftingFilesTest.aRowWithOtherWordsInAllTypedColumnsIsNoHeader` |
+| [So is a row whose values name half of the columns](row-that-names-other-columns-fails-as-a-header.md) | A fix let a real header through, and was undone | `DriftingFilesTest.aRowThatNamesHalfOfTheColumnsIsNoHeader` |
+| [`CASE` does not guard subqueries past 256 stages](case-does-not-guard-a-subquery.md) | Every guard that fits is kept. Carrying a failure with its row was weighed | `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` |
+| [`IN` compares rows in pairs if they have a null after the sixth column](not-in-of-two-columns-compares-every-pair.md) | Later columns are keys wherever they have no null | `LargePlansTest.rowsWithNullsAfterTheirSixthColumnAreNotComparedInPairs` |
+| [A grouping fails if `--link-mbit` is many times too high](short-lives-on-a-slow-link.md) | Steps are sized by that option | `DoomedTest.aGroupingThatOutgrowsWhatALifeCanRestoreSucceeds` |
+| [A task that keeps over about 300,000 objects fails](large-window-partition-overflows-checkpoint.md) | The limit rose from 768 KiB to 24 MiB, which is about one entry of the log | `AttemptTest.aCheckpointMayKeepHalfAMillionObjects` |
+| [On a very slow store, a step that can't end waits for its deadline](k21-endless-small-reads-blamed-on-storage.md) | No rule tells it from a store that will recover | `StorageDelayTest.aStoreThatAlwaysTakesFiveSecondsWastesNothing` |
+| [A key for one folder can't list with a certain MinIO node down](folder-key-cannot-list-with-one-node-down.md) | The other answer is a listing that may be short | `MinioNodesTest.aKeyForOneFolderListsItWhileItsKeeperIsDown` |
+| [Several erasure sets can list a deleted file just after a start](k2-k30-several-erasure-sets.md) | A key for each set was weighed, and not built | `SeveralSetsTest` |
+| [A frozen MinIO node holds up a large write for 2 minutes](k16-frozen-minio-node-stops-every-job.md) | The node is avoided and named. MinIO keeps the key locked | `MinioNodesTest.writesGoOnBesideAFrozenNode` |
+| [A MinIO node that dies as it starts holds up the others for 2 minutes](minio-node-killed-as-it-starts.md) | It is MinIO's own lock. A staged kill misses one time in three | None |
+| [`prune` and `rm` may fail on a full MinIO](full-store-cannot-be-freed.md) | The bundled store is mended. MinIO was not tried | None |
+| [An old bucket that comes and goes twice fails a job](k43-old-bucket-comes-and-goes-twice.md) | The leader sees the same as for an input that is gone | `FailureOwnerTest.aJobOutlastsAnOldBucketThatComesAndGoesTwiceBetweenTheLeadersLooks` |
+
+### Leftovers, and figures
+
+| What is left | What was tried | Test |
+|---|---|---|
+| [A file that job code writes outside `/tmp` stays on the host](k40-fixed-path-files-reach-the-next-job.md) | A read-only sandbox was built, and broke jobs that 0.3.0 runs | `InvokeTest.aFileInAnotherFolderOfTheHostEndsWithItsSandbox` |
+| [A late write puts back a pruned file](k29-late-write-puts-back-a-pruned-file.md) | Nothing was built, since a wrong sweep would lose a result | `ManifestsTest.aPruneRemovesAFileThatALateWritePutBack` |
+| [On Lambda, an exit after job code counts as an error](k46-exit-after-job-code-counts-as-an-error.md) | Nothing was built, since only a run on AWS can check it | `WorkerIT.theImagesEntryPointTrainsACacheAndStartsFromItWithNoOldFiles` |
+| [A benchmark stood still on a fleet](k35-storm-stood-still-after-the-large-run.md) | It did not repeat on one machine | None |
+| [Healthy workers were given up as 3,000 started](k36-healthy-workers-given-up-in-a-storm.md) | It did not repeat with 100 | None |
+| [One cost was 2.3% under the bill](k41-cost-under-the-bill.md) | It did not repeat | None |
+
+## Fixed
+
+An entry may name more tests than this one.
+
+| Bug | Test |
+|---|---|
+| [`SELECT id0 AS id0` was refused](alias-hides-the-made-up-name-that-it-reads.md) | `NamesAndLabelsTest.anItemMayKeepTheMadeUpNameThatItReads` |
+| [A bare name in the ON of a semi or anti join bound to the wrong table](anti-join-after-using.md) | `RefusalTest` |
+| [A program that job code started in the background outlived its worker](background-child-outlives-its-worker.md) | `WorkerIT.aProgramThatAJobLeftInTheBackgroundEndsWithTheWorker` |
+| [After a better backup was accepted, a kept day ran again over a later one](better-backup-reruns-a-kept-day.md) | `ChangedDiskTest.aDayThatWasRepeatedOnAnOldDiskDoesNotRunAgainOnABetterOne` |
+| [`blank_lines 'skip'` dropped rows of nulls](blank-lines-option-drops-rows-of-nulls.md) | `MisleadingFilesTest.skippingBlankLinesSaysNothingOfEmptyRows` |
+| [The platform ran a payload of only white space](blank-payload-is-run.md) | `InvokeTest.aPayloadOfWhiteSpaceIsNotJson` |
+| [Braces read an old output beside a newer put](braces-read-an-old-output-with-a-new-put.md) | `SnapshotTest.aResultIsSeenBeforeALaterPutAmongManyOtherFiles` |
+| [A broadcast side of 500 MB of text exhausted the heap](broadcast-join-runs-out-of-memory.md) | `JoinTableTest.textGrowsWithNoCopyOfItself` |
+| [A query was answered from a backup that was half copied](bucket-is-trusted-halfway-through-a-restore.md) | `ChangedDiskTest.aCopyOfTheBucketIsRefusedUntilTheOperatorSaysThatItIsComplete` |
+| [A cancelled job kept the store full for eleven minutes](cancelled-job-keeps-the-store-full.md) | `UnfinishedUploadsTest` |
+| [A carriage return in a constant became a line feed](carriage-return-in-a-constant-becomes-a-line-feed.md) | `ScriptTest.lineEndsInsideQuotesStayAsTheyAre` |
+| [The guard of a subquery ran its condition on rows that the query excludes](case-guard-runs-its-condition-on-every-row.md) | `GuardsTest.aGuardFailsOnlyWhereItsCaseDoes` |
+| [A CASE with sixteen subqueries in its conditions gave no answer](case-of-many-subqueries-never-plans.md) | `LargePlansTest.aCaseWithASubqueryInEachCondition` |
+| [A caught error from `output.accept` shifted the columns of later rows](caught-emit-error-shifts-columns.md) | `UserCodeTest` |
+| [A chain of FULL joins never finished planning](chain-of-full-joins-never-plans.md) | `LargePlansTest` |
+| [`chaos merges` failed for lack of a race, with every promise kept](chaos-merges-misses-its-races.md) | `chaos merges` |
+| [A copy that picked its day by a stored column dropped a day that had cleaned up](cleaned-up-rival-lets-a-late-copy-drop-a-day.md) | `StaleInputsTest.aRivalCountsOnceItHasBeenRemoved` |
+| [A scheduler kept the clock that it started with, and failed sound jobs](clock-at-start-is-kept-for-life.md) | `MemberClockTest` |
+| [`coalesce` did not guard a subquery](coalesce-does-not-guard-a-subquery.md) | `GuardsTest.caseGuardsASubquery` |
+| [`SALES.CSV` beside `SALES.CSV.GZ` counted twice](compressed-copy-in-capitals-counts-twice.md) | `MisleadingFilesTest.aFileBesideItsCompressedCopyIsRefused` |
+| [After one copy, every later run of a fixed key read its unchanged files through the client](copy-makes-every-later-run-read-its-input.md) | `KeptDaysTest.aJobThatRunsAfterACopyKeepsItsOwnListing` |
+| [After a copy, a day that read files of put and of a streaming writer ran again over a newer one](copy-reruns-a-day-of-two-uploaders.md) | `FingerprintTest.aFewFilesMayHaveHadEtagsOfEitherKind` |
+| [After a copy, a day whose input pyarrow wrote ran again over a newer one](copy-reruns-a-day-that-pyarrow-wrote.md) | `FingerprintTest.aMismatchProvesNothingIfThePartsMayHaveHadAnotherSize` |
+| [A retried day wiped all later days, if its copy picked the day by a folder filter](copy-that-picks-its-day-by-a-filter-drops-later-days.md) | `KeyedSubmitTest.aCopyThatPicksItsDayByAFolderFilterReadsOnlyThatDay` |
+| [A late copy step dropped a later day, if it also read a fresh lookup](copy-with-a-lookup-drops-a-later-day.md) | `RetriedAppendTest.aFreshLookupDoesNotHideStaleStagedRowsAndAnOldOneStopsNothing` |
+| [A late copy dropped a later day if its subquery on the total became a join](copy-with-in-under-or-drops-a-day.md) | `RowsTakenTest` |
+| [With `logs/` as a link, commands in a copy still acted on the original](copy-with-linked-logs-acts-on-the-original.md) | `FolderTest.aProcessBelongsToItsFolderUnderAnyNameAndToNoCopy` |
+| [A value subquery on a JSON equality repeated its outer row](correlated-json-equality-repeats-rows.md) | `SemanticsTest` |
+| [Counting lines outlasted a short life](counting-lines-outlasts-a-short-life.md) | `BoundedWorkTest.countingLinesTakesASmallPartOfALife` |
+| [Long ids of CSV and JSON Lines outputs were rounded to DOUBLE](csv-outputs-ids-rounded-to-double.md) | `PublishedFilesTest.aLongIdIsNotRoundedToADouble` |
+| [Every task read a CSV file again from its start](csv-task-rereads-the-file-from-its-start.md) | `BoundedWorkTest.aTaskFindsItsFirstRecordNearItsStart` |
+| [Putting the schedulers' current folders back one at a time erased them](current-logs-put-back-in-turn-are-erased.md) | `TwoHistoriesTest.currentFoldersThatReturnOneAtATimeAreKeptAndWin` |
+| [A MinIO node that died during `put --replace` brought deleted rows back](cut-off-delete-comes-back-on-minio.md) | `CutOffChangeTest` |
+| [A damaged newest manifest failed `ls` of the whole folder](damaged-manifest-fails-ls.md) | `LocationsTest.aDamagedNewestManifestIsNamedAndTheRestIsListed` |
+| [A damaged manifest kept `accept-loss` from ending](damaged-manifest-hangs-accept-loss.md) | `RestoreTest.aManifestThatStorageCannotReadCountsAsLost` |
+| [An object that the store could not read was never computed again](damaged-object-on-minio-is-never-recomputed.md) | `DamageTest.anObjectWhoseFileIsCutShortIsLostAndNoOutage` |
+| [A damaged old manifest stopped every prune and `rm`](damaged-old-manifest-blocks-prune.md) | `ManifestsTest.aDamagedOldVersionIsPrunedWithItsData` |
+| [A reply that was damaged in transit gave a wrong sum](damaged-reply-gives-a-wrong-sum.md) | `DamageOnTheWayTest` |
+| [One member's damaged segment left three with no leader](damaged-segment-hangs-three-members.md) | `DiskTest.aDamagedOlderSegmentStopsTheStartAndIsNamed` |
+| [With more analysts than slots, jobs with their own code kept them all](dedicated-workers-keep-every-slot.md) | `DedicatedWorkerTest.withMoreAnalystsThanSlotsEachGetsATurn` |
+| [The disk cap was not enforced while a worker kept deleting files](disk-cap-misses-a-busy-folder.md) | `LauncherTest.filesThatVanishDuringACountDoNotHideTheOthers` |
+| [`accept-loss` failed past jobs of `doctor`](doctor-jobs-are-taken-for-lost.md) | `CopiedBucketTest.theJobsOfDoctorAreNotTakenForLost` |
+| [`doctor` said that a scheduler followed while it was cut off](doctor-passes-a-cut-off-member.md) | `CommandLineIT.aSchedulerThatReachesNoOtherIsNotSaidToFollow` |
+| [`doctor` passed a MinIO disk that was full, healing or dead](doctor-passes-a-full-or-healing-disk.md) | `MinioDisksTest.aDiskInTroubleIsNamed` |
+| [`up`, `put` and `down` in a copy of a running cluster's folder acted on the original](down-in-a-copy-stops-the-original.md) | `FolderTest` |
+| [`down` and `stop` waited ten minutes behind a suspended `up`](down-waits-behind-a-suspended-up.md) | `CommandLockTest` |
+| [Durations in seconds and in nanoseconds were read as one column](durations-of-two-units-are-added.md) | `DurationsTest` |
+| [After a lost reply, a put sent its old file over a later put](earlier-put-resends-over-a-later-one.md) | `RacingPutsTest.anOvertakenPutSendsNoFileAgain` |
+| [After an empty export, a table of files became the outputs in it](empty-export-turns-a-table-into-its-outputs.md) | `FilesTest.theLastFilesOfATableAreNotDeletedIfOutputsWouldTakeTheirPlace` |
+| [A crash as the log began a segment failed the next start](empty-new-segment-fails-the-start.md) | `DiskTest.aSegmentThatWasOnlyJustCreatedDoesNotStopTheStart` |
+| [A Parquet file with no rows changed the types of a table's columns](empty-parquet-file-changes-a-columns-type.md) | `TableColumnsTest.aColumnWithNoValueInTheSampleGetsItsTypeFromAnotherFile` |
+| [On MinIO, an empty `app.log.1` made its table unreadable](empty-rotated-log-blocks-a-table-on-minio.md) | `FolderMarkersTest` |
+| [Ending a printing `sql` early left its job running](ended-print-leaves-its-job-running.md) | `WaitingCommandsTest.aPrintingQueryThatEndsBeforeItHearsOfItsJobCancelsIt` |
+| [An `Error` in a function named no input line](error-in-function-names-no-line.md) | `UserCodeTest.anErrorArrivesWithItsLineToo` |
+| [An escaped separator kept its backslash](escaped-separator-in-quotes.md) | `MisleadingFilesTest.anEscapedSeparatorOrLineBreakLosesItsEscape` |
+| [With `Event` invocations, a task that ends its own worker was tried until its deadline](exiting-task-never-fails-under-events.md) | `FailureOwnerTest.amongEventsALoneTaskThatEndsItsWorkersFailsThreeTriesLater` |
+| [After a loss of the log, an append whose staged rows had expired was applied twice](expired-staging-doubles-a-recalled-append.md) | `RecalledKeysTest.anAppendWhoseStagedRowsHaveExpiredIsStillApplied` |
+| [An `accept-loss` that had failed took effect later, on the right disk](failed-accept-loss-fails-jobs-later.md) | `VouchingTest.anAcceptanceThatStorageHeldUpComesToNothingOnceTheRightDiskIsBack` |
+| [An `accept-loss` that had failed hid good outputs on the right disk](failed-accept-loss-overwrites-the-right-disk.md) | `ChangedDiskTest.anAcceptanceThatIsCutShortChangesNothingOnTheRightDisk` |
+| [A callback that threw left its output path reserved](failed-callback-keeps-the-path.md) | `SubmitterTest.aCallbackThatThrowsFreesThePath` |
+| [Eight sweeps that kept failing stopped all clean-up](failing-sweeps-stop-all-clean-up.md) | `FailingSweepsTest` |
+| [A struct's field `t` took the type of its neighbour `T`](field-takes-the-type-of-its-twin-by-case.md) | `DriftingFilesTest.fieldsThatOneStructHasSideBySideKeepTheirOwnTypesAndFields` |
+| [A file that was named like a manifest broke `ls`](file-named-like-a-manifest-breaks-ls.md) | `FileNamesTest` |
+| [`FILTER` covered only an aggregate's first argument](filter-does-not-guard-max-by.md) | `GuardsTest.filterGuardsAllThatAnAggregateReads` |
+| [A filter above fourteen CASE steps never finished planning](filter-over-chained-cases-never-plans.md) | `LargePlansTest.aFilterAGroupingAndALimitAboveAChainOfChoices` |
+| [`orderBy(descending).first(n)` gave the least rows](first-after-orderby-ignores-the-order.md) | `RepeatedStepsTest.firstTakesTheOrderThatCameBefore` |
+| [On five MinIO nodes, two that were down hid stored files](five-minio-nodes-hide-files-from-a-query.md) | `MinioNodesTest` |
+| [A monthly task with a fixed key was refused for good after one run by hand](fixed-key-is-refused-for-good-after-a-manual-run.md) | `RepeatedDaysTest` |
+| [A fixed key of 0.3.0 was refused after a copy, though new files had come](fixed-key-of-0.3.0-is-refused-after-a-copy.md) | `UpgradedKeysTest.afterACopyATaskMayReplaceOnlyItsOwnResult` |
+| [A fold that was grouped by a cast could not read the cast's column](fold-by-a-cast-column-fails-at-run-time.md) | `UserCodeTest.aFolderReadsTheColumnThatItsComputedKeyIsNamedAfter` |
+| [A fold's state of a quarter of the heap failed its checkpoint](fold-state-that-fits-fails-its-checkpoint.md) | `FoldTest.stateIsSavedAndLoadedWithNoCopy` |
+| [A folder in braces lost its column, or its leading zeros](folder-column-in-braces-is-lost-or-mistyped.md) | `TableColumnsTest.aFolderInBracesGivesAColumnWithAllItsValues` |
+| [The last step of an append ran again after a week, and dropped later days](forgotten-copy-step-runs-again-and-drops-days.md) | `RetriedAppendTest.everyStepOfAForgottenAppendIsRefused` |
+| [A day that 0.3.0 ran, and 0.4.0 forgot, ran again over a newer one](forgotten-day-of-0.3.0-replaces-a-newer.md) | `UpgradedKeysTest.anOldDayReplacesNoNewerOneUntilItIsCorrected` |
+| [A forgotten day refused a correction of the same size](forgotten-day-refuses-a-correction.md) | `RepeatedDaysTest` |
+| [A day that had left the history ran again over a newer one](forgotten-day-replaces-a-newer.md) | `KeptDaysTest` |
+| [The option `format` was applied to a published output](format-option-applied-to-an-output.md) | `PublishedFilesTest.anOutputHasItsOwnFormatAndCompression` |
+| [Frozen workers held the room for long frames](frozen-workers-hold-the-room-for-long-frames.md) | `FrameDecoderTest.aFrameThatStandsStillLosesItsRoomAndOneThatCrawlsKeepsIt` |
+| [A start that met a full disk made a sound disk look old](full-disk-at-start-makes-a-sound-disk-old.md) | `MinioFoldersTest.aFailedDiskKeepsNoneFromStarting` |
+| [One host's full disk failed a sound Java job](full-host-disk-fails-a-sound-job.md) | `AttemptTest.aDiskThatCannotTakeTheJarIsTheHostsFaultAndAMissingJarIsNot` |
+| [A subquery under GROUP BY read the wrong value for the key of a FULL join](full-join-key-in-a-grouped-subquery.md) | `NamesAndLabelsTest.subqueries` |
+| [A put to a full MinIO blamed a lost upload](full-minio-is-called-a-lost-upload.md) | `MisbehavingServerTest.aPartThatIsNeverTakenFailsWithTheStoresAnswer` |
+| [A store that refused writes failed a sound job as out of time](full-store-fails-a-job-as-out-of-time.md) | `RefusedWritesTest` |
+| [A glob saw a put's files without its commit markers](glob-sees-a-puts-files-without-its-markers.md) | `SnapshotTest.aPutsFilesAreJudgedByItsOwnMarkers` |
+| [`GROUP BY ALL` with no key invented a row](group-by-all-no-keys.md) | `QueryShapesTest` |
+| [A grouping key with AND or OR was refused at the start of a longer chain](grouped-and-is-no-longer-a-key-in-a-longer-and.md) | `GuardsTest.aGroupingKeyMayStartALongerChain` |
+| [A constant grouping key replaced every equal constant](grouped-constant-replaces-other-constants.md) | `NamesAndLabelsTest` |
+| [Null hashed as zero, so a grouping by flags took quadratic time](grouping-by-nullable-flags-is-quadratic.md) | `LargePlansTest.keysThatDifferOnlyInTheirNulls` |
+| [A grouping ran out of memory when texts arrived after their groups](grouping-runs-out-of-memory-when-values-come-late.md) | `UnevenRowsTest` |
+| [A guard emptied a count, and the subquery then divided by it](guard-empties-a-count-and-divides-by-zero.md) | `GuardsTest.caseGuardsASubquery` |
+| [A chain of FULL joins in a CASE branch never finished planning](guarded-chain-of-full-joins-never-plans.md) | `LargePlansTest.aGuardedChainOfFullJoins` |
+| [Guards passed the limit on stages once tables were not tiny](guards-still-pass-the-limit-on-stages.md) | `LargePlansTest.subqueriesOfALargerTableStayWithinTheLimitOnStages` |
+| [A day whose first task had left the history, and whose second had not, replaced a newer day](half-forgotten-day-replaces-a-newer.md) | `RepeatedDaysTest` |
+| [A published output's header became a row](header-of-an-output-read-as-a-row.md) | `PublishedFilesTest` |
+| [An output with no header lost a first row that held a column's name](headerless-output-loses-its-first-row.md) | `PublishedFilesTest` |
+| [A disk that had finished healing counted as healing for good](healed-disk-counts-as-healing-for-good.md) | `MinioFoldersTest.aDiskThatHasFinishedHealingIsSound` |
+| [A healing MinIO node passed a listing that was just refused](healing-minio-node-passes-a-doubted-listing.md) | `HealingNodeTest` |
+| [`_other.txt` was left out of a table of `.txt` files](hidden-file-is-dropped-under-the-format-option.md) | `LocationsTest.aHiddenFileThatEndsAsItsTablesOthersDoNeedsAChoice` |
+| [Hive's old INT96 timestamps were days off](hive-int96-calendar.md) | `OldCalendarTest.hiveWritesInt96InTheOldCalendarWhateverItDoesWithDates` |
+| [After a join with hot keys, a group came out twice](hot-keys-split-groups-in-two.md) | `HotKeysTest.aGroupStaysWholeWhenOnlyItsRareKeysAreFew` |
+| [The HTTP API took ill-typed and missing fields](http-takes-ill-typed-and-missing-fields.md) | `IllTypedBodiesTest` |
+| [An interrupted first `up` left a folder that asked for a backup](interrupted-first-up-blocks-its-folder.md) | `RacingStartsTest.aFirstUpThatIsInterruptedLeavesAWholeCluster` |
+| [An interrupted submit held its path for 30 minutes](interrupted-submit-blocks-its-path-for-30-minutes.md) | `ClosedTriesTest.aTryThatIsGivenUpByItsKeyHoldsNothingWhicheverRequestArrivesFirst` |
+| [Parquet that breaks the rules of nesting was read](invalid-nesting-was-read.md) | `ParquetTest.aFileThatBreaksTheRulesOfNestingIsRefused` |
+| [Each use of Java's `first(n, order)` could pick other rows among ties](java-first-picks-other-rows-in-each-use.md) | `RepeatedStepsTest.everyUseOfFirstHasTheSameRowsAmongTies` |
+| [A leader on an old log acknowledged jobs, which then vanished](job-accepted-on-an-old-log-vanishes.md) | `RestoreTest.aLeaderThatHasNotSeenTheBucketAcknowledgesNothingAndDeniesNoJob` |
+| [A job's thread could print attempt lines to the platform](job-thread-forges-attempt-lines.md) | `WorkerIT.whatAJobsThreadPrintsBetweenAttemptsDoesNotReachThePlatform` |
+| [`partitioned()` made a join compare every pair](join-override-drops-the-equality.md) | `LargePlansTest.aJoinKeepsItsEqualityUnderAnOverride` |
+| [A join saved no progress while it read its right side](join-reloads-its-right-side-in-every-life.md) | `SlowJoinTest` |
+| [A small join ran out of memory on one long row](join-runs-out-of-memory-on-one-long-row.md) | `UnevenRowsTest` |
+| [500 JSON objects were set aside as one bad record](json-array-one-bad-record.md) | `MisleadingFilesTest.eachObjectOnABadLineIsABadRecord` |
+| [A default beside `->` never compared equal](json-default-compared.md) | `SemanticsTest` |
+| [JSON's `true` cast to a null number](json-flag-as-number.md) | `SemanticsTest` |
+| [A power cut could lose a new segment, and a failed write of the configuration was ignored](k12-new-segment-is-not-synced.md) | `DiskTest.aNewSegmentsFolderIsSyncedBeforeItsEntriesAreAcknowledged` |
+| [A lone member took damage for a torn write, and cut off acknowledged entries](k13-damage-is-taken-for-a-torn-write.md) | `DiskTest.aLoneMemberCutsOffNothingThatItAcknowledged` |
+| [A dead MinIO node's lock on a marker stopped publishing for 95 s](k17-dead-minio-node-holds-up-publishing.md) | `VouchingTest.aMarkerWhoseKeyIsLockedIsPassedOverAndDoesNoHarmWhenItLands` |
+| [A rolling restart of MinIO failed a large `put`](k20-rolling-restart-fails-a-put.md) | `MinioNodesTest.anUploadThatARollingRestartLeavesOnTooFewDisksIsLost` |
+| [Twenty lost workers failed a sound job](k25-twenty-lost-workers-fail-a-sound-job.md) | `FailureOwnerTest.lostWorkersEndAJobAsSoonAsTheEvidenceAgainstItAllows` |
+| [Each successor fetched a long row group again](k26-parquet-row-group-must-fit-one-life.md) | `BoundedWorkTest.aSuccessorFetchesOnlyTheRestOfARowGroup` |
+| [On MinIO, an expired file failed a job whose key may not read the bucket's rules](k31-expired-file-fails-a-limited-key.md) | `MinioContractTest.aKeyThatMayNotReadTheRulesListsNoExpiredObject` |
+| [A silent or destroyed MinIO node was said to stall writes for 47 s](k32-silent-minio-node-stalls-writes.md) | None, since it did not show |
+| [A job whose manifest the store refused stayed sealed for ever](k34-refused-manifest-outlives-deadline-and-cancel.md) | `RefusedPathsTest` |
+| [A misspelled JSON column was null under a LIMIT](k39-misspelled-json-column-is-null-under-limit.md) | `FirstRowsTest.aLimitDoesNotExcuseAColumnThatNoObjectHas` |
+| [Nothing checked that MinIO syncs](k4-minio-that-does-not-sync.md) | `MinioContractTest.aNodeThatDoesNotSyncIsNamed` |
+| [`await` gave up on a healthy cluster](k42-await-gives-up-on-a-healthy-cluster.md) | `WaitingCommandsTest.aLongPollIsNoOutage` |
+| [`sql` and `wait` failed at once if they started during a restart](k42-command-gives-up-at-once-while-schedulers-restart.md) | `WaitingCommandsTest.aQueryThatStartsWhileTheSchedulerIsDownWaitsForIt` |
+| [A changed input was reported as "tried repeatedly without progress"](k44-changed-input-is-called-no-progress.md) | `FailureOwnerTest.aChangedInputIsNotCalledALackOfProgress` |
+| [A start-up cache from another kind of processor could crash a worker](k45-start-up-cache-from-another-processor.md) | `WorkerIT.theImagesEntryPointTrainsACacheAndStartsFromItWithNoOldFiles` |
+| [`up` started MinIO with a key whose name everyone knows](k5-minio-key-named-mayfly.md) | `MinioTest` |
+| [On MinIO, large output that could not be read was published](k7-large-damaged-output-is-published-on-minio.md) | `MinioContractTest.anObjectWithTooFewSoundShardsIsLostAndNoOutage` |
+| [One run by hand with a key stopped a nightly task on every later night](keyed-manual-run-stops-a-nightly-task.md) | `KeptDaysTest.aSourceWithOtherRowsIsFollowedPastARunByHandButNotPastALaterTask` |
+| [The parts of a killed put were never freed](killed-put-keeps-its-parts.md) | `AbandonedUploadsTest` |
+| [A killed put kept its room in the log, and blocked its own repeat](killed-put-keeps-its-room-and-blocks-its-repeat.md) | `PutOrderTest` |
+| [Killed puts made a put of other names wait for 35 minutes](killed-puts-hold-up-other-names.md) | `PutOrderTest.killedPutsOfOtherNamesGiveWayAfterAMinuteAndLiveOnesStay` |
+| [A large log entry on a slow link deposed one leader after another](large-checkpoint-on-a-slow-link-deposes-every-leader.md) | `GivingWayTest.butNotOneWhoseEntryIsStillCrossingASlowLink` |
+| [A long query outgrew the limit on stages, and a wide one gave no answer](large-queries-outgrow-limits.md) | `LargePlansTest.aLongPlanStaysWithinTheLimitOnStages` |
+| [One query that outgrew the disk stopped every scheduler](large-result-stops-every-scheduler.md) | `FullDiskTest.noWriteFillsTheDiskEvenForAMoment` |
+| [A late copy of a retry started a job that had been forgotten](late-copy-of-a-joining-try.md) | `RetriedKeyTest.aLateCopyOfATryThatJoinedAForgottenJobStartsNoOther` |
+| [A late copy dropped a day if its staging step computed a column](late-copy-of-changed-rows-drops-a-day.md) | `DailyUpdatesTest.aCopyThatPicksAmongCopiesOfEveryRowIsRefusedOnlyIfItIsLate` |
+| [A late copy step undid a total that had been rebuilt](late-copy-step-undoes-a-rebuilt-total.md) | `RetriedAppendTest.aLateCopyIsRefusedThoughARebuiltTotalFeedsAnotherAppend` |
+| [A late copy dropped a later day if its query also looked at the total](late-copy-that-checks-the-total-drops-a-day.md) | `KeyedSubmitTest.aLateCopyThatOnlyConsultsTheTotalIsRefusedAndAMergeIsNot` |
+| [A late forced delete removed a put's own new files, or a published output](late-forced-delete-takes-a-folder.md) | `MinioNodesTest.noLateTryOfADeleteTakesAFolderOfItsName` |
+| [A late line in a scheduler's log hid why it had not started](late-log-line-hides-why-a-start-failed.md) | `NodeProcessTest.aProgramsOwnLastWordIsTheCauseThoughAThreadLogsAfterIt` |
+| [A later day's folder made an earlier day's retry run again](later-days-folder-reruns-an-earlier-day.md) | `CopiedBucketTest.aDayIsKnownByTheFoldersThatItsFilterReads` |
+| [A leader whose disk hung kept leading, and the cluster stood still](leader-with-a-hung-disk-keeps-leading.md) | `GivingWayTest` |
+| [A sound CSV file was refused because a text had the line "Thanks,"](letter-in-a-csv-is-taken-for-rows.md) | `MisleadingFilesTest.aFewLinesWithCommasAreStillOneValue` |
+| [A listing by a MinIO node with two disks showed deleted files (K19)](listing-on-two-disks-shows-deleted-files.md) | `MinioNodesTest.aDeletedFileIsNotListedWhileTwoNodesAreDown` |
+| [A log from before the upgrade was restored, and an append was then applied twice](log-from-before-an-upgrade-appends-twice.md) | `RetriedAppendTest.anAppendIsRecalledThoughAnEarlierVersionAcceptedTheLossOfItsLog` |
+| [`accept-loss` gave up after 2 minutes, while the leader went on](long-accept-loss-fails-the-command.md) | `CopiedBucketTest.anAcceptanceMayOutlastTheWaitForALeader` |
+| [A long AND overflowed the stack](long-and-overflows-the-stack.md) | `LargePlansTest.aLongChainOfConditions` |
+| [A long checkpoint never crossed a slow link](long-checkpoint-never-crosses-a-slow-link.md) | `JobLifecycleTest.aWorkerThatIsStillSendingALongFrameIsAnsweredAndKeepsItsLease` |
+| [A `coalesce` of 300 values overflowed the stack](long-coalesce-overflows-the-stack.md) | `LargePlansTest.hundredsOfDefaultsOrTexts` |
+| [A task with a long checkpoint was never resumed over a slow link](long-grant-never-crosses-a-slow-link.md) | `DialTest.staysWhileALongMessageKeepsArrivingAndSaysSo` |
+| [A hundred days in braces were refused](long-list-in-braces-is-refused.md) | `LocationsTest.bracesMayBeLongerThanAKey` |
+| [A long WITH query that was used twice read folders that both uses excluded](long-with-query-reads-excluded-folders.md) | `SharingTest` |
+| [A late append of three tasks dropped a later day, if its middle task read a fresh lookup](lookup-in-a-middle-step-hides-stale-rows.md) | `RetriedAppendTest.aFreshLookupInAMiddleStepDoesNotHideStaleStagedRows` |
+| [A lookup that was refreshed between a day's two steps got the next day refused](lookup-refreshed-mid-append-blocks-the-next-day.md) | `StaleInputsTest.aLookupMayBeRefreshedBetweenTheStepsOfAnyDay` |
+| [A lost append was called applied once its job had left the history](lost-append-out-of-history-is-called-applied.md) | `ChangedDiskTest.lostAppendsThatHaveLeftTheHistoryRunAgain` |
+| [A put that had succeeded kept jobs from its folder](lost-end-of-a-put-holds-its-names.md) | `RacingPutsTest.aPutThatHasSucceededKeepsNoJobAwayThoughItsEndWasLost` |
+| [With `Event` invocations, one analyst kept every worker of a platform that had lost room](lost-host-starves-other-analysts-under-events.md) | `DedicatedWorkerTest.anotherAnalystGetsATurnWhenThePlatformQueuesWhatItHasNoRoomFor` |
+| [After a loss of the log, a retried append was applied twice](lost-log-appends-twice.md) | `RecalledKeysTest` |
+| [Twenty lost spills failed a sound job](lost-spills-still-fail-a-sound-job.md) | `FailureOwnerTest.storageThatKeepsLosingAnAttemptsSpillsIsWaitedOutToo` |
+| [`ls` failed if an output was removed meanwhile](ls-fails-beside-a-removal.md) | `LocationsTest.anOutputThatIsRemovedDuringAListingIsLeftOut` |
+| [`ls` failed while one of four MinIO nodes was down](ls-fails-with-one-minio-node-down.md) | `MinioNodesTest.theBucketIsListedWholeWhileItsKeeperIsDown` |
+| [A made-up name hid a real column](made-up-name-hides-a-real-column.md) | `NamesAndLabelsTest` |
+| [A manifest landed on a restored bucket without its files, and hid the good version](manifest-lands-on-restored-bucket.md) | `RestoreTest.lostJobsFailTheirKeysRunAgainAndTheirManifestsHideNothing` |
+| [One file's name stopped every scheduler, at each start](manifest-version-stops-every-scheduler.md) | `LastVersionTest` |
+| [A listing of markers that spanned two disks made the right one look old](markers-of-two-disks-confirm-each-other.md) | `MarkerListingTest` |
+| [A late merge that was refused as one task dropped a day as two](merge-in-two-steps-drops-a-day.md) | `StaleInputsTest.aLateMergeIsRefusedIfTheNextStepPicksAmongItsRows` |
+| [A late append dropped a later day if a middle step only consulted the total](middle-step-that-consults-the-total-drops-a-day.md) | `StaleInputsTest.aLateStepIsRefusedUnlessItKeepsAllRowsOfTheTotal` |
+| [`min_by` picked the row whose key was NaN](min-by-picks-a-nan-key.md) | `PairsTest` |
+| [On MinIO, files under `a__XLDIR__/` vanished](minio-hides-xldir-names.md) | `FileNamesTest` |
+| [On MinIO, a killed put's late completion undid a later put](minio-late-put-is-not-aborted.md) | `RacingPutsTest.aLateCompletionIsFencedThoughStorageDoesNotListItsUpload` |
+| [On MinIO, a table with `web/` and `web-eu/` lost files](minio-listing-ends-early.md) | `MinioContractTest.aFolderThatSortsJustBeforeAnotherDoesNotEndAListing` |
+| [On MinIO, `put --replace` succeeded and deleted rows were still counted](minio-replace-keeps-deleted-files.md) | `MisbehavingServerTest.severalNodesGetNoBatchSinceTheyWouldAcknowledgeOneThatFewDisksGot` |
+| [A locale that is not installed changed the arguments](missing-locale-changes-parameters.md) | `CommandLineIT.anArgumentIsReadAsUtf8OrRefused` |
+| [One storage folder that was a mount point kept the cluster down](mounted-disk-cannot-be-set-aside.md) | `MinioFoldersTest.theFolderOfAnOldDiskStaysInPlace` |
+| [A volume under `/tmp` looked empty to workers](mounts-under-tmp-vanish-from-sandboxes.md) | `PrivateTmpTest` |
+| [`_log_2027.csv` was skipped as a marker](names-like-markers.md) | `ManagedTablesTest.aNameThatOnlyStartsLikeAMarkerIsNotSkippedInSilence` |
+| [`NATURAL JOIN` no longer compared `count(*)` with `count(*)`](natural-join-skips-equal-unnamed-columns.md) | `RefusalTest` |
+| [Large lists after a run of nulls exhausted the heap](nested-rows-after-nulls-run-out-of-memory.md) | `BoundedWorkTest.largeListsAfterNullsComeInSmallBatches` |
+| [Three jobs within the limit on notes exhausted every scheduler's heap, at each start](notes-within-limits-crash-the-scheduler.md) | `MemoryWatchTest` |
+| [A wrong count of nulls left out rows that matched](null-count-too-high.md) | `StoredBoundsTest` |
+| [A struct's field with only nulls changed other files' values](null-field-changes-other-files-values.md) | `DriftingFilesTest.aFieldOfOnlyNullsDoesNotChangeOtherFiles` |
+| [A field of only nulls hid the types of other files](null-text-field-ends-the-footer-survey.md) | `DriftingFilesTest.aFieldThatNoSampledFileHasIsSpelledAlikeToo` |
+| [`null_text` was ignored in Parquet strings](null-text-ignored-in-parquet-strings.md) | `ParquetValuesTest.nullTextAppliesToStringsThatAreParsed` |
+| [Offsets, padding and bytes that were misread or refused](odd-but-sound-values.md) | `OddFilesTest.everyOffsetOfATimestampCounts` |
+| [Once a bucket had been copied, a later loss of the log hid a correction](old-copy-hides-a-correction-after-a-lost-log.md) | `CopiedBucketTest.anOldCopyHidesNoCorrectionAfterALossOfTheLog` |
+| [A member with an old disk waited for ever after another had moved away and back](old-disk-undoes-a-move-back.md) | `OperatorTest.anOldDiskLearnsThatAMemberHasMovedBack` |
+| [An old job of a key could answer for a later one that had been forgotten](old-job-answers-for-its-forgotten-successor.md) | `RepeatedDaysTest` |
+| [After an old log was accepted, the repeat of an append that it knew was refused](old-log-refuses-the-repeat-of-a-kept-append.md) | `RecalledKeysTest.theNightsCommandsAreRepeatedAndEachAppendIsAppliedOnce` |
+| [A restored log showed a lost job as succeeded](old-log-revives-a-lost-job.md) | `ChangedDiskTest.aLostJobStaysLostWhenTheLogGoesBackToBeforeTheAcceptance` |
+| [One member's folder from before a restore dropped acknowledged jobs, or left no leader](old-member-drops-acknowledged-jobs.md) | `TwoHistoriesTest` |
+| [After a replacement, an old profile never left a paused member](old-profile-hangs-on-a-paused-member.md) | `SchedulerApiTest.leavesAPausedMemberForALeaderThatTheProfileLacks` |
+| [An old manifest in braces or a glob read the newest version](old-version-in-a-glob-reads-the-newest.md) | `LocationsTest.anOldManifestIsThatVersion` |
+| [An old version in braces was read with the newest version's columns](old-version-in-braces-gets-the-newest-columns.md) | `TableColumnsTest.anOldVersionHasItsOwnColumnsHoweverItIsNamed` |
+| [One failed disk of four kept MinIO from starting](one-failed-disk-keeps-minio-from-starting.md) | `MinioFoldersTest.aFailedDiskKeepsNoneFromStarting` |
+| [One job's failures kept every analyst off a healthy host](one-failing-job-stalls-all-others.md) | `FailureOwnerTest.aJobThatKeepsFailingOnAHostLeavesItToOthers` |
+| [With one endpoint, MinIO left an erasure set out of a listing](one-minio-process-hides-an-erasure-set.md) | `MisbehavingServerTest.aListingCountsOnlyAtANodeThatCanReadEveryErasureSet` |
+| [After an outage, a job's time left was three times too long](outage-counts-in-the-time-left.md) | `WaitsTest.anOutageIsLeftOutOfAJobsPace` |
+| [A job was billed for an outage of the schedulers, and failed on its cost limit](outage-is-billed-and-fails-the-job.md) | `JobLimitsTest.aWorkerThatIsLostInAnOutageIsBilledUntilItsLastCheckpoint` |
+| [A published output joined a table of files through its braces](output-joins-a-table-through-braces.md) | `LocationsTest.aManifestIsNotTakenForOneOfATablesJsonFiles` |
+| [A job published text that the next job could not read](output-that-cannot-be-read-back.md) | `PublishedFilesTest.aRowThatCouldNotBeReadIsNotWritten` |
+| [A submit that waited for room failed when its reservation ended](overloaded-submit-gives-up-with-its-reservation.md) | `ClosedTriesTest.aPlanThatWaitsForRoomKeepsItsReservation` |
+| [Two plans with too many tasks exhausted the leader's heap](oversized-plans-crash-the-leader.md) | `HttpApiTest.aPlanOfCountlessValuesIsRefusedWhileItIsRead` |
+| [A job's own splits and merges failed it at the limit on tasks](own-splits-fail-a-job-at-the-task-limit.md) | `TaskRoomTest.aJobsOwnSplitsDoNotCountAgainstItsPlan` |
+| [With over 100 active jobs, the page said that no job had ended](page-hides-ended-jobs.md) | `PageTruthTest.aListThatIsCutAmongActiveJobsDoesNotSayThatNoneHasEnded` |
+| [Totals and timelines were short with no note](page-is-short-with-no-note.md) | `PageTruthTest.totalsSayWhenTheHistoryNoLongerCoversTheirPeriod` |
+| [After midnight, the new night's figures stood under the old night's dates](page-keeps-old-dates.md) | `PageTruthTest.lastNightsDatesFollowTheClock` |
+| ["Only my jobs" showed the jobs of the user before](page-keeps-the-last-users-jobs.md) | `PageTruthTest.myJobsAreThoseOfWhoeverSignedInLast` |
+| [The page of an `rm` offered a download](page-offers-a-removed-output.md) | `PageTruthTest.aRemovalOffersNothingToDownload` |
+| [The page stopped redrawing after a filter was closed with the keyboard](page-stops-redrawing.md) | `PageTruthTest.aFilterThatIsClosedWithTheKeyboardStillRedraws` |
+| [Empty strings beside nulls lost values and invented others](parquet-empty-strings-beside-nulls.md) | `ParquetValuesTest.stringsThatMeanNullStayInTheirRows` |
+| [64-bit ids were rounded to DOUBLE](parquet-ids-rounded-to-double.md) | `ParquetValuesTest.aWholeNumberIsNotRoundedToADouble` |
+| [Microseconds were multiplied by 1,000 beside an unusual time](parquet-micros-times-1000.md) | `ParquetValuesTest.microsecondsBeforeAnUnusualTimeAreUnchanged` |
+| [A Parquet task on a slow link was handed off before its first row](parquet-task-stands-still-on-a-slow-link.md) | `BoundedWorkTest.onASlowLinkNoColumnWaitsForTheWholeOfAnother` |
+| [A folder of files was reserved as an output path while storage was on an empty disk](path-is-reserved-on-an-empty-disk.md) | `ReservingOnAnOldDiskTest` |
+| [`percentile_disc` at two thirds gave the next value](percentile-fraction-rounded-up.md) | `LastDigitsTest.aPercentileKeepsItsFraction` |
+| [After a copy, a job with a plain key was refused as one of 0.3.0](plain-key-is-taken-for-0.3.0-after-a-copy.md) | `CopiedBucketTest.aDayWhoseFilesArePartlyPutAgainIsReturnedAndSoIsOneThatWasNoRetry` |
+| [A grant of over 1 MiB was sent again for ever](planned-stage-with-many-inputs-never-starts.md) | `ExtremesTest.aStagePlannedLaterGetsNoMoreListsInlineThanAnyOther` |
+| [A job's planning did not find its JAR's resources](planning-lacks-the-jars-class-loader.md) | `SubmitterTest.planningFindsTheJarsResourcesThroughItsThread` |
+| [One analyst could take another's folder of printed results](printed-folder-is-taken-over.md) | `StoredOutputsTest.theFolderOfPrintedResultsBelongsToTheAnalystThatItNames` |
+| [A result that could not be printed was deleted, and the command exited 0](printed-result-cut-off-exits-zero.md) | `CommandLineIT.aFailedWriteToStandardOutputFailsTheCommandAndKeepsTheResult` |
+| [A prune deleted the only version that a restored bucket had](prune-deletes-last-version-of-restored-bucket.md) | `OldDiskClientsTest.aPruneSparesTheOnlyVersionOfARestoredBucket` |
+| [A name in braces that matched nothing was dropped](pruned-version-in-braces-gives-fewer-rows.md) | `LocationsTest.aNameThatMatchesNothingIsAnErrorUnlessItHasAWildcard` |
+| [After a copy, repeating a day's put and job put an old day over a newer](put-again-after-a-copy-reruns-a-kept-day.md) | `CopiedBucketTest.aDayWhoseFilesArePartlyPutAgainIsReturnedAndSoIsOneThatWasNoRetry` |
+| [`put` left out files whose names it could not decode](put-drops-files-with-undecodable-names.md) | `FileNamesTest` |
+| [A put from a pipe overwrote its data with nothing](put-from-a-pipe-stores-nothing.md) | `ReplacementTest.aPipesBytesAreSentAgain` |
+| [A put from a stalled pipe ignored SIGTERM](put-from-a-stalled-pipe-ignores-sigterm.md) | `ReplacementTest.anInterruptEndsAPutFromAPipeThatHasStalled` |
+| [A slow put landed among outputs, and hid them](put-lands-inside-a-published-output.md) | `RacingPutsTest.aSlowPutDoesNotLandAmongOutputs` |
+| [A put succeeded though a roll-back had lost its files](put-succeeds-though-rollback-lost-it.md) | `OldDiskClientsTest.aPutFailsIfStorageGoesBackToBeforeIt` |
+| [Python sent an enum's member as its name](python-enum-parameter-is-its-name.md) | `test_jobs.py` |
+| [Python's `read` dropped a line feed](python-read-drops-a-line-feed.md) | `test_no_value_changes_at_the_edge_of_a_block` |
+| [Python's `read` failed on two folders whose names differ only in case](python-read-fails-on-nested-folders-of-one-name.md) | `test_the_inner_of_two_folders_counts_in_any_letter_case` |
+| [Python's `read` changed or refused text with a NUL](python-read-garbles-text-with-a-nul.md) | `test_text_with_a_nul_comes_back_exactly` |
+| [A query of two tables saw half of one put](query-of-two-tables-sees-half-a-put.md) | `RacingPutsTest.aQueryOfTwoTablesSeesAllOfAPut` |
+| [A query that was planned on an old disk published a wrong answer on the right one](query-planned-on-old-bucket.md) | `OldDiskClientsTest.aPlanThatWasMadeOnAnOldDiskIsMadeAgain` |
+| [Invocations that the platform had queued were billed after the job](queued-events-are-billed-after-the-job.md) | `FleetTest.anInvocationThatWaitedInThePlatformsQueueDoesNotIdleAfterTheLastJob` |
+| [A random function whose dataflow was used twice mixed two runs](random-map-used-twice-mixes-two-runs.md) | `RepeatedStepsTest.aFunctionThatIsUsedTwiceRunsOnce` |
+| [A job's own bug was retried without end as a storage fault](read-after-close-is-blamed-on-storage.md) | `AttemptTest.aTasksOwnMistakesWithStorageAreNotBlamedOnStorage` |
+| [A read-only folder in `/tmp` stopped every later worker in a sandbox](read-only-folder-poisons-a-lambda-sandbox.md) | `ScratchTest` |
+| [Once a table was rebuilt, the retry of an append was told to append again](rebuilt-table-tells-a-retry-to-append-twice.md) | `RetriedAppendTest.everyDayOfARebuiltTotalStillAnswersItsRetry` |
+| [An `rm` that was refused removed the output later](refused-rm-removes-the-output-later.md) | `ClosedTriesTest.aLateCopyOfARefusedRemovalOrSubmitGetsTheSameRefusal` |
+| [A regular expression gave equal rows different answers](regex-alternatives-lose-letter-case.md) | `SemanticsTest` |
+| [A submit that a loss had refused kept its output path](release-during-a-loss-keeps-the-path.md) | `ReservingOnAnOldDiskTest.aTryThatIsGivenUpWhileTheDiskIsAwayHoldsNothingOnceItIsBack` |
+| [A task was skipped for good although its source had new rows](remade-source-with-new-rows-is-skipped.md) | `KeptDaysTest.aSourceWithOtherRowsIsFollowedPastARunByHandButNotPastALaterTask` |
+| [After `rm`, the output's path could never hold a file](removed-output-blocks-a-file-for-good.md) | `FileNamesTest.thePathOfARemovedOutputCanHoldAFile` |
+| [One byte that was not UTF-8 kept a removed administrator's token alive](removed-user-keeps-access.md) | `UsersFileTest` |
+| [A removed version could still be read by its manifest's key](removed-version-is-read-by-its-key.md) | `FilesTest.aVersionThatAnInterruptedRemovalLeftIsNotRead` |
+| [A repeat was refused while the log's disk was low](repeat-refused-on-a-low-disk.md) | `JobLifecycleTest.aNearlyFullDiskRefusesNewJobsButFinishesAcceptedOnes` |
+| [A repeated header became a row if a name was unusual](repeated-header-read-as-a-row.md) | `MisleadingFilesTest.aRepeatedHeaderIsSkippedWhateverItsNames` |
+| [A repeated key failed once its input was gone](repeated-key-fails-once-its-input-is-gone.md) | `KeyedSubmitTest.aRepeatReturnsItsJobOnceItsInputIsGone` |
+| [A space in the address of `member replace` kept a healthy scheduler from starting](replace-with-a-space-stops-a-member.md) | `OperatorTest.anAddressThatCouldNotBeReadBackIsRefused` |
+| [A replaced member was let back in by members that had lost their disks](replaced-member-is-let-back-in.md) | `OperatorTest.aMemberIsReplacedAtANewAddressAndTheOldOneIsKeptOut` |
+| [A roll-back under the running bundled store was never noticed](restore-under-a-running-store-unnoticed.md) | `DamageTest.aFolderThatWentBackIsNeitherListedNorChanged` |
+| [A retried append of two jobs lost a day](retried-two-job-append-loses-a-day.md) | `RetriedAppendTest.aDayThatStoppedHalfwayIsAppliedByItsRetry` |
+| [A retried task failed if its cleaned-up input had left a marker, or lay in another bucket](retry-fails-after-other-cleanups.md) | `LocationsTest.anInputThatWasCleanedUpIsMissing` |
+| [After a lost bucket, a retried key exited 0 and did not run its job](retry-key-skips-a-lost-job.md) | `RestoreTest.lostJobsFailTheirKeysRunAgainAndTheirManifestsHideNothing` |
+| [One analyst's retry of an old job made the cluster refuse everybody's waiting submits](retry-of-an-old-job-refuses-waiting-submits.md) | `RetriedKeyTest.aRetryOfAJobThatIsAboutToBeForgottenBarsNoOtherSubmit` |
+| [A daily job was refused for good, as if it were a late step of an append](retry-refuses-a-daily-job-for-good.md) | `RetriedAppendTest.aDailyJobMayReadATableThatWasOnceMadeFromItsOutput` |
+| [After an old log was accepted, a retry exited 0 for a removed result](retry-returns-a-removed-result-after-an-old-log.md) | `RetriedKeyTest.runsAgainIfItsResultWasRemovedInAHistoryThatTheLogHasLost` |
+| [Reversed statistics left out rows that matched](reversed-statistics.md) | `StoredBoundsTest.statisticsThatContradictThemselvesSayNothing` |
+| [`rm` was refused for want of the space that it would free](rm-is-refused-when-outputs-fill-the-disk.md) | `JobLifecycleTest.aNearlyFullDiskRefusesNewJobsButFinishesAcceptedOnes` |
+| [`rm` of a folder of outputs said "removed", if the folder was once an output](rm-of-a-folder-says-removed-and-removes-nothing.md) | `CommandLineIT.aFolderOfOutputsThatWasOnceAnOutputIsNotSaidToBeRemoved` |
+| [`rm` said that it had removed a file, which stayed](rm-says-it-removed-a-file-that-stays.md) | `CommandLineIT.aFileThatHasARemovedOutputsNameIsNotSaidToBeRemoved` |
+| [A roll-back that left nothing to run never started publishing again](roll-back-leaves-a-job-unpublished.md) | `MergeTest.aRollBackThatLeavesNothingToRunStillPublishes` |
+| [A constant key of a subtotal was no longer null inside expressions](rollup-of-a-constant-is-not-null-in-totals.md) | `NamesAndLabelsTest` |
+| [A later day's folder still ran an earlier day again if the location was a URL](s3-url-still-reruns-an-earlier-day.md) | `CleanedUpInputTest.aDayOutlastsLaterFoldersAndTheLossOfItsOwn` |
+| [A 0.4.0 scheduler among those of 0.3.0 said "Index 5 out of bounds"](scheduler-among-older-ones-gives-no-reason.md) | `WireTest.aMemberOfAnEarlierReleaseIsSaidToBeOne` |
+| [A sealed job was weighed twice, and another job failed for it](sealed-job-is-weighed-twice.md) | `MemoryWatchTest.aJobTakesNoMoreRoomForBeingSealed` |
+| [Jobs stayed failed on the disk that held their results](second-accept-loss-leaves-kept-jobs-failed.md) | `ChangedDiskTest.prunedJobsHaveSucceededAgainOnceTheRightDiskIsAccepted` |
+| [A second host in the same folder deleted the first one's sandboxes](second-host-deletes-sandboxes.md) | `HostsTest.aSecondHostInTheSameFolderIsRefused` |
+| [A second outage of storage was neither shown nor counted](second-outage-is-not-shown.md) | `WaitsTest.oneOutageIsNotTakenForTheStoresUsualSpeed` |
+| [A member that was sent two snapshots in a row skipped the entries between them](second-snapshot-makes-a-member-skip-entries.md) | `LogMachineTest.aMemberStopsRatherThanSkipEntries` |
+| [After a trial of the new version, a later upgrade skipped the check for unfinished jobs](second-upgrade-skips-the-check.md) | `UpgradeCheckTest` |
+| [`SELECT *` got one version's rows with another's columns](select-star-gets-new-rows-with-old-columns.md) | `RacingPutsTest.aTablesColumnsAndRowsAreOfOneVersion` |
+| [A subquery in the ON of a semi join was refused for its aliases](semi-join-check-refuses-aliases.md) | `NamesAndLabelsTest.anAliasIsNoColumnOfASemiJoin` |
+| [A semi join in a subquery read the wrong table](semi-join-reads-tables-out-of-reach.md) | `NamesAndLabelsTest.aSemiJoinReadsTheOuterRowAsAnyJoinDoes` |
+| [A MinIO disk that was over half full never healed once it was set aside](set-aside-copy-fills-its-disk.md) | `MinioFoldersTest.anOldDiskThatHasNoRoomToHealIsLeftAsItIs` |
+| [A constant that two days shared let a late copy drop one](shared-constant-hides-a-rival-day.md) | `DailyUpdatesTest.aCopyThatPicksAmongCopiesOfEveryRowIsRefusedOnlyIfItIsLate` |
+| [A dataflow with a function below it lost its filters when it was used twice](shared-function-step-loses-its-filters.md) | `RepeatedStepsTest.filtersStillReachTheStepsAboveASharedFunction` |
+| [A shared scan read a column from folders that its filter excluded](shared-scan-reads-folders-that-a-filter-excludes.md) | `SharingTest.aColumnIsNotReadInFoldersThatItsUseLeavesOut` |
+| [One silent connection failed a command, though its leader was well](silent-connection-fails-a-command.md) | `SchedulerApiTest.repeatsACallThatALiveLeaderNeverAnswers` |
+| [Silent connections could keep members off the log's port](silent-connections-fill-the-logs-port.md) | `PortTest.silentStrangersDoNotFillThePort` |
+| [The sixth loss of a task's objects failed a sound job](sixth-loss-by-storage-fails-a-job.md) | `FailureOwnerTest.storageThatKeepsLosingATasksObjectsIsWaitedOutWithPauses` |
+| [A folder with its last slash was left out of braces](slash-in-braces-drops-a-folder.md) | `LocationsTest.aFolderCountsOnceHoweverItIsSpelled` |
+| [A put that moved at 130 KB/s was cut off and sent again](slow-put-is-cut-off.md) | `MisbehavingServerTest.aWriteThatMovesSlowlyBehindALargeBufferIsSentOnce` |
+| [A slow `put --replace` deleted part of a later put](slow-put-replace-deletes-a-later-put.md) | `RacingPutsTest.aSlowReplacementDeletesNothingOfALaterPut` |
+| [A zero lost its sign, and `strptime` made up times](small-differences-in-values.md) | `SemanticsTest` |
+| [Six small faults of the page](small-faults-of-the-page.md) | `PageTruthTest` |
+| [A sort ran out of memory when its long rows sorted together](sort-runs-out-of-memory-on-uneven-rows.md) | `SortTest.blocksStaySmallWhereLongRowsMeet` |
+| [Three ordinary kinds of subquery were refused](sound-subqueries-are-refused.md) | `NamesAndLabelsTest` |
+| [A staging step ignored its mended input](staged-step-ignores-mended-input.md) | `RetriedAppendTest.stagedRowsThatHaveGoneNoFurtherTakeMendedInput` |
+| [After a roll-back, a warm worker mixed two plans in one result](stale-shared-value-after-a-new-plan.md) | `WarmStageTest` |
+| [A stalled try published old input over a later try's result](stalled-try-publishes-old-input-over-new.md) | `RetriedKeyTest.aTryThatStalledAfterPlanningDoesNotPublishOverALaterOne` |
+| [`SELECT *` gave a repeated column the name of a real one](star-renames-a-column-over-another.md) | `NamesAndLabelsTest` |
+| [A storage outage failed a sound query as "took steps without moving"](storage-outage-fails-a-job-as-stalled.md) | `FailureOwnerTest.checkpointsThatStayTheSameFailAJobUnlessStorageHoldsItUp` |
+| [The bundled store took an append for an overwrite](store-takes-an-append-for-an-overwrite.md) | `AwsClientsTest.whatWouldBeIgnoredIsRefused` |
+| [One bad line between two stray quotes hid 8,000 rows](stray-quotes-swallow-rows-beside-a-bad-line.md) | `MisleadingFilesTest.aBadLineDoesNotHideStrayQuotes` |
+| [Dead files of a Spark stream, a Hive table or a Paimon table were counted](stream-json-partition.md) | `ManagedTablesTest` |
+| [`IS NOT NULL` was refused over a struct's field that the query never read](struct-case-drift-refuses-is-not-null.md) | `DriftingFilesTest.aFieldThatNoPathCanReachMayHaveAnyLetterCase` |
+| [A struct's field was misread when files spelled or typed it differently](struct-field-case-drift.md) | `DriftingFilesTest` |
+| [A struct's field took the values of later rows](struct-field-shifted.md) | `ParquetValuesTest.aTaskMayStartAmongTheNullsOfAStructsField` |
+| [A struct with the fields `e` and `E` was refused once a file lacked one](struct-fields-apart-by-case-are-refused.md) | `DriftingFilesTest.fieldsThatOneStructHasSideBySideAreNoSpellingsOfEachOther` |
+| [A worker that outlived the log ignored its next task](surviving-worker-ignores-grants-after-a-lost-log.md) | `LeaseKeeperTest.anIdleWorkerThatIsGrantedAnOldTokenLeavesAndSaysSo` |
+| [A late copy dropped a later day if the table's first version had read a lookup](table-in-a-lookups-loop-drops-a-day.md) | `RetriedAppendTest.aLateCopyIsRefusedThoughTheFirstTotalWasMadeFromTheLookup` |
+| [A table's options changed the values of a published output](table-options-rewrite-published-outputs.md) | `PublishedFilesTest.optionsForTextApplyOnlyWhereTextIsReadAsAnotherType` |
+| [A correction that was taken back ran a day's third step over a later day](taken-back-correction-reruns-a-third-step.md) | `CleanedUpInputTest.aCorrectionThatIsTakenBackDoesNotRunADaysThirdStepAgain` |
+| [A task's own mistake in reading an object was blamed on storage](task-that-misreads-its-spill-waits-on-storage.md) | `ClaimedLossTest` |
+| [Tasks that were planned at run time escaped `--max-tasks`, and exhausted every scheduler's heap](tasks-planned-at-run-time-crash-the-schedulers.md) | `TaskRoomTest` |
+| [The test kit dropped a row of each file that had no header](tester-drops-a-row-of-each-headerless-file.md) | `JobTesterTest.sortedLinesLeaveOutOnlyHeaders` |
+| [Text in a file that was not sampled became a number](text-in-an-unsampled-file.md) | `DriftingFilesTest.textIsParsedOnlyForAColumnThatTheUserDeclared` |
+| [A day of three steps that 0.3.0 ran still replaced a newer one](three-steps-of-0.3.0-replace-a-newer-day.md) | `UpgradedKeysTest.theDoubtPassesThroughAMiddleStep` |
+| [With TLS, a command gave up on a connection that closed during the handshake](tls-command-gives-up-on-a-closed-connection.md) | `SchedulerApiTest.waitsForAPortThatClosesDuringTheHandshake` |
+| [`TRY_CAST` of a quotient had other digits than `CAST`](try-cast-of-a-quotient-loses-digits.md) | `LastDigitsTest.tryCastRoundsTheExactQuotient` |
+| [A deadline of twelve days from Python was refused as no duration](twelve-days-in-milliseconds-are-refused.md) | `DurationsTest.daysMayBeSpelledInMilliseconds` |
+| [Two puts at once both succeeded, and left a doubled or mixed table](two-puts-at-once-mix-their-files.md) | `RacingPutsTest.ofTwoReplacementsAtOnceTheTableHoldsOne` |
+| [A day that was staged in two parts blocked every later day](two-staged-parts-block-the-next-day.md) | `StaleInputsTest.eachDayMayBeStagedInTwoPartsButNoOldOneIsCopiedAgain` |
+| [Two stars inside a name swallowed the slash after them](two-stars-swallow-a-slash.md) | `LocationsTest.twoStarsTakeTheirSlashWithThemOnlyIfTheyAreAWholeName` |
+| [Two starts of one node left a process that `down` missed](two-starts-leave-a-node-that-down-misses.md) | `RacingStartsTest` |
+| [The leader remembered every asynchronous invocation for ever](unanswered-invocations-pile-up.md) | `FunctionsTest.invocationsWhoseEndIsNeverReportedAreForgotten` |
+| [An output whose name starts with `_` was left out of its table](underscore-output-silently-left-out.md) | `LocationsTest.anOutputIsNotHiddenByItsName` |
+| [After a restore undid an `rm`, an old day published over a newer one](undone-rm-lets-an-old-day-publish-over-a-newer.md) | `RestoreTest.lostJobsFailTheirKeysRunAgainAndTheirManifestsHideNothing` |
+| [After a loss of both disks, a manifest without its files still hid the good version](unknown-path-keeps-a-manifest-without-files.md) | `RestoreTest.aManifestWithoutItsFilesHidesNothingAtAPathThatTheLogNeverKnew` |
+| [An unreadable copy of a manifest kept `accept-loss` from ending](unreadable-archive-hangs-accept-loss.md) | `OutputSurveyTest.aDenialIsPassedOverOnlyAtAPathThatTheLogDoesNotKnow` |
+| [A dictionary's entry that no row used failed the job](unused-category-fails-a-sound-file.md) | `ParquetValuesTest.onlyTheEntriesThatRowsUseMustFit` |
+| [`up` left no room to replace a frozen worker](up-leaves-no-room-for-a-frozen-worker.md) | `RoomForLostWorkersTest` |
+| [An `up` that `down` overtook said "ready" and exited 0](up-that-down-overtakes-says-ready.md) | `RacingStartsTest.theLastCheckOfUpWaitsForADownThatHasOvertakenIt` |
+| [After an upgrade, the copy of what 0.3.0 had staged dropped a later append](upgrade-loses-the-base-of-a-staged-append.md) | `RetriedAppendTest.whatAnEarlierVersionStagedFromAForgottenJobIsCopiedOnlyOntoThatVersion` |
+| [One failed job in a log of 0.2.0 made the upgrade lose later jobs](upgrade-replays-ended-jobs-as-unfinished.md) | `EarlierJobsTest.aJobOfTheSecondReleaseThatAllowedNoBadRecordStillFailsOnReplay` |
+| [The upgrade took an append that storage had lost under 0.3.0 for applied](upgrade-takes-a-lost-append-for-applied.md) | `UpgradedKeysTest.anAppendThatStorageLostIsNotTakenForApplied` |
+| [`user add` lost the token if the profile could not be written](user-add-loses-the-token.md) | `CommandLineIT.aTokenIsPrintedEvenIfItsProfileCannotBeWritten` |
+| [A byte order mark was missed](utf8-mark-under-encoding.md) | `RoundTripTest` |
+| [A `start` that waited for another node kept `up` from starting that node](waiting-start-blocks-up-and-down.md) | `RacingStartsTest.aStartThatWaitsForAnotherNodeLetsUpStartThatNode` |
+| [`WHERE` did not try plain comparisons first](where-does-not-try-plain-comparisons-first.md) | `GuardsTest.aFilterTriesPlainComparisonsFirst` |
+| [600 Parquet columns exhausted the heap](wide-parquet-runs-out-of-memory.md) | `BoundedWorkTest.aColumnHoldsItsDictionaryOnlyOnce` |
+| [Wide receipts hid an append, which was then applied twice](wide-receipts-crowd-out-an-append.md) | `RecalledKeysTest.wideReceiptsCrowdOutNoAppend` |
+| [After its clock stepped forward, a leader with an unfinished job refused every submit](woken-leader-refuses-every-submit.md) | `AdmissionTest.aClientsClockIsJudgedByTheMachinesWhileTheLeaderHoldsBackAStep` |
+| [The pattern `M/d/y` read `1/5/26` as the year 26](year-of-one-letter-is-not-from-2000.md) | `ValuesTest.reads` |
+| [A worker that had interrupted a job's code was kept, and failed the job](yield-during-restore-poisons-the-worker.md) | `LeaseKeeperTest.aWorkerThatCutAJobsOwnCodeShortTakesNoOtherTask` |
