@@ -146,4 +146,4 @@ Models that wrote none of these changes read them.
 | `CopiedBucketTest`, `RetriedKeyTest`, `DriftingFilesTest` | Marked cases are now required, or cases were added | Stricter |
 
 `MinioFoldersTest` has its starts after crashes again, and `RetriedAppendTest` a lookup that is joined.
-`CleanedUpInputTest` now expects a refusal, and still the kept rows, for a day whose folder has gone. No other model has read that change.
+`CleanedUpInputTest` now expects a refusal, and still the kept rows, for a day whose folder has gone. Another model found that as strict.

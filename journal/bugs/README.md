@@ -18,7 +18,8 @@ Many of these are fixed in part, and the table names the part that is left. Each
 | [A late update overwrites a change that one job made meanwhile](late-update-by-left-join-drops-a-day.md) | The same record | `StaleInputsTest.norOneThatWasMadeInPlace` |
 | [A late join blanks or drops the rows that were appended meanwhile](late-update-blanks-the-rows-added-since.md) | The same record | `LateStepsTest` |
 | [A late union doubles the rows that were changed meanwhile](late-union-doubles-changed-rows.md) | The same record, which did not catch it | `LateStepsTest` |
-| [A retry empties a cleaned-up day if another table has changed too](cleaned-up-day-folder-empties-its-result.md) | It is refused if nothing else has changed. A wider rule would stop sound nightly tasks | `CleanedUpInputTest.aDayOutlastsTheLossOfItsFolderThoughItsLookupWasMadeAgain` |
+| [A retry empties a cleaned-up day after another change, a failed try or a week](cleaned-up-day-folder-empties-its-result.md) | The plain case is refused. Refusing after another change would stop sound nightly tasks. The other two were not tried | `CleanedUpInputTest.aDayOutlastsTheLossOfItsFolderThoughItsLookupWasMadeAgain`, `CleanedUpInputTest.aDayOutlastsTheLossOfItsFolderAfterAFailedTry` |
+| [A removed table with no column list hides another's new rows](unlisted-table-still-hides-a-change.md) | Mended for tables with a list. A count of tables was not tried | `CleanedUpInputTest.aTableWithNoColumnListAndNothingToReadHidesNoChange` |
 | [A correction that is taken back across a copy runs an old day again](correction-taken-back-across-a-copy-reruns-a-day.md) | Knowing a source by its bytes alone would skip sound nightly tasks | `RepeatedDaysTest.noTaskIsWrongOrRefusedWithoutCause` |
 | [A forgotten copy step of an append of three jobs under 0.3.0 drops later days](old-copy-step-of-0.3.0-drops-later-days.md) | It has the form of any monthly job with an old lookup | `UpgradedKeysTest.butNotWithBoth` |
 | [Kept jobs run again after a move from a store that draws its ETags](copied-bucket-reruns-kept-jobs.md) | Files are compared by their bytes, but only the old store knew how it made ETags | `FingerprintTest.aMismatchProvesNothingIfTheStoreDrawsItsEtags` |
@@ -43,6 +44,7 @@ Many of these are fixed in part, and the table names the part that is left. Each
 | [An append with a retention and yesterday's lookup is refused](append-with-yesterdays-lookup-is-refused.md) | The same record | `DailyUpdatesTest.anAppendWithARetentionMayJoinYesterdaysModel` |
 | [A join is refused after an update through a staging path](table-with-two-daily-updates-is-refused-every-day.md) | The same record | `StaleInputsTest.orBeFilteredThroughAStagingPathMeanwhile` |
 | [A retry fails once a table with no column list has been removed](one-missing-table-hides-a-changed-one.md) | The other tables can't be seen without a plan | `CleanedUpInputTest.aRetryReturnsItsJobOnceATableWithNoColumnListHasGone` |
+| [A copy that picks one of a day's two changed copies is refused](two-changed-copies-a-day-block-every-later-day.md) | Its request is that of a late copy which loses a day | `CleanedUpInputTest.aCopyMayPickOneOfADaysTwoChangedCopies` |
 | [The retry of a Java append with no `source` is refused](retried-java-append-without-a-source-is-refused.md) | Its name and class are the same for each day's rows | `SubmitterTest.planningCodeIsTheSameRequestOnOtherInput` |
 | [A CSV row with words in all typed columns is refused as a header](two-missing-words-fail-as-a-header.md) | Common words for a missing value are excepted | `DriftingFilesTest.aRowWithOtherWordsInAllTypedColumnsIsNoHeader` |
 | [So is a row whose values name half of the columns](row-that-names-other-columns-fails-as-a-header.md) | A fix let a real header through, and was undone | `DriftingFilesTest.aRowThatNamesHalfOfTheColumnsIsNoHeader` |
@@ -123,6 +125,7 @@ An entry may name more tests than this one.
 | [`down` and `stop` waited ten minutes behind a suspended `up`](down-waits-behind-a-suspended-up.md) | `CommandLockTest` |
 | [Durations in seconds and in nanoseconds were read as one column](durations-of-two-units-are-added.md) | `DurationsTest` |
 | [After a lost reply, a put sent its old file over a later put](earlier-put-resends-over-a-later-one.md) | `RacingPutsTest.anOvertakenPutSendsNoFileAgain` |
+| [A staged day stayed stale once a filter's last folder had gone](emptied-folder-leaves-a-staged-day-stale.md) | `CleanedUpInputTest.aStagedDayThatWentNowhereIsStagedAgainOnceItsLastHoldHasEnded` |
 | [After an empty export, a table of files became the outputs in it](empty-export-turns-a-table-into-its-outputs.md) | `FilesTest.theLastFilesOfATableAreNotDeletedIfOutputsWouldTakeTheirPlace` |
 | [A crash as the log began a segment failed the next start](empty-new-segment-fails-the-start.md) | `DiskTest.aSegmentThatWasOnlyJustCreatedDoesNotStopTheStart` |
 | [A Parquet file with no rows changed the types of a table's columns](empty-parquet-file-changes-a-columns-type.md) | `TableColumnsTest.aColumnWithNoValueInTheSampleGetsItsTypeFromAnotherFile` |

@@ -14,3 +14,6 @@ At first the retry returned its job. A tester of that fix then emptied `holds/st
 
 **Still open.** If another table has changed too, as when a lookup was made again, the retry runs and publishes no rows. Refusing that as well would stop a nightly task for as long as one of its filters finds nothing.
 `aDayOutlastsTheLossOfItsFolderThoughItsLookupWasMadeAgain` is expected to fail.
+
+The tester of the last history showed the same after a failed try of the key, and once its job has left the history. The look is made only if the key's last job is known and has succeeded.
+Making it for the key's last result was not tried. `aDayOutlastsTheLossOfItsFolderAfterAFailedTry` is expected to fail, and the case of the history has no test of its own.

@@ -75,10 +75,8 @@ public final class Submitter {
       StoreCatalog catalog = bucket.publishingAt(submission.output());
       try {
         EncodedJob encoded = catalog.inOneState(state -> encode(submission, state));
-        if (earlier.isPresent() && known.standing() && catalog.isCleanedUp(known)) {
-          if (known.appended()) {
-            return earlier.get();
-          }
+        // The scheduler knows whether a step of an append has been applied.
+        if (earlier.isPresent() && known.standing() && !known.appended() && catalog.isCleanedUp(known)) {
           throw new IOException(
               "the query now finds nothing in a table that job %s read, which may be a clean-up or a change. That job's result stands; give a new key to replace it"
                   .formatted(earlier.get().id()));

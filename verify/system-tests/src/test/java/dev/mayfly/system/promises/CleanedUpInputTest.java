@@ -134,6 +134,88 @@ class CleanedUpInputTest {
         "one-missing-table-hides-a-changed-one", "no input files", retry::assertSucceeded);
   }
 
+  @Test
+  void aStagedDayThatWentNowhereIsStagedAgainOnceItsLastHoldHasEnded() throws Exception {
+    String stage =
+        table("total")
+            + "CREATE EXTERNAL TABLE h (n BIGINT, state VARCHAR) LOCATION 'holds'; SELECT n FROM"
+            + " total UNION ALL SELECT n FROM (VALUES (%d)) AS o(n) WHERE n NOT IN (SELECT n FROM h"
+            + " WHERE state = 'active')";
+    String copy = table("stage") + "SELECT n FROM stage";
+    store("holds/state=active/a.csv", 22);
+    store("holds/state=done/a.csv", 7);
+    task("SELECT 1 AS n", "first", "total").assertSucceeded();
+    task(stage.formatted(11), "stage 1", "stage").assertSucceeded();
+    task(copy, "copy 1", "total").assertSucceeded();
+    task(stage.formatted(22), "stage 2", "stage").assertSucceeded();
+    cluster.store().delete(List.of("holds/state=active/a.csv"));
+
+    task(stage.formatted(22), "stage 2", "stage").assertSucceeded();
+
+    assertThat(cluster.lines("stage")).contains("1", "11", "22");
+  }
+
+  @Test
+  void aDayOutlastsTheLossOfItsFolderAfterAFailedTry() throws Exception {
+    String query =
+        "CREATE EXTERNAL TABLE t (n BIGINT, day BIGINT) LOCATION 'days'; SELECT %s AS n FROM t"
+            + " WHERE day = 1";
+    store("days/day=1/a.csv", 1);
+    store("days/day=2/a.csv", 2);
+    task(query.formatted("n"), "day 1").assertSucceeded();
+    task(query.formatted("n / (n - 1)"), "day 1").assertFailedWith("zero");
+    cluster.store().delete(List.of("days/day=1/a.csv"));
+
+    var _ = task(query.formatted("n"), "day 1");
+
+    KnownBug.shows(
+        "cleaned-up-day-folder-empties-its-result",
+        "could not find",
+        () -> assertThat(cluster.lines("out")).containsExactly("n", "1"));
+  }
+
+  @Test
+  void aTableWithNoColumnListAndNothingToReadHidesNoChange() throws Exception {
+    String query =
+        "CREATE EXTERNAL TABLE l LOCATION 'late'; "
+            + table("sales")
+            + "SELECT n FROM sales UNION ALL SELECT n FROM l WHERE day = 1";
+    task("SELECT 5 AS n", "late", "late/day=2").assertSucceeded();
+    store("sales/a.csv", 1);
+    task(query, "report").assertSucceeded();
+    Command.run(cluster.folder(), "rm", "late/day=2").assertSucceeded();
+    store("sales/b.csv", 2);
+
+    Command retry = task(query, "report");
+
+    KnownBug.shows(
+        "unlisted-table-still-hides-a-change", "status=0", () -> retry.assertFailedWith("late"));
+  }
+
+  @Test
+  void aCopyMayPickOneOfADaysTwoChangedCopies() throws Exception {
+    String score = table("total") + "SELECT n + 1 AS n, %d AS batch, '%s' AS model FROM total";
+    String copy =
+        "CREATE EXTERNAL TABLE s LOCATION 'scores/*'; SELECT n FROM s WHERE model = 'a' AND batch"
+            + " = ";
+    task("SELECT 1 AS n", "first", "total").assertSucceeded();
+    for (int day : List.of(1, 2)) {
+      for (String model : List.of("a", "b")) {
+        task(score.formatted(day, model), day + model, "scores/" + day + model).assertSucceeded();
+      }
+      if (day == 1) {
+        task(copy + day, "copy 1", "total").assertSucceeded();
+      }
+    }
+
+    Command second = task(copy + 2, "copy 2", "total");
+
+    KnownBug.shows(
+        "two-changed-copies-a-day-block-every-later-day",
+        "picks rows among",
+        second::assertSucceeded);
+  }
+
   private static String table(String name) {
     return "CREATE EXTERNAL TABLE %1$s (n BIGINT) LOCATION '%1$s'; ".formatted(name);
   }
