@@ -76,7 +76,10 @@ public final class Submitter {
       try {
         EncodedJob encoded = catalog.inOneState(state -> encode(submission, state));
         // The scheduler knows whether a step of an append has been applied.
-        if (earlier.isPresent() && known.standing() && !known.appended() && catalog.isCleanedUp(known)) {
+        if (earlier.isPresent()
+            && known.standing()
+            && !known.appended()
+            && catalog.isCleanedUp(known)) {
           throw new IOException(
               "the query now finds nothing in a table that job %s read, which may be a clean-up or a change. That job's result stands; give a new key to replace it"
                   .formatted(earlier.get().id()));
