@@ -391,6 +391,7 @@ An entry may name more tests than this one.
 | [The test kit dropped a row of each file that had no header](tester-drops-a-row-of-each-headerless-file.md) | `JobTesterTest.sortedLinesLeaveOutOnlyHeaders` |
 | [Text in a file that was not sampled became a number](text-in-an-unsampled-file.md) | `DriftingFilesTest.textIsParsedOnlyForAColumnThatTheUserDeclared` |
 | [A day of three steps that 0.3.0 ran still replaced a newer one](three-steps-of-0.3.0-replace-a-newer-day.md) | `UpgradedKeysTest.theDoubtPassesThroughAMiddleStep` |
+| [A test of the page raced its snapshot](timeline-test-raced-its-snapshot.md) | `PageTruthTest.aTimelineSaysWhenItLacksAttempts` |
 | [With TLS, a command gave up on a connection that closed during the handshake](tls-command-gives-up-on-a-closed-connection.md) | `SchedulerApiTest.waitsForAPortThatClosesDuringTheHandshake` |
 | [`TRY_CAST` of a quotient had other digits than `CAST`](try-cast-of-a-quotient-loses-digits.md) | `LastDigitsTest.tryCastRoundsTheExactQuotient` |
 | [A deadline of twelve days from Python was refused as no duration](twelve-days-in-milliseconds-are-refused.md) | `DurationsTest.daysMayBeSpelledInMilliseconds` |

@@ -24,14 +24,11 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -181,7 +178,7 @@ class JobLifecycleTest {
       }
       worker.awaitGrant();
       // Snapshots are taken in the background, a moment after they fall due.
-      Rig.eventually("a snapshot", this::hasSnapshot);
+      Rig.eventually("a snapshot", () -> rig.newestSnapshot() >= 0);
       rig.stop(0);
       Files.writeString(rig.auditFile(0), "{\"record\":\"cut sho", StandardOpenOption.APPEND);
       rig.startAll();
@@ -192,14 +189,6 @@ class JobLifecycleTest {
       assertThat(ended.state()).isEqualTo(JobState.SUCCEEDED);
       assertThat(ended.counts().grants()).isEqualTo(5);
       assertThat(rig.audit(0, "restored")).hasSize(1);
-    }
-  }
-
-  private boolean hasSnapshot() throws IOException {
-    try (Stream<Path> files = Files.walk(dir)) {
-      return files.anyMatch(file -> file.getFileName().toString().matches("snapshot\\.\\d+_\\d+"));
-    } catch (UncheckedIOException renamedWhileListed) {
-      return false;
     }
   }
 

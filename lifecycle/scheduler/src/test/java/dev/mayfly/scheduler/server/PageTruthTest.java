@@ -149,8 +149,13 @@ class PageTruthTest extends InBrowser {
     Rig.eventually(
         "the attempt to end",
         () -> ana.get("/v1/jobs/" + job, JobStatus.class).counts().failures() == 1);
-    for (int i = 0; i < 5; i++) {
-      ana.reserve(ApiClient.reservation("later" + i, false));
+    // Snapshots are taken in the background. The first of these may have begun before the failure.
+    for (int round = 0; round < 2; round++) {
+      long before = rig.newestSnapshot();
+      for (int i = 0; i < 3; i++) {
+        ana.reserve(ApiClient.reservation("later" + round + i, false));
+      }
+      Rig.eventually("a newer snapshot", () -> rig.newestSnapshot() > before);
     }
     rig.stop(0);
     ana = rig.startAll().api(0);

@@ -13,6 +13,7 @@ import dev.mayfly.storage.Tls;
 import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -33,6 +34,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** Schedulers in this process, on real ports and real logs, with a store in memory. */
@@ -212,6 +214,20 @@ final class Rig implements AutoCloseable {
   void closeWorkers() throws IOException {
     for (ScriptedWorker worker : workers) {
       worker.close();
+    }
+  }
+
+  /** The index of the newest snapshot on any member's disk, or -1. */
+  long newestSnapshot() throws IOException {
+    try (Stream<Path> files = Files.walk(dir)) {
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.matches("snapshot\\.\\d+_\\d+"))
+          .mapToLong(name -> Long.parseLong(name.substring(name.indexOf('_') + 1)))
+          .max()
+          .orElse(-1);
+    } catch (UncheckedIOException deletedMeanwhile) {
+      return newestSnapshot();
     }
   }
 
