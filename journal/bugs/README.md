@@ -51,7 +51,7 @@ Many of these are fixed in part, and the table names the part that is left. Each
 | [`CASE` does not guard subqueries past 256 stages](case-does-not-guard-a-subquery.md) | Every guard that fits is kept. Carrying a failure with its row was weighed | `GuardsTest.caseGuardsSubqueriesWhoseGuardsWouldPassTheLimitOnStages` |
 | [`IN` compares rows in pairs if they have a null after the sixth column](not-in-of-two-columns-compares-every-pair.md) | Later columns are keys wherever they have no null | `LargePlansTest.rowsWithNullsAfterTheirSixthColumnAreNotComparedInPairs` |
 | [A grouping fails if `--link-mbit` is many times too high](short-lives-on-a-slow-link.md) | Steps are sized by that option | `DoomedTest.aGroupingThatOutgrowsWhatALifeCanRestoreSucceeds` |
-| [A task that keeps over about 300,000 objects fails](large-window-partition-overflows-checkpoint.md) | The limit rose from 768 KiB to 24 MiB, which is about one entry of the log | `AttemptTest.aCheckpointMayKeepHalfAMillionObjects` |
+| [A task that keeps over about 300,000 objects fails](large-window-partition-overflows-checkpoint.md) | The limit rose from 768 KiB to 24 MiB, which is about one entry of the log | `TaskAttemptTest.aCheckpointMayKeepHalfAMillionObjects` |
 | [On a very slow store, a step that can't end waits for its deadline](k21-endless-small-reads-blamed-on-storage.md) | No rule tells it from a store that will recover | `StorageDelayTest.aStoreThatAlwaysTakesFiveSecondsWastesNothing` |
 | [A key for one folder can't list with a certain MinIO node down](folder-key-cannot-list-with-one-node-down.md) | The other answer is a listing that may be short | `MinioNodesTest.aKeyForOneFolderListsItWhileItsKeeperIsDown` |
 | [Several erasure sets can list a deleted file just after a start](k2-k30-several-erasure-sets.md) | A key for each set was weighed, and not built | `SeveralSetsTest` |
@@ -83,7 +83,7 @@ An entry may name more tests than this one.
 | [After a better backup was accepted, a kept day ran again over a later one](better-backup-reruns-a-kept-day.md) | `ChangedDiskTest.aDayThatWasRepeatedOnAnOldDiskDoesNotRunAgainOnABetterOne` |
 | [`blank_lines 'skip'` dropped rows of nulls](blank-lines-option-drops-rows-of-nulls.md) | `MisleadingFilesTest.skippingBlankLinesSaysNothingOfEmptyRows` |
 | [The platform ran a payload of only white space](blank-payload-is-run.md) | `InvokeTest.aPayloadOfWhiteSpaceIsNotJson` |
-| [Braces read an old output beside a newer put](braces-read-an-old-output-with-a-new-put.md) | `SnapshotTest.aResultIsSeenBeforeALaterPutAmongManyOtherFiles` |
+| [Braces read an old output beside a newer put](braces-read-an-old-output-with-a-new-put.md) | `BucketStateTest.aResultIsSeenBeforeALaterPutAmongManyOtherFiles` |
 | [A broadcast side of 500 MB of text exhausted the heap](broadcast-join-runs-out-of-memory.md) | `JoinTableTest.textGrowsWithNoCopyOfItself` |
 | [A query was answered from a backup that was half copied](bucket-is-trusted-halfway-through-a-restore.md) | `ChangedDiskTest.aCopyOfTheBucketIsRefusedUntilTheOperatorSaysThatItIsComplete` |
 | [A cancelled job kept the store full for eleven minutes](cancelled-job-keeps-the-store-full.md) | `UnfinishedUploadsTest` |
@@ -157,11 +157,11 @@ An entry may name more tests than this one.
 | [The option `format` was applied to a published output](format-option-applied-to-an-output.md) | `PublishedFilesTest.anOutputHasItsOwnFormatAndCompression` |
 | [Frozen workers held the room for long frames](frozen-workers-hold-the-room-for-long-frames.md) | `FrameDecoderTest.aFrameThatStandsStillLosesItsRoomAndOneThatCrawlsKeepsIt` |
 | [A start that met a full disk made a sound disk look old](full-disk-at-start-makes-a-sound-disk-old.md) | `MinioFoldersTest.aFailedDiskKeepsNoneFromStarting` |
-| [One host's full disk failed a sound Java job](full-host-disk-fails-a-sound-job.md) | `AttemptTest.aDiskThatCannotTakeTheJarIsTheHostsFaultAndAMissingJarIsNot` |
+| [One host's full disk failed a sound Java job](full-host-disk-fails-a-sound-job.md) | `TaskAttemptTest.aDiskThatCannotTakeTheJarIsTheHostsFaultAndAMissingJarIsNot` |
 | [A subquery under GROUP BY read the wrong value for the key of a FULL join](full-join-key-in-a-grouped-subquery.md) | `NamesAndLabelsTest.subqueries` |
 | [A put to a full MinIO blamed a lost upload](full-minio-is-called-a-lost-upload.md) | `MisbehavingServerTest.aPartThatIsNeverTakenFailsWithTheStoresAnswer` |
 | [A store that refused writes failed a sound job as out of time](full-store-fails-a-job-as-out-of-time.md) | `RefusedWritesTest` |
-| [A glob saw a put's files without its commit markers](glob-sees-a-puts-files-without-its-markers.md) | `SnapshotTest.aPutsFilesAreJudgedByItsOwnMarkers` |
+| [A glob saw a put's files without its commit markers](glob-sees-a-puts-files-without-its-markers.md) | `BucketStateTest.aPutsFilesAreJudgedByItsOwnMarkers` |
 | [`GROUP BY ALL` with no key invented a row](group-by-all-no-keys.md) | `QueryShapesTest` |
 | [A grouping key with AND or OR was refused at the start of a longer chain](grouped-and-is-no-longer-a-key-in-a-longer-and.md) | `GuardsTest.aGroupingKeyMayStartALongerChain` |
 | [A constant grouping key replaced every equal constant](grouped-constant-replaces-other-constants.md) | `NamesAndLabelsTest` |
@@ -305,8 +305,8 @@ An entry may name more tests than this one.
 | [A name in braces that matched nothing was dropped](pruned-version-in-braces-gives-fewer-rows.md) | `LocationsTest.aNameThatMatchesNothingIsAnErrorUnlessItHasAWildcard` |
 | [After a copy, repeating a day's put and job put an old day over a newer](put-again-after-a-copy-reruns-a-kept-day.md) | `CopiedBucketTest.aDayWhoseFilesArePartlyPutAgainIsReturnedAndSoIsOneThatWasNoRetry` |
 | [`put` left out files whose names it could not decode](put-drops-files-with-undecodable-names.md) | `FileNamesTest` |
-| [A put from a pipe overwrote its data with nothing](put-from-a-pipe-stores-nothing.md) | `ReplacementTest.aPipesBytesAreSentAgain` |
-| [A put from a stalled pipe ignored SIGTERM](put-from-a-stalled-pipe-ignores-sigterm.md) | `ReplacementTest.anInterruptEndsAPutFromAPipeThatHasStalled` |
+| [A put from a pipe overwrote its data with nothing](put-from-a-pipe-stores-nothing.md) | `UnseenUploadsTest.aPipesBytesAreSentAgain` |
+| [A put from a stalled pipe ignored SIGTERM](put-from-a-stalled-pipe-ignores-sigterm.md) | `UnseenUploadsTest.anInterruptEndsAPutFromAPipeThatHasStalled` |
 | [A slow put landed among outputs, and hid them](put-lands-inside-a-published-output.md) | `RacingPutsTest.aSlowPutDoesNotLandAmongOutputs` |
 | [A put succeeded though a roll-back had lost its files](put-succeeds-though-rollback-lost-it.md) | `OldDiskClientsTest.aPutFailsIfStorageGoesBackToBeforeIt` |
 | [Python sent an enum's member as its name](python-enum-parameter-is-its-name.md) | `test_jobs.py` |
@@ -317,7 +317,7 @@ An entry may name more tests than this one.
 | [A query that was planned on an old disk published a wrong answer on the right one](query-planned-on-old-bucket.md) | `OldDiskClientsTest.aPlanThatWasMadeOnAnOldDiskIsMadeAgain` |
 | [Invocations that the platform had queued were billed after the job](queued-events-are-billed-after-the-job.md) | `FleetTest.anInvocationThatWaitedInThePlatformsQueueDoesNotIdleAfterTheLastJob` |
 | [A random function whose dataflow was used twice mixed two runs](random-map-used-twice-mixes-two-runs.md) | `RepeatedStepsTest.aFunctionThatIsUsedTwiceRunsOnce` |
-| [A job's own bug was retried without end as a storage fault](read-after-close-is-blamed-on-storage.md) | `AttemptTest.aTasksOwnMistakesWithStorageAreNotBlamedOnStorage` |
+| [A job's own bug was retried without end as a storage fault](read-after-close-is-blamed-on-storage.md) | `TaskAttemptTest.aTasksOwnMistakesWithStorageAreNotBlamedOnStorage` |
 | [A read-only folder in `/tmp` stopped every later worker in a sandbox](read-only-folder-poisons-a-lambda-sandbox.md) | `ScratchTest` |
 | [Once a table was rebuilt, the retry of an append was told to append again](rebuilt-table-tells-a-retry-to-append-twice.md) | `RetriedAppendTest.everyDayOfARebuiltTotalStillAnswersItsRetry` |
 | [An `rm` that was refused removed the output later](refused-rm-removes-the-output-later.md) | `ClosedTriesTest.aLateCopyOfARefusedRemovalOrSubmitGetsTheSameRefusal` |

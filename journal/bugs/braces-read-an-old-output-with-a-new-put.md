@@ -12,6 +12,6 @@ bucket could have starved the query.
 **Fix.** Any listing that shows a manifest of the plan's locations, or that braces led to, is taken again. Only those manifests are compared, and only once the
 puts have settled, so that a long listing is not repeated for each put.
 
-**Test.** `SnapshotTest.aResultIsSeenBeforeALaterPutAmongManyOtherFiles` and `changesBesideItsTablesStarveNoQuery`.
+**Test.** `BucketStateTest.aResultIsSeenBeforeALaterPutAmongManyOtherFiles` and `changesBesideItsTablesStarveNoQuery`.
 
 **Cost.** A query with braces, or of files with an output among them, lists its tables twice.

@@ -10,7 +10,7 @@ another host had room.
 **Fix.** It is reported with a new cause, `HOST`, and treated as a storage failure is: it costs nothing, the task
 pauses, the job keeps off that host, and its status names the host.
 
-**Test.** `AttemptTest.aDiskThatCannotTakeTheJarIsTheHostsFaultAndAMissingJarIsNot` and
+**Test.** `TaskAttemptTest.aDiskThatCannotTakeTheJarIsTheHostsFaultAndAMissingJarIsNot` and
 `FailureOwnerTest.aHostThatCannotStoreAJobsCodeIsWaitedOutAndPassedOver`. On real processes, the job reached
 the healthy host in its sixth try, and on a single host it succeeded once the disk was freed.
 

@@ -14,7 +14,7 @@ managed table above them. A Delta Lake table that was put during the planning ha
 
 The markers beside a glob's files are now listed only if one of those files needs them. A key that was limited to `t/d=1` was asked to list `t/_`.
 
-**Test.** `SnapshotTest.aPutsFilesAreJudgedByItsOwnMarkers`, `aMarkerThatAnEarlierPutStoredCountsToo` and `aLogThatComesWithAPutsFilesIsSeen`;
+**Test.** `BucketStateTest.aPutsFilesAreJudgedByItsOwnMarkers`, `aMarkerThatAnEarlierPutStoredCountsToo` and `aLogThatComesWithAPutsFilesIsSeen`;
 `CommitMarkersTest.nothingAboveAFolderIsListedForItsMarkers`.
 
 **Cost.** A killed put of such markers refuses the globs that they judge, as it does the folder.

@@ -12,6 +12,6 @@ counted as lost, and only if its last try had reached a live node.
 The other failure was a file that MinIO listed and would not delete. It did not repeat in 88 puts under quick restarts, nor with a file left on one or two disks by hand.
 Those runs found [a delete that comes back](cut-off-delete-comes-back-on-minio.md) instead.
 
-**Test.** `MinioNodesTest.anUploadThatARollingRestartLeavesOnTooFewDisksIsLost`, and `ReplacementTest.anUploadThatIsLostBeforeItsLastPartIsSentAgain`.
+**Test.** `MinioNodesTest.anUploadThatARollingRestartLeavesOnTooFewDisksIsLost`, and `UnseenUploadsTest.anUploadThatIsLostBeforeItsLastPartIsSentAgain`.
 
 **Cost.** Such a put still waits about 2 minutes before it starts the file again. One whose store stays down can take twice as long to fail.

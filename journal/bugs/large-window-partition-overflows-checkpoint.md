@@ -11,7 +11,7 @@
 **Fix.** A checkpoint may take 24 MiB, as a submitted plan may, and a task saves once its new segments fill a quarter of
 that. [long-messages.md](../long-messages.md) has the options.
 
-**Test.** `AttemptTest.aCheckpointMayKeepAHundredThousandObjects`,
+**Test.** `TaskAttemptTest.aCheckpointMayKeepAHundredThousandObjects`,
 `WorkerIT.aTaskSavesBeforeItsSegmentsOutgrowACheckpoint`,
 `JobLifecycleTest.aLongCheckpointIsCommittedAndReachesTheNextWorker` and `FrameDecoderTest`. All three scripts pass.
 
@@ -21,4 +21,4 @@ that. [long-messages.md](../long-messages.md) has the options.
 rate that is about 400 GB in one partition. Each checkpoint names all that it keeps, and an entry of the log is bounded, so a fix
 needs checkpoints that name only what changed, and a grant that is fetched in parts. That was not built. Compression was sized instead: a list of 500,000
 typical names shrinks from 43 to 6 MB. That would only move the limit, and every member would still hold the names in full for each such task.
-`AttemptTest.aCheckpointMayKeepHalfAMillionObjects` is marked.
+`TaskAttemptTest.aCheckpointMayKeepHalfAMillionObjects` is marked.

@@ -30,7 +30,7 @@ open its columns one after another on fast links too.
 ## Test
 
 `BoundedWorkTest.onASlowLinkNoColumnWaitsForTheWholeOfAnother` and `aSuccessorHasItsPagesBeforeItsFirstStep`.
-`OutOfTimeTest.theFailureNamesTheFileThatWasBeingRead` and `AttemptTest.anAttemptNamesItsInputOnlyIfItOpenedNoOther` cover the name.
+`OutOfTimeTest.theFailureNamesTheFileThatWasBeingRead` and `TaskAttemptTest.anAttemptNamesItsInputOnlyIfItOpenedNoOther` cover the name.
 
 ## Cost
 

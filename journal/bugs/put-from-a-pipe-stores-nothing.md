@@ -10,6 +10,6 @@ A file that had been rewritten meanwhile was stored in its new state in the same
 **Fix.** A second send must have the size and CRC-32C of the first, or it is not completed. That alone would fail the put of a pipe when its data
 has gone, so a pipe is first copied to a temporary file.
 
-**Test.** `ReplacementTest.aPipesBytesAreSentAgain` and `aFileThatHasChangedIsNotSentInPlaceOfALostUpload`.
+**Test.** `UnseenUploadsTest.aPipesBytesAreSentAgain` and `aFileThatHasChangedIsNotSentInPlaceOfALostUpload`.
 
 **Cost.** A pipe needs local disk for all its bytes, and none is sent before it ends. `kill -9` leaves the copy behind. Every file takes one more checksum.

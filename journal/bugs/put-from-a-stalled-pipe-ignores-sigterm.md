@@ -8,4 +8,4 @@
 
 **Fix.** A thread of its own reads the pipe, and the put waits for that.
 
-**Test.** `ReplacementTest.anInterruptEndsAPutFromAPipeThatHasStalled`.
+**Test.** `UnseenUploadsTest.anInterruptEndsAPutFromAPipeThatHasStalled`.

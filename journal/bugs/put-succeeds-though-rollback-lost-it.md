@@ -11,6 +11,6 @@ there and exited 0. No loss was reported, and the table held half of its old fil
 noticed, or has the entry and refuses queries. A copy from the middle of the put has both, so after a second marker the put checks each key's
 ETag. Only then does it end its entry, and have a third marker written.
 
-**Test.** `OldDiskClientsTest.aPutFailsIfStorageGoesBackToBeforeIt`; `SnapshotTest.aPutFailsIfStorageHasLostItsFirstFileByItsEnd`.
+**Test.** `OldDiskClientsTest.aPutFailsIfStorageGoesBackToBeforeIt`; `BucketStateTest.aPutFailsIfStorageHasLostItsFirstFileByItsEnd`.
 
 **Cost.** Two more markers for each put, and a request for each key or a listing of the prefix.

@@ -10,6 +10,6 @@ see the second of two puts, or of two jobs' results, without the first.
 
 **Fix.** All of a plan is made from [one snapshot](../planning-from-one-state.md). A put of one file now has an entry in the journal too.
 
-**Test.** `RacingPutsTest.aQueryOfTwoTablesSeesAllOfAPut`, and `SnapshotTest`.
+**Test.** `RacingPutsTest.aQueryOfTwoTablesSeesAllOfAPut`, and `BucketStateTest`.
 
 **Cost.** A job's planning code runs again if an input changed meanwhile.

@@ -11,7 +11,7 @@ client's complaints about how it was called.
 **Fix.** They check the call before they make it: the stream is open, the key is one that a store can hold, and an
 extension has at most 200 characters. A read that fails on an interrupted thread is not storage's fault either.
 
-**Test.** `AttemptTest.aTasksOwnMistakesWithStorageAreNotBlamedOnStorage`. `aFailedUploadFailsTheCheckpoint` used the
+**Test.** `TaskAttemptTest.aTasksOwnMistakesWithStorageAreNotBlamedOnStorage`. `aFailedUploadFailsTheCheckpoint` used the
 long extension to make storage fail, and now uses a long job id. The script's job fails after three tries.
 
 **Cost.** None.

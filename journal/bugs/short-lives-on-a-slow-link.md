@@ -17,7 +17,7 @@ The join and the copy that had failed then succeeded, and the sort advanced in e
 all eight succeed.
 
 **Tests.** `FetcherTest`, `WriteTurnTest.theHandOffAllowsForWhatOpenSegmentsHold` and
-`AttemptTest.theHandOffHearsWhatAnOpenSegmentHolds`.
+`TaskAttemptTest.theHandOffHearsWhatAnOpenSegmentHolds`.
 
 **Cost.** A resumed reader of an exchange takes a few round trips to fill its link. A task with a large open file hands off 0.8 s sooner.
 

@@ -1,14 +1,14 @@
 package dev.mayfly.client;
 
 import dev.mayfly.api.task.TaskGraph;
-import dev.mayfly.client.files.ClusterBucket;
+import dev.mayfly.client.bucket.ClusterBucket;
+import dev.mayfly.client.bucket.Stamp;
 import dev.mayfly.client.files.Downloads;
 import dev.mayfly.client.files.JobLogs;
-import dev.mayfly.client.files.Stamp;
-import dev.mayfly.client.files.StoreCatalog;
 import dev.mayfly.client.files.Uploads;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.http.WaitLimits;
+import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.client.submit.Submitter;
 import dev.mayfly.manifest.Manifest;
@@ -20,9 +20,9 @@ import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.Patience;
-import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,7 +62,7 @@ public final class MayflyClient implements AutoCloseable {
    */
   public static MayflyClient connect(Profile profile, WaitLimits limits, Consumer<String> notices)
       throws IOException {
-    var patience = new Patience(STORAGE_STALL, limits.outage());
+    var patience = new RetryLimits(STORAGE_STALL, limits.outage());
     return new MayflyClient(
         new SchedulerApi(profile, limits, notices),
         new S3Store(StorageSettings.fromEnvironment(profile.environment()), patience),

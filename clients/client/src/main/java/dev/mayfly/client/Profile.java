@@ -1,7 +1,6 @@
 package dev.mayfly.client;
 
-import dev.mayfly.client.files.PrivateFiles;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -2,8 +2,8 @@ package dev.mayfly.cluster;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.mayfly.client.files.PrivateFiles;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.client.PrivateFiles;
+import dev.mayfly.storage.http.Tls;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,11 +1,11 @@
 package dev.mayfly.cluster;
 
 import dev.mayfly.client.Profile;
-import dev.mayfly.storage.Patience;
-import dev.mayfly.storage.S3Store;
-import dev.mayfly.storage.StorageNodes;
+import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.minio.StorageNodes;
+import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 record Launch(Path folder, ClusterSpec spec) {
   private static final String LOCK = "up.lock";
   private static final String FIRST_LOCK = "first-up.lock";
-  private static final Patience EXTERNAL_STORE =
-      new Patience(Duration.ofSeconds(3), Duration.ofSeconds(5));
+  private static final RetryLimits EXTERNAL_STORE =
+      new RetryLimits(Duration.ofSeconds(3), Duration.ofSeconds(5));
 
   LocalCluster run() throws IOException {
     if (spec.storageNodes() > 1) {
@@ -176,7 +176,7 @@ record Launch(Path folder, ClusterSpec spec) {
               stopped,
               () -> {
                 StorageSettings storage = StorageSettings.fromEnvironment(Secrets.read(folder));
-                ensureBucket(storage, Patience.DEFAULT);
+                ensureBucket(storage, RetryLimits.DEFAULT);
                 if (spec.externalStore() != null) {
                   var _ = StorageNodes.requireSyncing(storage);
                 }
@@ -189,7 +189,8 @@ record Launch(Path folder, ClusterSpec spec) {
     return cluster;
   }
 
-  private static void ensureBucket(StorageSettings settings, Patience patience) throws IOException {
+  private static void ensureBucket(StorageSettings settings, RetryLimits patience)
+      throws IOException {
     try (S3Store store = new S3Store(settings, patience)) {
       store.ensureBucket();
     }

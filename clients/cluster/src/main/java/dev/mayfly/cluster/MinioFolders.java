@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 
 import dev.mayfly.client.Parallel;
-import dev.mayfly.storage.StorageNodes;
+import dev.mayfly.storage.minio.StorageNodes;
 import java.io.IOException;
 import java.nio.file.FileStore;
 import java.nio.file.Files;

@@ -2,7 +2,7 @@ package dev.mayfly.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.mayfly.client.files.PrivateFiles;
+import dev.mayfly.client.PrivateFiles;
 import dev.mayfly.http.LogRotation;
 import java.io.File;
 import java.io.IOException;

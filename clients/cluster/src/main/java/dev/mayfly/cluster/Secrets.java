@@ -1,11 +1,11 @@
 package dev.mayfly.cluster;
 
+import dev.mayfly.client.PrivateFiles;
 import dev.mayfly.client.Profile;
-import dev.mayfly.client.files.PrivateFiles;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.mayfly.cluster;
 
-import dev.mayfly.client.files.PrivateFiles;
+import dev.mayfly.client.PrivateFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.mayfly.client.files.PrivateFiles;
+import dev.mayfly.client.PrivateFiles;
 import dev.mayfly.protocol.Hashes;
 import java.io.IOException;
 import java.nio.channels.FileChannel;

@@ -21,9 +21,9 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.worker.lease.Saved.Sequel;
-import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Sandbox;
 import dev.mayfly.worker.task.StageSpecs;
+import dev.mayfly.worker.task.TaskAttempt;
 import dev.mayfly.worker.task.WriteTurns;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -225,7 +225,7 @@ final class GraphRun {
     int segmentsBefore = segments.getSegmentsCount();
     ClassLoader loader = Thread.currentThread().getContextClassLoader();
     boolean finished;
-    try (Attempt attempt = new Attempt(sandbox, task.build(), WORKER, WriteTurns.AT_ONCE)) {
+    try (TaskAttempt attempt = new TaskAttempt(sandbox, task.build(), WORKER, WriteTurns.AT_ONCE)) {
       try {
         attempt.restore();
         finished = work(attempt, task);
@@ -243,7 +243,7 @@ final class GraphRun {
     return finished;
   }
 
-  private boolean work(Attempt attempt, Grant.Builder task) throws Exception {
+  private boolean work(TaskAttempt attempt, Grant.Builder task) throws Exception {
     for (long steps = stepsUntilFault(); attempt.step(); ) {
       if (--steps > 0) {
         continue;

@@ -7,7 +7,7 @@ import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.api.task.TaskJob;
-import dev.mayfly.client.files.StoreCatalog;
+import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectStore;

@@ -1,6 +1,6 @@
 package dev.mayfly.http;
 
-import dev.mayfly.storage.UrlText;
+import dev.mayfly.storage.signing.UrlText;
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.InetSocketAddress;
 import java.time.Duration;

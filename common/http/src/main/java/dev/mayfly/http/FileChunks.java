@@ -1,6 +1,6 @@
 package dev.mayfly.http;
 
-import dev.mayfly.storage.Frames;
+import dev.mayfly.storage.http.Frames;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;

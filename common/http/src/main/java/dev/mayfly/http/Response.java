@@ -2,7 +2,7 @@ package dev.mayfly.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.mayfly.storage.Frames;
+import dev.mayfly.storage.http.Frames;
 import java.nio.channels.FileChannel;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -3,8 +3,8 @@ package dev.mayfly.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.storage.Credentials;
-import dev.mayfly.storage.SigV4;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.signing.SigV4;
 import java.security.MessageDigest;
 import java.time.DateTimeException;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.Credentials;
-import dev.mayfly.storage.SigV4;
+import dev.mayfly.storage.signing.SigV4;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -10,7 +10,7 @@ public final class DamagedObjectException extends ObjectChangedException {
 
   private static final long serialVersionUID = 1;
 
-  DamagedObjectException(String key, String evidence) {
+  public DamagedObjectException(String key, String evidence) {
     super(key, "is damaged in storage: " + evidence);
   }
 }

@@ -1,5 +1,6 @@
 package dev.mayfly.storage;
 
+import dev.mayfly.storage.signing.SigV4;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -1,5 +1,6 @@
 package dev.mayfly.storage;
 
+import dev.mayfly.storage.http.Tls;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -73,7 +74,7 @@ public record StorageSettings(
         StoreKind.fromEnvironment(environment));
   }
 
-  StorageSettings withBucket(String name) {
+  public StorageSettings withBucket(String name) {
     return new StorageSettings(endpoints, name, region, credentials, proxy, tls, kind);
   }
 
@@ -110,7 +111,7 @@ public record StorageSettings(
   }
 
   /** The same store, reached at only one of its nodes. */
-  StorageSettings withEndpoint(URI node) {
+  public StorageSettings withEndpoint(URI node) {
     return new StorageSettings(List.of(node), bucket, region, credentials, proxy, tls, kind);
   }
 }

@@ -32,7 +32,7 @@ public enum StoreKind {
    * Whether its listings are whole, the deletes that it acknowledges are made, and a completion
    * that is cut off stores all or nothing. None of that holds for MinIO.
    */
-  boolean isTrusted() {
+  public boolean isTrusted() {
     return this != MINIO;
   }
 

@@ -4,10 +4,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads environment variables. An empty one counts as unset. */
-final class Variables {
+public final class Variables {
   private Variables() {}
 
-  static @Nullable String first(Map<String, String> environment, String... names) {
+  public static @Nullable String first(Map<String, String> environment, String... names) {
     for (String name : names) {
       String value = environment.get(name);
       if (value != null && !value.isEmpty()) {

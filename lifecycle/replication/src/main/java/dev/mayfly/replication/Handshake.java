@@ -1,6 +1,6 @@
 package dev.mayfly.replication;
 
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;

@@ -2,7 +2,7 @@ package dev.mayfly.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import dev.mayfly.worker.training.TrainingKeys;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.TrustManagerFactory;

@@ -6,7 +6,7 @@ import dev.mayfly.platform.profile.Profile;
 import dev.mayfly.platform.server.PlatformServer;
 import dev.mayfly.platform.server.PlatformSettings;
 import dev.mayfly.storage.Credentials;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -7,7 +7,7 @@ import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.cli.jobs.PrintedResult.Style;
 import dev.mayfly.client.MayflyClient;
-import dev.mayfly.client.files.StoreCatalog;
+import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;

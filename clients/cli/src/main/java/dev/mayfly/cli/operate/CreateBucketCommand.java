@@ -2,9 +2,9 @@ package dev.mayfly.cli.operate;
 
 import dev.mayfly.cli.Subcommand;
 import dev.mayfly.client.Profile;
-import dev.mayfly.storage.S3Store;
-import dev.mayfly.storage.StorageNodes;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.minio.StorageNodes;
+import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 

@@ -14,11 +14,11 @@ import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.FunctionStatus;
 import dev.mayfly.scheduler.api.MemberStatus;
-import dev.mayfly.storage.Patience;
-import dev.mayfly.storage.StorageNodes;
+import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
-import dev.mayfly.storage.Versioning;
+import dev.mayfly.storage.minio.StorageNodes;
+import dev.mayfly.storage.s3.Versioning;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -183,7 +183,7 @@ public final class DoctorCommand extends ReportingCommand {
   }
 
   private static String versions(StorageSettings bucket) throws IOException {
-    return switch (Versioning.of(bucket, Patience.DEFAULT, Layout.ROOT)) {
+    return switch (Versioning.of(bucket, RetryLimits.DEFAULT, Layout.ROOT)) {
       case OFF -> "deleted objects are not kept";
       case EXPIRING -> "a lifecycle rule removes the old versions of deleted objects";
       case UNKNOWN ->

@@ -4,7 +4,7 @@ import dev.mayfly.cli.Subcommand;
 import dev.mayfly.client.Profile;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.cluster.Secrets;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

@@ -1,6 +1,7 @@
 package dev.mayfly.client.files;
 
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.bucket.Transfers;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.protocol.ManifestKey;
@@ -77,7 +78,7 @@ public final class Downloads {
         manifests.stream().flatMap(each -> each.files().stream()).toList();
     List<Integer> indexes = IntStream.range(0, files.size()).boxed().toList();
     List<String> names = localNames(OutputPaths.normalise(location), manifests, files.size());
-    try (Staging staging = new Staging(folder)) {
+    try (DownloadFolder staging = new DownloadFolder(folder)) {
       if (Files.exists(folder)) {
         requireNoEarlierResult(folder);
       }

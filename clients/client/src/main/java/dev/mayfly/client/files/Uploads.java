@@ -1,6 +1,11 @@
 package dev.mayfly.client.files;
 
 import dev.mayfly.client.Parallel;
+import dev.mayfly.client.bucket.ClusterBucket;
+import dev.mayfly.client.put.PutCommit;
+import dev.mayfly.client.put.PutScope;
+import dev.mayfly.client.put.PutTurn;
+import dev.mayfly.client.put.UnseenUploads;
 import dev.mayfly.storage.ObjectStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -72,15 +77,15 @@ public final class Uploads {
     for (Path file : single ? List.of(local) : contents(local)) {
       files.put(FileNames.key(folder, local, file), file);
     }
-    return put(store, new FolderChange(local, !single, folder, files.keySet(), others), files);
+    return put(store, new PutScope(local, !single, folder, files.keySet(), others), files);
   }
 
-  private static Result put(ObjectStore store, FolderChange change, Map<String, Path> files)
+  private static Result put(ObjectStore store, PutScope change, Map<String, Path> files)
       throws IOException {
-    Turn turn =
-        Turn.begin(
+    PutTurn turn =
+        PutTurn.begin(
             ClusterBucket.refereeOf(store), change.prefix(), change.keys(), change.replaces());
-    Replacement replacement = new Replacement(store);
+    UnseenUploads replacement = new UnseenUploads(store);
     AtomicBoolean finished = new AtomicBoolean();
     // An upload that can't be aborted may yet complete, so the log must go on knowing of the put.
     Closeable end =
@@ -90,7 +95,7 @@ public final class Uploads {
             turn.release();
           }
         };
-    try (Sources sources = new Sources();
+    try (LocalFiles sources = new LocalFiles();
         end) {
       List<Uploaded> stored =
           turn.whileSending(
@@ -106,7 +111,7 @@ public final class Uploads {
                             replacement.stage(file.getKey(), sources.contentOf(file.getValue()))));
               });
       List<String> outputs = turn.hold().outputs();
-      FolderChange.Survey done =
+      PutScope.Survey done =
           Parallel.uninterrupted(
               () -> new PutCommit(store, change, turn, replacement).run(outputs));
       finished.set(true);
@@ -117,7 +122,7 @@ public final class Uploads {
   /** A large file holds a part in memory, so few of those go at once. */
   private static int width(Collection<Path> files) {
     boolean small = files.stream().allMatch(file -> file.toFile().length() <= SMALL_FILE_BYTES);
-    return small ? Replacement.SMALL_TRANSFERS : Parallel.TRANSFERS;
+    return small ? UnseenUploads.SMALL_TRANSFERS : Parallel.TRANSFERS;
   }
 
   private static List<Path> contents(Path folder) throws IOException {

@@ -1,2 +1,2 @@
-/** Users' data in storage: finding inputs, uploading files, and reading results and logs. */
+/** Copies files between this machine and the bucket: uploads, results and logs. */
 package dev.mayfly.client.files;

@@ -2,8 +2,8 @@ package dev.mayfly.client.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.client.LeaderChecks;
 import dev.mayfly.client.Profile;
-import dev.mayfly.client.Referee;
 import dev.mayfly.client.RefusedException;
 import dev.mayfly.client.http.Transport.Reply;
 import dev.mayfly.client.http.Transport.Request;
@@ -22,7 +22,7 @@ import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.Vouched;
 import dev.mayfly.scheduler.api.WorkerStatus;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * overload. It throws {@link RefusedException} on a final refusal, and {@link
  * dev.mayfly.client.UnavailableException} if its outcome stays unknown. Thread-safe.
  */
-public final class SchedulerApi implements Referee {
+public final class SchedulerApi implements LeaderChecks {
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(30);
 
   private final Transport transport;

@@ -1,7 +1,7 @@
 package dev.mayfly.client.submit;
 
 import dev.mayfly.api.task.TaskGraph;
-import dev.mayfly.client.files.StoreCatalog;
+import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.OutputPaths;
 import java.io.IOException;

@@ -3,6 +3,7 @@ package dev.mayfly.client.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.storage.MemoryStore;
 import java.io.IOException;

@@ -8,6 +8,7 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog.HiddenFiles;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.Speeds;
+import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.protocol.ManifestKey;

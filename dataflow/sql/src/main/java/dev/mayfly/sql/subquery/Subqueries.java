@@ -88,7 +88,7 @@ public final class Subqueries {
   public void keepIfIn(List<Expr> operands, Plan subquery, boolean wanted) {
     keepIfExists(new Plan.Filter(subquery, equal(operands, subquery)), wanted);
     if (!wanted && dividesDoubts(operands)) {
-      Doubts.of(operands, subquery, outer).forEach(doubt -> keepIfExists(doubt, false));
+      NullMatches.of(operands, subquery, outer).forEach(doubt -> keepIfExists(doubt, false));
     } else if (!wanted) {
       keep(new Expr.Not(isInDoubt(operands, subquery)));
     }
@@ -140,7 +140,7 @@ public final class Subqueries {
   /** Whether comparing the operands with some row of the subquery gives null. */
   private Expr isInDoubt(List<Expr> operands, Plan subquery) {
     if (dividesDoubts(operands)) {
-      return Doubts.of(operands, subquery, outer).stream()
+      return NullMatches.of(operands, subquery, outer).stream()
           .map(this::exists)
           .reduce((first, second) -> Scalars.apply("or", first, second))
           .orElseThrow();

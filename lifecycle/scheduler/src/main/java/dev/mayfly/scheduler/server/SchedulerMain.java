@@ -1,8 +1,8 @@
 package dev.mayfly.scheduler.server;
 
 import dev.mayfly.http.LogRotation;
-import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.util.Map;
 import org.slf4j.LoggerFactory;

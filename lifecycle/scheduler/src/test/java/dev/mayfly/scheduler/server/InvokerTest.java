@@ -14,7 +14,7 @@ import dev.mayfly.scheduler.core.Settings;
 import dev.mayfly.scheduler.server.invoker.InvokerSettings;
 import dev.mayfly.scheduler.server.invoker.LambdaInvoker;
 import dev.mayfly.storage.Credentials;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -9,7 +9,7 @@ import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.scheduler.server.members.MemberAddress;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
 import java.io.InterruptedIOException;

@@ -9,7 +9,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.scheduler.api.Refusal;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import dev.mayfly.testports.TestPorts;
 import java.net.Socket;
 import java.nio.file.Path;

@@ -5,10 +5,10 @@ import dev.mayfly.proto.Grant;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.worker.lease.Saved;
 import dev.mayfly.worker.lease.Saved.Sequel;
-import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Failures;
 import dev.mayfly.worker.task.HeapReserve;
 import dev.mayfly.worker.task.Sandbox;
+import dev.mayfly.worker.task.TaskAttempt;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** Takes an attempt from its grant to its last checkpoint or failure, on the task thread. */
 public final class AttemptRunner {
   private final Sandbox sandbox;
-  private final Attempt attempt;
+  private final TaskAttempt attempt;
   private final long token;
   private final boolean ownCode;
   private final QueuedWrites writes;
@@ -39,7 +39,7 @@ public final class AttemptRunner {
     this.sandbox = sandbox;
     this.token = grant.getLease().getToken();
     this.writes = new QueuedWrites(token, reports);
-    this.attempt = new Attempt(sandbox, grant, workerId, writes);
+    this.attempt = new TaskAttempt(sandbox, grant, workerId, writes);
     this.console = console;
     this.ownCode = OwnCode.isIn(grant.getJar());
     this.printed = new PrintedOutput(sandbox, grant.getLease(), workerId);
@@ -51,7 +51,7 @@ public final class AttemptRunner {
   }
 
   /** The attempt, to watch its progress. */
-  public Attempt attempt() {
+  public TaskAttempt attempt() {
     return attempt;
   }
 

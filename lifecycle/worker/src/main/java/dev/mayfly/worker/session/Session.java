@@ -14,10 +14,10 @@ import dev.mayfly.worker.runner.AttemptRunner;
 import dev.mayfly.worker.runner.Console;
 import dev.mayfly.worker.runner.TaskThread;
 import dev.mayfly.worker.session.InvocationEnd.Sequel;
-import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Failures;
 import dev.mayfly.worker.task.HeapReserve;
 import dev.mayfly.worker.task.Sandbox;
+import dev.mayfly.worker.task.TaskAttempt;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -117,7 +117,7 @@ final class Session implements ControlConnection.Listener, AttemptListener {
       Duration late = now.minus(wakeAt.compareTo(toldAt) > 0 ? wakeAt : toldAt);
       toldAt = now;
       if (run != null) {
-        Attempt attempt = run.attempt();
+        TaskAttempt attempt = run.attempt();
         Hindrance lost = new Hindrance(attempt.storageDelay(), starvation.until(now, late));
         keeper.hindered(run.token(), lost, now);
         keeper.progressed(run.token(), attempt.phase(), attempt.position(), attempt.progress());

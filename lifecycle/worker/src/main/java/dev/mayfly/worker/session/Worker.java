@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.protocol.WorkerIds;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.Patience;
-import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.worker.lease.Identity;
 import dev.mayfly.worker.runner.Console;
 import dev.mayfly.worker.runner.TaskThread;
@@ -67,7 +67,7 @@ public final class Worker implements AutoCloseable {
         new Worker(
             environment,
             new S3Store(
-                StorageSettings.fromEnvironment(environment), Patience.DEFAULT.repeatingLate()),
+                StorageSettings.fromEnvironment(environment), RetryLimits.DEFAULT.repeatingLate()),
             console);
     worker.coldSinceMs = processStartMs();
     worker.sandbox.beforeOwnCode(beforeOwnCode);

@@ -2,7 +2,7 @@ package dev.mayfly.worker.training;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;

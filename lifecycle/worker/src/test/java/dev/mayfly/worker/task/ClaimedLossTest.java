@@ -104,7 +104,7 @@ class ClaimedLossTest {
               }
             });
     Grant grant = new Grants(store, "job").of(complains, 0, 1).build();
-    try (Attempt attempt = new Attempt(sandbox, grant, "w", WriteTurns.AT_ONCE)) {
+    try (TaskAttempt attempt = new TaskAttempt(sandbox, grant, "w", WriteTurns.AT_ONCE)) {
       attempt.restore();
       Throwable thrown = catchThrowable(attempt::step);
       afterTheRead.execute();

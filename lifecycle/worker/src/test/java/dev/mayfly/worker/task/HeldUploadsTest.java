@@ -39,13 +39,13 @@ class HeldUploadsTest {
                 (_, method, args) -> call(method, args));
     try (Sandbox sandbox = new Sandbox(store, loader, scratch, 100 << 20)) {
       int threads = ((ThreadPoolExecutor) sandbox.transfers()).getMaximumPoolSize();
-      try (Attempt _ = write(sandbox, threads, "held")) {
+      try (TaskAttempt _ = write(sandbox, threads, "held")) {
         held.acquire(threads);
       }
       Set<Thread> busy = Set.copyOf(uploaders.values());
       assertThat(busy).hasSize(threads);
 
-      try (Attempt next = write(sandbox, 1, "csv")) {
+      try (TaskAttempt next = write(sandbox, 1, "csv")) {
         // With this, a queued upload ends too. Its thread tells that it waited, and no clock has
         // to.
         answer.countDown();
@@ -56,7 +56,7 @@ class HeldUploadsTest {
   }
 
   /** Returns an attempt that has handed over some segments for upload. */
-  private Attempt write(Sandbox sandbox, int segments, String extension) throws Exception {
+  private TaskAttempt write(Sandbox sandbox, int segments, String extension) throws Exception {
     Scripted writes =
         Scripted.once(
             task -> {
@@ -64,8 +64,8 @@ class HeldUploadsTest {
                 task.createSegment(extension).finish(0);
               }
             });
-    Attempt attempt =
-        new Attempt(sandbox, grants.of(writes, 0, 1).build(), "w", WriteTurns.AT_ONCE);
+    TaskAttempt attempt =
+        new TaskAttempt(sandbox, grants.of(writes, 0, 1).build(), "w", WriteTurns.AT_ONCE);
     attempt.restore();
     assertThat(attempt.step()).isFalse();
     return attempt;

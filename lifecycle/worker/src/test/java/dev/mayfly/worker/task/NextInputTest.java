@@ -99,7 +99,7 @@ class NextInputTest {
   private Grant.Builder hinted(Scripted task) throws Exception {
     Blob payload = grants.stored(new byte[1]);
     Grant.Builder first = grants.of(task, 0, 3);
-    try (Attempt attempt = new Attempt(sandbox, first.build(), "w", WriteTurns.AT_ONCE)) {
+    try (TaskAttempt attempt = new TaskAttempt(sandbox, first.build(), "w", WriteTurns.AT_ONCE)) {
       attempt.restore();
       assertThat(attempt.canOpenAhead()).isFalse();
       attempt.step();
@@ -111,7 +111,7 @@ class NextInputTest {
   }
 
   private Saved run(Grant.Builder grant) throws Exception {
-    try (Attempt attempt = new Attempt(sandbox, grant.build(), "w", WriteTurns.AT_ONCE)) {
+    try (TaskAttempt attempt = new TaskAttempt(sandbox, grant.build(), "w", WriteTurns.AT_ONCE)) {
       attempt.restore();
       attempt.step();
       return attempt.save(FINISHES).get();

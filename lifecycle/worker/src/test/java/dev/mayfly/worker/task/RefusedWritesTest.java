@@ -9,9 +9,9 @@ import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.MemoryStore;
-import dev.mayfly.storage.Patience;
-import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.worker.Scripted;
 import dev.mayfly.worker.training.Grants;
 import java.io.IOException;
@@ -48,9 +48,9 @@ class RefusedWritesTest {
               out.finish(1);
             });
     Grant grant = new Grants(new MemoryStore(), "job").of(writes, 0, 1).build();
-    try (S3Store store = new S3Store(settings, Patience.DEFAULT);
+    try (S3Store store = new S3Store(settings, RetryLimits.DEFAULT);
         Sandbox sandbox = new Sandbox(store, getClass().getClassLoader(), scratch, 100 << 20);
-        Attempt attempt = new Attempt(sandbox, grant, "w", WriteTurns.AT_ONCE)) {
+        TaskAttempt attempt = new TaskAttempt(sandbox, grant, "w", WriteTurns.AT_ONCE)) {
       attempt.restore();
       attempt.step();
       refusals.acquire(2);

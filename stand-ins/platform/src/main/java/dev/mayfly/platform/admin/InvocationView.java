@@ -26,8 +26,8 @@ public record InvocationView(
     long endedAt,
     @Nullable Ending ending,
     int attempts,
-    @Nullable Attempt firstAttempt,
-    @Nullable Attempt attempt) {
+    @Nullable AnnouncedAttempt firstAttempt,
+    @Nullable AnnouncedAttempt attempt) {
 
   /** Why the run exists. */
   public enum Origin {

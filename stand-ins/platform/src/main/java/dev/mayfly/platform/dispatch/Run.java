@@ -1,6 +1,6 @@
 package dev.mayfly.platform.dispatch;
 
-import dev.mayfly.platform.admin.Attempt;
+import dev.mayfly.platform.admin.AnnouncedAttempt;
 import dev.mayfly.platform.admin.Ending;
 import dev.mayfly.platform.admin.InvocationView;
 import dev.mayfly.platform.admin.InvocationView.Origin;
@@ -36,8 +36,8 @@ final class Run {
   private long deliveredAt;
   private long endedAt;
   private @Nullable Ending ending;
-  private @Nullable Attempt firstAttempt;
-  private @Nullable Attempt attempt;
+  private @Nullable AnnouncedAttempt firstAttempt;
+  private @Nullable AnnouncedAttempt attempt;
 
   Run(
       String id,
@@ -74,16 +74,17 @@ final class Run {
   void attemptStarted(ToPlatform.AttemptStarted start) {
     attempts++;
     long now = System.currentTimeMillis();
-    setAttempt(new Attempt(start.job(), start.stage(), start.task(), start.token(), now, 0, 0));
+    setAttempt(
+        new AnnouncedAttempt(start.job(), start.stage(), start.task(), start.token(), now, 0, 0));
   }
 
-  void updateAttempt(UnaryOperator<Attempt> change) {
+  void updateAttempt(UnaryOperator<AnnouncedAttempt> change) {
     if (attempt != null) {
       setAttempt(change.apply(attempt));
     }
   }
 
-  private void setAttempt(Attempt latest) {
+  private void setAttempt(AnnouncedAttempt latest) {
     attempt = latest;
     if (attempts == 1) {
       firstAttempt = latest;

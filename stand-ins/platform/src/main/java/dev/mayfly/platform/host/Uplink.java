@@ -6,7 +6,7 @@ import dev.mayfly.platform.link.LinkTicket;
 import dev.mayfly.platform.link.SelectorLoop;
 import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.link.ToPlatform;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

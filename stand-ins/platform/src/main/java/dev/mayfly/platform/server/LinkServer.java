@@ -7,7 +7,7 @@ import dev.mayfly.platform.link.LinkTicket;
 import dev.mayfly.platform.link.SelectorLoop;
 import dev.mayfly.platform.link.ToHost;
 import dev.mayfly.platform.link.ToPlatform;
-import dev.mayfly.storage.SigV4;
+import dev.mayfly.storage.signing.SigV4;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

@@ -1,7 +1,7 @@
 package dev.mayfly.platform.server;
 
 import dev.mayfly.storage.Credentials;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import java.nio.file.Path;
 import java.time.Duration;
 

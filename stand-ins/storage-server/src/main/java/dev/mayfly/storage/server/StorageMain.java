@@ -3,7 +3,7 @@ package dev.mayfly.storage.server;
 import dev.mayfly.http.LogRotation;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import dev.mayfly.storage.server.faults.FaultInjector;
 import dev.mayfly.storage.server.faults.FaultProfile;
 import dev.mayfly.storage.server.faults.S3Limits;

@@ -3,7 +3,7 @@ package dev.mayfly.storage.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.storage.server.faults.FaultInjector;
 import dev.mayfly.storage.server.faults.FaultProfile;
 import dev.mayfly.storage.server.faults.S3Limits;

@@ -1,8 +1,8 @@
 package dev.mayfly.storage.server;
 
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;

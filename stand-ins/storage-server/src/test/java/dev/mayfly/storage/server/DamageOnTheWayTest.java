@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.ObjectInfo;
-import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

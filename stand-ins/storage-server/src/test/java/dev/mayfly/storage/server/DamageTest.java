@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.S3Store;
-import dev.mayfly.storage.SigV4;
+import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.signing.SigV4;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.Patience;
-import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.RetryLimits;
+import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.storage.server.faults.FaultProfile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,7 +35,7 @@ class FaultyContractTest extends StoreContract {
     store =
         new S3Store(
             Fixtures.settings(server.uri()),
-            new Patience(Duration.ofMillis(300), Duration.ofMinutes(2)));
+            new RetryLimits(Duration.ofMillis(300), Duration.ofMinutes(2)));
   }
 
   @AfterAll
@@ -63,7 +63,7 @@ class FaultyContractTest extends StoreContract {
           var reader =
               new S3Store(
                   Fixtures.settings(cutting.uri()),
-                  new Patience(Duration.ofMillis(100), Duration.ofMinutes(1)));
+                  new RetryLimits(Duration.ofMillis(100), Duration.ofMinutes(1)));
           InputStream in = reader.read("k", 0, bytes.length, null)) {
         assertThat(in.readNBytes(90_000)).isEqualTo(Arrays.copyOf(bytes, 90_000));
         assertThat(cutting.statistics().faults().get(fault)).isGreaterThanOrEqualTo(4);

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.Patience;
+import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
 import dev.mayfly.storage.server.faults.FaultProfile;
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 final class Fixtures {
   static final Credentials KEYS = new Credentials("tester", "a-secret-for-tests");
   static final String BUCKET = "bucket";
-  static final Patience BRIEF = new Patience(Duration.ofSeconds(5), Duration.ZERO);
+  static final RetryLimits BRIEF = new RetryLimits(Duration.ofSeconds(5), Duration.ZERO);
 
   private Fixtures() {}
 

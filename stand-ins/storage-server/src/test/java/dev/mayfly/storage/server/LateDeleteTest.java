@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.S3Store;
-import dev.mayfly.storage.SigV4;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.signing.SigV4;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.Patience;
-import dev.mayfly.storage.S3Store;
-import dev.mayfly.storage.SigV4;
+import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
-import dev.mayfly.storage.UrlText;
+import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.signing.SigV4;
+import dev.mayfly.storage.signing.UrlText;
 import dev.mayfly.testports.TestPorts;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -71,7 +71,7 @@ final class Minio {
    * killed then, no node can start for two minutes.
    */
   private void awaitStarted() throws IOException {
-    Instant deadline = Instant.now().plus(Patience.DEFAULT.total());
+    Instant deadline = Instant.now().plus(RetryLimits.DEFAULT.total());
     try (HttpClient http = HttpClient.newHttpClient()) {
       for (URI node : endpoints) {
         while (!isHealthy(http, node)) {

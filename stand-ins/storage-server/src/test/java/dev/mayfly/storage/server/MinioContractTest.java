@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.S3Store;
-import dev.mayfly.storage.StorageNodes;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.minio.StorageNodes;
+import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;

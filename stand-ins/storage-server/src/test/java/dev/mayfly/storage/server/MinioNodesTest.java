@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.LostUploadException;
-import dev.mayfly.storage.NodeWatch;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.Patience;
-import dev.mayfly.storage.S3Store;
-import dev.mayfly.storage.StorageNodes;
+import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.minio.NodeWatch;
+import dev.mayfly.storage.minio.StorageNodes;
+import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.net.URI;
@@ -331,7 +331,7 @@ final class MinioNodesTest {
   void anUploadThatARollingRestartLeavesOnTooFewDisksIsLost() throws Exception {
     start(4);
     minio.kill(0);
-    var patience = new Patience(Duration.ofSeconds(5), Duration.ofSeconds(15));
+    var patience = new RetryLimits(Duration.ofSeconds(5), Duration.ofSeconds(15));
     try (var client = new S3Store(store.settings(), patience)) {
       ObjectStore.Upload begun = client.upload("begun");
       begun.begin();

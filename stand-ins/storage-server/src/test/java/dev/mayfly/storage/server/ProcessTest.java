@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
+import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;

@@ -15,8 +15,8 @@ import dev.mayfly.proto.ObjectRef;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.worker.lease.Saved.Sequel;
-import dev.mayfly.worker.task.Attempt;
 import dev.mayfly.worker.task.Sandbox;
+import dev.mayfly.worker.task.TaskAttempt;
 import dev.mayfly.worker.task.WriteTurns;
 import dev.mayfly.worker.training.Grants;
 import java.nio.file.Path;
@@ -69,7 +69,7 @@ public final class StateComparison {
     Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
     try (Sandbox sandbox = new Sandbox(store, getClass().getClassLoader(), scratch, HEAP)) {
       Grant.Builder grant = grants.of(task(), 0, ROWS).setIntermediate(true);
-      Attempt attempt = restored(sandbox, grant);
+      TaskAttempt attempt = restored(sandbox, grant);
       for (int part = 1; attempt.step(); ) {
         if (part < parts && attempt.position() >= ROWS * part / parts) {
           part++;
@@ -95,13 +95,13 @@ public final class StateComparison {
         (double) (System.nanoTime() - began) / 1e9);
   }
 
-  private static Attempt restored(Sandbox sandbox, Grant.Builder grant) throws Exception {
-    Attempt attempt = new Attempt(sandbox, grant.build(), "worker", WriteTurns.AT_ONCE);
+  private static TaskAttempt restored(Sandbox sandbox, Grant.Builder grant) throws Exception {
+    TaskAttempt attempt = new TaskAttempt(sandbox, grant.build(), "worker", WriteTurns.AT_ONCE);
     attempt.restore();
     return attempt;
   }
 
-  private Checkpoint save(Attempt attempt, Sequel sequel) throws Exception {
+  private Checkpoint save(TaskAttempt attempt, Sequel sequel) throws Exception {
     Checkpoint checkpoint = attempt.save(sequel).get().checkpoint();
     segments += checkpoint.getSegmentsCount();
     segmentBytes += checkpoint.getSegmentsList().stream().mapToLong(ObjectRef::getSize).sum();

@@ -1,7 +1,7 @@
 package dev.mayfly.benchmarks.front;
 
 import dev.mayfly.benchmarks.pool.Table;
-import dev.mayfly.storage.Frames;
+import dev.mayfly.storage.http.Frames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.WritableByteChannel;

@@ -1,6 +1,6 @@
 package dev.mayfly.benchmarks.front;
 
-import dev.mayfly.storage.UrlText;
+import dev.mayfly.storage.signing.UrlText;
 import java.net.ProtocolException;
 import java.util.HashMap;
 import java.util.List;

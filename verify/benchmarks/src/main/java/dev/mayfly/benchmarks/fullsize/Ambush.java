@@ -1,6 +1,6 @@
 package dev.mayfly.benchmarks.fullsize;
 
-import dev.mayfly.platform.admin.Attempt;
+import dev.mayfly.platform.admin.AnnouncedAttempt;
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.admin.InvocationView;
 import dev.mayfly.platform.admin.PlatformClient;
@@ -40,9 +40,9 @@ record Ambush(PlatformClient platform, Timeline calm, Phase phase, FaultKind kin
     Instant deadline = Instant.now().plus(LASTING);
     String stage = Integer.toString(stage());
     while (Instant.now().isBefore(deadline)) {
-      Map<String, Attempt> bySandbox = new LinkedHashMap<>();
+      Map<String, AnnouncedAttempt> bySandbox = new LinkedHashMap<>();
       for (InvocationView run : platform.invocations()) {
-        Attempt attempt = run.attempt();
+        AnnouncedAttempt attempt = run.attempt();
         if (attempt != null && attempt.job().equals(job) && attempt.stage().equals(stage)) {
           bySandbox.put(run.sandbox(), attempt);
         }
@@ -58,7 +58,7 @@ record Ambush(PlatformClient platform, Timeline calm, Phase phase, FaultKind kin
     throw new IOException("no worker was met in the phase " + phase);
   }
 
-  private boolean isDue(Attempt attempt, Collection<Attempt> inStage) {
+  private boolean isDue(AnnouncedAttempt attempt, Collection<AnnouncedAttempt> inStage) {
     return attempt.endedAt() == 0
         && switch (phase) {
           case FETCH -> attempt.runningAt() == 0;

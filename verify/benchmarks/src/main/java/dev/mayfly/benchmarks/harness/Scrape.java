@@ -3,7 +3,7 @@ package dev.mayfly.benchmarks.harness;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.client.Profile;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

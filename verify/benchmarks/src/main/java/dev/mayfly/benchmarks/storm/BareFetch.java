@@ -2,8 +2,8 @@ package dev.mayfly.benchmarks.storm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.mayfly.storage.S3Store;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.worker.runner.Console;
 import dev.mayfly.worker.session.Worker;
 import java.io.FileDescriptor;

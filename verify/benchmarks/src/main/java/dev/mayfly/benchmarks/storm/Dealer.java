@@ -1,7 +1,7 @@
 package dev.mayfly.benchmarks.storm;
 
 import dev.mayfly.protocol.Invocation;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import dev.mayfly.worker.training.LoopbackScheduler;
 import java.io.IOException;
 import java.net.DatagramSocket;

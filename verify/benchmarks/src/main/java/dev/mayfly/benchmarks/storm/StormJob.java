@@ -7,7 +7,7 @@ import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.submit.StageCode;
 import dev.mayfly.cluster.Installation;
-import dev.mayfly.platform.admin.Attempt;
+import dev.mayfly.platform.admin.AnnouncedAttempt;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.proto.LeaseRef;
@@ -120,7 +120,7 @@ final class StormJob {
   }
 
   /** Whether an attempt is one of the job's own, and not of its floor. */
-  boolean owns(Attempt attempt) {
+  boolean owns(AnnouncedAttempt attempt) {
     return attempt.job().equals(id()) && Integer.parseInt(attempt.stage()) != FLOOR_STAGE;
   }
 

@@ -16,7 +16,7 @@ import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.UrlText;
+import dev.mayfly.storage.signing.UrlText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

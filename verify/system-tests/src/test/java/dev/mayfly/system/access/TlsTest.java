@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.platform.admin.Injection;
 import dev.mayfly.platform.profile.FaultKind;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import dev.mayfly.system.fixture.Nightly;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.SchedulerPorts;

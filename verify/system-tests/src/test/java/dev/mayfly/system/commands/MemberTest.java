@@ -3,7 +3,7 @@ package dev.mayfly.system.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.cluster.Users;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.Eventually;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.manifest.Manifest;
-import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;

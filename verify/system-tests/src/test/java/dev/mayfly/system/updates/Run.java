@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.client.MayflyClient;
 import dev.mayfly.client.RefusedException;
-import dev.mayfly.client.files.StoreCatalog;
+import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.JobState;

@@ -10,6 +10,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.Job;
 import java.time.Duration;
 import java.util.HashMap;

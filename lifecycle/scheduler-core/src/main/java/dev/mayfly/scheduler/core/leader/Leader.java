@@ -18,6 +18,9 @@ import dev.mayfly.scheduler.core.leader.failures.Budgets;
 import dev.mayfly.scheduler.core.leader.failures.Expiry;
 import dev.mayfly.scheduler.core.leader.failures.Setbacks;
 import dev.mayfly.scheduler.core.leader.fleet.Fleet;
+import dev.mayfly.scheduler.core.leader.history.Inquiries;
+import dev.mayfly.scheduler.core.leader.history.LostManifests;
+import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.placement.Hosts;
 import dev.mayfly.scheduler.core.leader.placement.Placement;
 import dev.mayfly.scheduler.core.leader.placement.StageOpener;
@@ -109,7 +112,7 @@ public final class Leader {
         new Reception(
             context, executors, workforce, fleet, expiry, budgets, attempts, recovery, vouching,
             timeline);
-    Adoption adoption = new Adoption(context, chores);
+    LostManifests adoption = new LostManifests(context, chores);
     inquiries = new Inquiries(context, vouching, adoption);
     publisher = new Publisher(context, chores, recovery, vouching, adoption);
     janitor = new Janitor(context, chores, vouching, memory);

@@ -13,6 +13,9 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.leader.context.Chores;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.history.LostManifests;
+import dev.mayfly.scheduler.core.leader.history.ReceiptShelf;
+import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.Job;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,18 +29,18 @@ import java.util.function.Consumer;
  * and the write each lie between a new marker and a listing, and are done again unless those show
  * the right bucket.
  */
-final class Publisher {
+public final class Publisher {
   private static final int MANIFEST_FORMAT = 1;
 
   /** Its format is no manifest's, so a reader that knows of no tombstones refuses it. */
-  static final ByteString TOMBSTONE =
+  public static final ByteString TOMBSTONE =
       ByteString.copyFromUtf8("{\"formatVersion\":2,\"removed\":true}");
 
   private final LeaderContext context;
   private final Chores chores;
   private final Recovery recovery;
   private final Vouching vouching;
-  private final Adoption adoption;
+  private final LostManifests adoption;
   private final ReceiptShelf receipts;
 
   /** Jobs of earlier leaders. A log that went back by a moment may not know that one published. */
@@ -51,7 +54,7 @@ final class Publisher {
       Chores chores,
       Recovery recovery,
       Vouching vouching,
-      Adoption adoption) {
+      LostManifests adoption) {
     this.vouching = vouching;
     this.adoption = adoption;
     inherited = new HashSet<>(context.state.activeJobs());

@@ -19,6 +19,7 @@ import dev.mayfly.scheduler.core.leader.executors.LiveAttempt;
 import dev.mayfly.scheduler.core.leader.failures.Budgets;
 import dev.mayfly.scheduler.core.leader.failures.Expiry;
 import dev.mayfly.scheduler.core.leader.fleet.Fleet;
+import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.report.Timeline;
 import dev.mayfly.scheduler.core.state.Task;
 

@@ -17,6 +17,7 @@ import dev.mayfly.scheduler.core.Metric;
 import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Verdict;
 import java.util.HashMap;

@@ -12,7 +12,7 @@ import dev.mayfly.storage.DamagedObjectException;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;

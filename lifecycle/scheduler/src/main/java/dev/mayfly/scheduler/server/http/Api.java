@@ -15,7 +15,7 @@ import dev.mayfly.scheduler.server.loop.Driver;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Directory;
 import dev.mayfly.scheduler.server.metrics.Metrics;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -4,7 +4,7 @@ import dev.mayfly.http.Exchange;
 import dev.mayfly.http.Response;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import dev.mayfly.scheduler.server.members.Directory;
-import dev.mayfly.storage.Tls;
+import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

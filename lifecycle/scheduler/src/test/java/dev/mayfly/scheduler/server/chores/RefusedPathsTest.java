@@ -10,10 +10,10 @@ import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.storage.Credentials;
-import dev.mayfly.storage.Patience;
-import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -47,7 +47,7 @@ class RefusedPathsTest {
         new S3Store(
             new StorageSettings(List.of(endpoint), "bucket", new Credentials("key", "secret"))
                 .withKind(StoreKind.S3),
-            new Patience(Duration.ofSeconds(20), Duration.ofMillis(200)));
+            new RetryLimits(Duration.ofSeconds(20), Duration.ofMillis(200)));
   }
 
   private void answer(HttpExchange call) throws IOException {

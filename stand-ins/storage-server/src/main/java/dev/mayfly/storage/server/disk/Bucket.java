@@ -3,7 +3,7 @@ package dev.mayfly.storage.server.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.storage.Keys;
-import dev.mayfly.storage.SigV4;
+import dev.mayfly.storage.signing.SigV4;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package dev.mayfly.storage.server.s3;
 
 import dev.mayfly.http.SigV4Verifier.Verified;
-import dev.mayfly.storage.SigV4;
+import dev.mayfly.storage.signing.SigV4;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

@@ -1,8 +1,8 @@
 package dev.mayfly.storage.server.s3;
 
 import dev.mayfly.http.Exchange;
-import dev.mayfly.storage.UrlText;
 import dev.mayfly.storage.server.disk.Bucket;
+import dev.mayfly.storage.signing.UrlText;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package dev.mayfly.storage.server.s3;
 
-import dev.mayfly.storage.SigV4;
+import dev.mayfly.storage.signing.SigV4;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.function.Consumer;

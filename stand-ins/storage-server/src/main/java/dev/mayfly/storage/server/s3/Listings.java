@@ -2,9 +2,9 @@ package dev.mayfly.storage.server.s3;
 
 import dev.mayfly.http.Response;
 import dev.mayfly.storage.Keys;
-import dev.mayfly.storage.UrlText;
 import dev.mayfly.storage.server.disk.Description;
 import dev.mayfly.storage.server.disk.MultipartUploads.Upload;
+import dev.mayfly.storage.signing.UrlText;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -1,10 +1,10 @@
 package dev.mayfly.storage.server.s3;
 
 import dev.mayfly.http.Response;
-import dev.mayfly.storage.SigV4;
 import dev.mayfly.storage.server.disk.Description;
 import dev.mayfly.storage.server.disk.MultipartUploads.Upload;
 import dev.mayfly.storage.server.disk.StagedFile;
+import dev.mayfly.storage.signing.SigV4;
 import java.io.IOException;
 import java.security.MessageDigest;
 import java.time.Instant;

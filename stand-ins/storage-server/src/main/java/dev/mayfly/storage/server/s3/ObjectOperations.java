@@ -1,8 +1,8 @@
 package dev.mayfly.storage.server.s3;
 
 import dev.mayfly.http.Response;
-import dev.mayfly.storage.Frames;
-import dev.mayfly.storage.S3Store;
+import dev.mayfly.storage.http.Frames;
+import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.storage.server.disk.Description;
 import dev.mayfly.storage.server.disk.OpenObject;
 import dev.mayfly.storage.server.disk.StagedFile;

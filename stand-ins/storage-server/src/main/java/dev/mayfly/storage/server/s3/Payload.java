@@ -2,8 +2,8 @@ package dev.mayfly.storage.server.s3;
 
 import dev.mayfly.http.Exchange;
 import dev.mayfly.http.SigV4Verifier.Verified;
-import dev.mayfly.storage.SigV4;
 import dev.mayfly.storage.server.disk.StagedFile;
+import dev.mayfly.storage.signing.SigV4;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -8,10 +8,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.http.Exchange;
 import dev.mayfly.http.Response;
 import dev.mayfly.storage.Keys;
-import dev.mayfly.storage.S3Store;
-import dev.mayfly.storage.UrlText;
+import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.storage.server.disk.Bucket;
 import dev.mayfly.storage.server.disk.DataFolder;
+import dev.mayfly.storage.signing.UrlText;
 import java.util.Set;
 import java.util.stream.Collectors;
 

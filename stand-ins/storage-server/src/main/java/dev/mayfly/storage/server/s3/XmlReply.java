@@ -3,8 +3,8 @@ package dev.mayfly.storage.server.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.http.Response;
-import dev.mayfly.storage.Frames;
-import dev.mayfly.storage.Xml;
+import dev.mayfly.storage.http.Frames;
+import dev.mayfly.storage.s3.Xml;
 import java.nio.ByteBuffer;
 
 /** An element being built: a reply's root, or something to nest in it. */

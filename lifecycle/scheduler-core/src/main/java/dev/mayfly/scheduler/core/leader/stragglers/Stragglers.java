@@ -26,9 +26,9 @@ import java.util.function.ToIntFunction;
  * chooses.
  */
 public final class Stragglers {
-  private record Watch(StagePace pace, Bets bets) {
+  private record Watch(StagePace pace, RemedyBudget bets) {
     Watch(int slots) {
-      this(new StagePace(slots), new Bets(slots));
+      this(new StagePace(slots), new RemedyBudget(slots));
     }
   }
 
@@ -136,7 +136,7 @@ public final class Stragglers {
 
   private void tend(LiveAttempt attempt, StageForecast forecast, double even) {
     Lease lease = attempt.lease;
-    Bets bets = watch(lease.task().stage()).bets();
+    RemedyBudget bets = watch(lease.task().stage()).bets();
     long doubtMs = doubtMs(attempt, forecast.pace());
     boolean silent = doubtMs == forecast.pace().unusualSilenceMs(silenceMs(attempt));
     if (runsWell(attempt)) {

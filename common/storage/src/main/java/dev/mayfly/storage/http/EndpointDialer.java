@@ -1,0 +1,113 @@
+package dev.mayfly.storage.http;
+
+import dev.mayfly.storage.RetryLimits;
+import dev.mayfly.storage.StorageSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to endpoints, trying every address of a name. Thread-safe. */
+public final class EndpointDialer {
+  private final StorageSettings settings;
+  private final Proxy proxy;
+  private final boolean nearStore;
+  private @Nullable SSLContext tls;
+
+  public EndpointDialer(StorageSettings settings, RetryLimits patience) {
+    nearStore = patience.repeatsLate();
+    this.settings = settings;
+    this.proxy = proxy(settings.proxy());
+  }
+
+  /** Fails if the endpoint needs a truststore that can't be read, which no retry would cure. */
+  public synchronized void prepare(Endpoint endpoint) throws IOException {
+    if (tls == null && endpoint.isSecure()) {
+      tls = settings.tls().serviceContext();
+    }
+  }
+
+  public HttpConnection connect(Endpoint endpoint, Retries retries) throws IOException {
+    Socket socket = reach(endpoint, addresses(endpoint), retries);
+    try {
+      socket.setTcpNoDelay(true);
+      if (nearStore) {
+        socket.setSendBufferSize(SlowTransfers.SEND_BUFFER_BYTES);
+      }
+      SSLContext context = context(endpoint);
+      String host = endpoint.uri.getHost();
+      return new HttpConnection(
+          endpoint,
+          socket,
+          context == null ? socket : Tls.secure(context, socket, host, endpoint.port()));
+    } catch (IOException | RuntimeException e) {
+      socket.close();
+      throw e;
+    }
+  }
+
+  /** Starts at the address that last worked. */
+  public Socket reach(Endpoint endpoint, List<InetSocketAddress> addresses, Retries retries)
+      throws IOException {
+    int first = endpoint.addressTurn;
+    for (int tried = 0; ; tried++) {
+      boolean last = tried == addresses.size() - 1;
+      Socket socket = new Socket(proxy);
+      try {
+        socket.setSoTimeout(retries.stallMillis());
+        socket.connect(
+            addresses.get(Math.floorMod(first + tried, addresses.size())),
+            retries.connectMillis(!last || settings.endpoints().size() > 1));
+        endpoint.addressTurn = first + tried;
+        return socket;
+      } catch (IOException e) {
+        socket.close();
+        if (last) {
+          if (e instanceof SocketTimeoutException) {
+            endpoint.foundSilent();
+          }
+          throw e;
+        }
+      }
+    }
+  }
+
+  private List<InetSocketAddress> addresses(Endpoint endpoint) throws UnknownHostException {
+    String host = endpoint.uri.getHost();
+    try {
+      return Stream.of(InetAddress.getAllByName(host))
+          .map(address -> new InetSocketAddress(address, endpoint.port()))
+          .toList();
+    } catch (UnknownHostException e) {
+      if (settings.proxy() == null) {
+        throw e;
+      }
+      // The proxy may know the name.
+      return List.of(InetSocketAddress.createUnresolved(host, endpoint.port()));
+    }
+  }
+
+  private synchronized @Nullable SSLContext context(Endpoint endpoint) throws IOException {
+    prepare(endpoint);
+    return endpoint.isSecure() ? tls : null;
+  }
+
+  private static Proxy proxy(@Nullable String hostAndPort) {
+    if (hostAndPort == null) {
+      return Proxy.NO_PROXY;
+    }
+    URI uri = URI.create("socks://" + hostAndPort);
+    if (uri.getHost() == null || uri.getPort() < 0) {
+      throw new IllegalArgumentException("a storage proxy must be host:port, not " + hostAndPort);
+    }
+    return new Proxy(Proxy.Type.SOCKS, new InetSocketAddress(uri.getHost(), uri.getPort()));
+  }
+}

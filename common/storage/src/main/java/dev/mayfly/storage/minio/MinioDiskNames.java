@@ -1,0 +1,74 @@
+package dev.mayfly.storage.minio;
+
+import dev.mayfly.storage.http.Reply;
+import dev.mayfly.storage.http.Retries;
+import dev.mayfly.storage.s3.S3Request;
+import dev.mayfly.storage.s3.S3Transport;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+
+/**
+ * Asks MinIO which names its disks hold in one folder, which takes {@code admin:InspectData}. No
+ * single node is needed for that, and nothing caps it. The names include those of deleted files, so
+ * they only say where to list.
+ */
+final class MinioDiskNames {
+  /** Every disk has this file. */
+  private static final String SYSTEM = ".minio.sys";
+
+  private static final String FORMAT = "format.json";
+
+  /** MinIO first asks every node about itself, and waits so long for one that is silent. */
+  private static final long WORK_MILLIS = 20_000;
+
+  private MinioDiskNames() {}
+
+  /**
+   * The names that start with a prefix, each up to the next slash and including it. A file's name
+   * ends in a slash too, since a disk keeps it as a folder.
+   */
+  static Set<String> startingWith(
+      S3Transport transport, String prefix, MinioDisks disks, Retries retries) throws IOException {
+    String bucket = transport.settings.bucket();
+    Set<String> paths =
+        inspect(transport, bucket, prefix.replaceAll("[*\\[\\\\]", "?") + "*", retries);
+    // A disk that does not answer is left out in silence.
+    Set<String> roots = new HashSet<>();
+    for (String path : inspect(transport, SYSTEM, FORMAT, retries)) {
+      if (path.endsWith(SYSTEM + "/" + FORMAT)) {
+        roots.add(path.substring(0, path.lastIndexOf(SYSTEM)) + bucket + "/");
+      }
+    }
+    if (roots.size() < disks.answering()) {
+      throw new IOException("only " + roots.size() + " disks gave their names");
+    }
+    Set<String> names = new TreeSet<>();
+    for (String root : roots) {
+      paths.stream()
+          .filter(path -> path.startsWith(root + prefix) && path.endsWith("/"))
+          .forEach(path -> names.add(path.substring(root.length())));
+    }
+    return names;
+  }
+
+  /** The paths that match a pattern, each after the node and the folder of its disk. */
+  private static Set<String> inspect(
+      S3Transport transport, String volume, String pattern, Retries retries) throws IOException {
+    S3Request request =
+        S3Request.minioAdmin("inspect-data").parameter("volume", volume).parameter("file", pattern);
+    request.workMillis = WORK_MILLIS;
+    request.isSentOnce = true;
+    Set<String> paths = new HashSet<>();
+    try (Reply reply = transport.stream(request, retries);
+        var archive = new ZipInputStream(new SealedReply(reply))) {
+      for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
+        paths.add(entry.getName());
+      }
+    }
+    return paths;
+  }
+}

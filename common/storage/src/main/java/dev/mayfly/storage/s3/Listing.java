@@ -1,0 +1,201 @@
+package dev.mayfly.storage.s3;
+
+import dev.mayfly.storage.Keys;
+import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.http.Reply;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists a prefix on a store whose pages can be believed. Each page names the next, so a long
+ * listing is cut into stretches of keys that are listed at once. The cuts are guesses from the keys
+ * seen so far: a bad one costs a request, never a key. MinIO needs a {@link MinioListing} instead.
+ */
+public final class Listing {
+  private static final int WIDTH = 24;
+
+  /** The keys above {@code after} and up to {@code last}, from a page's token on. */
+  private record Stretch(String after, @Nullable String last, @Nullable String token) {
+    boolean endsBefore(String key) {
+      return last != null && Keys.compare(key, last) > 0;
+    }
+  }
+
+  private record Page(List<ObjectInfo> objects, @Nullable Stretch rest) {}
+
+  private final S3Transport transport;
+  private final String prefix;
+
+  public Listing(S3Transport transport, String prefix) {
+    this.transport = transport;
+    this.prefix = prefix;
+  }
+
+  List<ObjectInfo> firstPage() throws IOException {
+    return fetch(new Stretch("", null, null)).objects();
+  }
+
+  public List<ObjectInfo> all() throws IOException {
+    Page first = fetch(new Stretch("", null, null));
+    List<ObjectInfo> objects = new ArrayList<>(first.objects());
+    if (first.rest() != null) {
+      complete(first, objects);
+    }
+    objects.sort((left, right) -> Keys.compare(left.key(), right.key()));
+    return objects;
+  }
+
+  /** Holds one page at a time. */
+  void browse(Consumer<String> keys) throws IOException {
+    try {
+      for (Stretch rest = new Stretch("", null, null); rest != null; ) {
+        Page page = fetch(rest);
+        page.objects().forEach(object -> keys.accept(object.key()));
+        rest = page.rest();
+      }
+    } catch (S3Exception refused) {
+      if (!refused.isDenial()) {
+        throw refused;
+      }
+    }
+  }
+
+  private void complete(Page first, List<ObjectInfo> objects) throws IOException {
+    ExecutorService threads =
+        Executors.newFixedThreadPool(WIDTH, Thread.ofPlatform().name("listing").daemon().factory());
+    try {
+      addRest(first, objects, new ExecutorCompletionService<>(threads));
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while listing " + prefix);
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private void addRest(Page first, List<ObjectInfo> objects, CompletionService<Page> pages)
+      throws ExecutionException, InterruptedException {
+    int open = 0;
+    for (Page page = first; ; open--) {
+      for (Stretch stretch : divideRest(page, WIDTH - open - 1)) {
+        var _ = pages.submit(() -> fetch(stretch));
+        open++;
+      }
+      if (open == 0) {
+        return;
+      }
+      page = pages.take().get();
+      objects.addAll(page.objects());
+    }
+  }
+
+  private S3Request request(Stretch stretch) {
+    S3Request request = S3Store.listing(prefix);
+    if (stretch.token() != null) {
+      return request.parameter("continuation-token", stretch.token());
+    }
+    return stretch.after().isEmpty() ? request : request.parameter("start-after", stretch.after());
+  }
+
+  public static ObjectInfo objectOf(String entry, boolean encoded) throws IOException {
+    long size = Reply.number(Xml.required(entry, "Size"), 10);
+    return new ObjectInfo(
+        S3Store.key(entry, "Key", encoded),
+        size,
+        Xml.text(entry, "ETag"),
+        Xml.text(entry, "LastModified"));
+  }
+
+  private Page fetch(Stretch stretch) throws IOException {
+    String page = transport.call(request(stretch)).text();
+    boolean encoded = S3Store.isUrlEncoded(page);
+    List<ObjectInfo> objects = new ArrayList<>();
+    for (String entry : Xml.all(page, "Contents")) {
+      ObjectInfo object = objectOf(entry, encoded);
+      if (stretch.endsBefore(object.key())) {
+        return new Page(objects, null);
+      } else if (Keys.compare(object.key(), stretch.after()) > 0) {
+        objects.add(object);
+      }
+    }
+    if (!S3Store.isTruncated(page)) {
+      return new Page(objects, null);
+    }
+    String token = Xml.required(page, "NextContinuationToken");
+    return new Page(objects, new Stretch(stretch.after(), stretch.last(), token));
+  }
+
+  private List<Stretch> divideRest(Page page, int mostCuts) {
+    Stretch rest = page.rest();
+    List<Stretch> stretches = new ArrayList<>();
+    if (rest == null) {
+      return stretches;
+    }
+    for (String cut : guessCuts(page.objects())) {
+      if (stretches.size() >= mostCuts || rest.endsBefore(cut) || cut.equals(rest.last())) {
+        break;
+      }
+      stretches.add(new Stretch(rest.after(), cut, rest.token()));
+      rest = new Stretch(cut, rest.last(), null);
+    }
+    stretches.add(rest);
+    return stretches;
+  }
+
+  /**
+   * Counts on from a page's last key as an odometer does, with the characters that vary in the
+   * page. After {@code a-0000} to {@code a-0999} come {@code a-1}, {@code a-2} and so on.
+   */
+  private List<String> guessCuts(List<ObjectInfo> page) {
+    List<String> cuts = new ArrayList<>();
+    if (page.size() < 2) {
+      return cuts;
+    }
+    NavigableSet<Character> digits = new TreeSet<>();
+    for (int i = 1; i < page.size(); i++) {
+      String key = page.get(i).key();
+      int at = firstDifference(page.get(i - 1).key(), key);
+      if (at < key.length() && key.charAt(at) < 128 && Character.isLetterOrDigit(key.charAt(at))) {
+        digits.add(key.charAt(at));
+      }
+    }
+    String first = page.getFirst().key();
+    String last = page.getLast().key();
+    int varying = Math.min(last.length() - 1, firstDifference(first, last));
+    for (int at = varying; at >= prefix.length() && cuts.size() < WIDTH; at--) {
+      char own = last.charAt(at);
+      if (own == '0' || digits.contains(own)) {
+        // Where the page itself varies, it took several values to fill it.
+        char from = at == varying && at < first.length() ? first.charAt(at) : own;
+        int stride =
+            Math.max(1, digits.subSet((char) Math.min(from, own), false, own, true).size());
+        List<Character> later = List.copyOf(digits.tailSet(own, false));
+        for (int i = stride - 1; i < later.size(); i += stride) {
+          cuts.add(last.substring(0, at) + later.get(i));
+        }
+      }
+    }
+    return cuts;
+  }
+
+  private static int firstDifference(String left, String right) {
+    int at = 0;
+    while (at < left.length() && at < right.length() && left.charAt(at) == right.charAt(at)) {
+      at++;
+    }
+    return at;
+  }
+}

@@ -1,0 +1,494 @@
+package dev.mayfly.storage.s3;
+
+import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RequestCounts;
+import dev.mayfly.storage.RetryLimits;
+import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.http.Endpoint;
+import dev.mayfly.storage.http.EndpointDialer;
+import dev.mayfly.storage.http.HttpConnection;
+import dev.mayfly.storage.http.Lateness;
+import dev.mayfly.storage.http.Liveness;
+import dev.mayfly.storage.http.Race;
+import dev.mayfly.storage.http.Reply;
+import dev.mayfly.storage.http.Retries;
+import dev.mayfly.storage.http.SlowTransfers;
+import dev.mayfly.storage.http.Watchdog;
+import dev.mayfly.storage.minio.MinioQuorum;
+import dev.mayfly.storage.signing.SigV4;
+import dev.mayfly.storage.signing.UrlText;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Signs requests and gets them answered by some endpoint, retrying what may pass. Thread-safe. */
+public final class S3Transport {
+  private static final int MOST_COPIES = 3;
+
+  /** A store usually does a request's work this many times as fast as its deadline allows. */
+  private static final int USUAL_SPEED_UP = 4;
+
+  final RetryLimits patience;
+  final StoreKind kind;
+
+  public final MinioQuorum quorum;
+  public final StorageSettings settings;
+
+  private final SigV4 signer;
+  private final EndpointDialer dialer;
+  private final Liveness liveness;
+  private final List<Endpoint> endpoints = new ArrayList<>();
+
+  /** Starts anywhere, so that a storm of new workers does not all begin at the first endpoint. */
+  private final AtomicInteger turn = new AtomicInteger(ThreadLocalRandom.current().nextInt());
+
+  private final AtomicLong reads = new AtomicLong();
+  private final AtomicLong writes = new AtomicLong();
+  private final AtomicLong sentBytes = new AtomicLong();
+  private final Set<S3Request> retrying = ConcurrentHashMap.newKeySet();
+  private final Lateness lateReads = new Lateness();
+  private final Lateness lateWrites = new Lateness();
+
+  /** One copy of a request. The first is number 1. */
+  private record Try(
+      S3Request request, Endpoint endpoint, Retries retries, Race race, int number) {}
+
+  /** A finished exchange. For a streamed one, the body is still to be read from the reply. */
+  public record Answer(Reply reply, String text) {}
+
+  public S3Transport(StorageSettings settings, RetryLimits patience) {
+    this.quorum = new MinioQuorum(this::callOnce, settings.endpoints().size() > 1);
+    this.settings = settings;
+    this.patience = patience;
+    this.kind = settings.kind();
+    this.signer = new SigV4(settings.credentials(), settings.region(), "s3");
+    this.dialer = new EndpointDialer(settings, patience);
+    this.liveness = new Liveness(dialer, this::choose);
+    for (URI uri : settings.endpoints()) {
+      endpoints.add(new Endpoint(uri));
+    }
+  }
+
+  public Retries newRetries() {
+    return new Retries(patience);
+  }
+
+  RequestCounts requests() {
+    return new RequestCounts(reads.get(), writes.get());
+  }
+
+  long sentBytes() {
+    return sentBytes.get();
+  }
+
+  boolean isRetrying(String key) {
+    return retrying.stream().anyMatch(request -> request.key.equals(key));
+  }
+
+  /** Sends a request and reads its whole answer. */
+  public Answer call(S3Request request) throws IOException {
+    try {
+      return send(request, newRetries(), false);
+    } catch (ShutGate e) {
+      throw e.refusal;
+    }
+  }
+
+  private static void pass(ObjectStore.Gate gate) {
+    try {
+      gate.pass();
+    } catch (IOException e) {
+      throw new ShutGate(e);
+    }
+  }
+
+  /** Carries a gate's refusal past the code that would take it for a fault, and try again. */
+  private static final class ShutGate extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final IOException refusal;
+
+    ShutGate(IOException refusal) {
+      super(refusal);
+      this.refusal = refusal;
+    }
+  }
+
+  /** Sends a request. The caller reads the reply's body and closes it. */
+  public Reply stream(S3Request request, Retries retries) throws IOException {
+    return send(request, retries, true).reply();
+  }
+
+  /** Returns the XML of a bucket's setting, which is empty if it or the store has no such thing. */
+  String setting(String name) throws IOException {
+    try {
+      return call(S3Request.setting(name)).text();
+    } catch (S3Exception e) {
+      if (e.is("NotImplemented") || e.is("NoSuchLifecycleConfiguration")) {
+        return "";
+      }
+      throw e;
+    }
+  }
+
+  /** Whether TLS guards every reply. */
+  public boolean isSecure() {
+    return endpoints.stream().allMatch(Endpoint::isSecure);
+  }
+
+  public int nodes() {
+    return endpoints.size();
+  }
+
+  /** Asks every endpoint at once whether it is there. */
+  public List<String> silentEndpoints() throws IOException {
+    return endpointsThatFail(liveness::answersOneOfTwo);
+  }
+
+  /** Those, and the ones whose machine refuses connections. */
+  public List<String> downEndpoints() throws IOException {
+    return endpointsThatFail(liveness::serves);
+  }
+
+  private List<String> endpointsThatFail(Predicate<Endpoint> check) throws IOException {
+    Map<String, Endpoint> byName = new TreeMap<>();
+    endpoints.forEach(endpoint -> byName.put(endpoint.uri.toString(), endpoint));
+    return AtOnce.failing(
+        List.copyOf(byName.keySet()), name -> check.test(Objects.requireNonNull(byName.get(name))));
+  }
+
+  public void close() {
+    endpoints.forEach(Endpoint::close);
+  }
+
+  private Answer send(S3Request request, Retries retries, boolean streamed) throws IOException {
+    try {
+      return sendUntilAnswered(request, retries, streamed);
+    } finally {
+      retrying.remove(request);
+    }
+  }
+
+  private Answer sendUntilAnswered(S3Request request, Retries retries, boolean streamed)
+      throws IOException {
+    Endpoint refuser = null;
+    while (true) {
+      Endpoint endpoint = choose(refuser);
+      dialer.prepare(endpoint);
+      try {
+        if (!kind.isTrusted()) {
+          quorum.before(endpoint, request, retries);
+        }
+        Reply reply = race(endpoint, request, retries);
+        Answer answer = interpret(request, reply, streamed);
+        if (!kind.isTrusted()) {
+          quorum.after(reply, request, retries);
+        }
+        reply.endpoint.succeeded();
+        return answer;
+      } catch (S3Exception e) {
+        if (e.isPassing()) {
+          request.wasPutOff = true;
+          retrying.add(request);
+          retries.afterFailure(endpoint, e);
+        } else if (e.status() == 404 && refuser == null && endpoints.size() > 1) {
+          // "Missing" makes the scheduler redo committed work, so one node's word is not enough.
+          refuser = endpoint;
+        } else if (e.is("NoSuchKey") && endpoints.size() > 1 && isListed(request.key)) {
+          // MinIO may deny an object that half of its nodes lack until it has healed, yet lists it.
+          retries.afterFailure(endpoint, e);
+        } else {
+          throw e;
+        }
+      } catch (IOException e) {
+        retrying.add(request);
+        retries.afterFailure(endpoint, e);
+      }
+    }
+  }
+
+  private Answer callOnce(Endpoint endpoint, S3Request request, Retries retries)
+      throws IOException {
+    return interpret(request, race(endpoint, request, retries), false);
+  }
+
+  boolean isListed(String key) throws IOException {
+    S3Request request = S3Store.listing(key).parameter("max-keys", "1");
+    request.listsObjects = true;
+    // A false miss of the engine's own object redoes committed work, so it is worth an upload.
+    request.quorumKeys = key.startsWith("_mayfly/") ? List.of(key) : List.of();
+    String page = call(request).text();
+    for (String entry : Xml.all(page, "Contents")) {
+      if (S3Store.key(entry, "Key", S3Store.isUrlEncoded(page)).equals(key)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private Answer interpret(S3Request request, Reply reply, boolean streamed) throws IOException {
+    // That is a health check's way to say no, and its headers say why.
+    boolean success = reply.status / 100 == 2 || (reply.status == 412 && request.ownPath != null);
+    if (success && streamed) {
+      return new Answer(reply, "");
+    }
+    try (reply) {
+      String text = reply.text();
+      // Completing an upload answers 200 at once, and reports a later failure in the body.
+      boolean completion = request.method.equals("POST") && !request.key.isEmpty();
+      if (!success || (completion && text.contains("<Error>"))) {
+        String what = request.method + " s3://" + settings.bucket() + "/" + request.key;
+        String region = reply.header("x-amz-bucket-region");
+        boolean elsewhere = !region.isEmpty() && reply.status / 100 == 3;
+        throw new S3Exception(
+            elsewhere ? what + ", whose bucket is in " + region + "," : what, reply.status, text);
+      }
+      // S3 may cut the XML of a 200 short, and half a listing would pass for a whole one.
+      boolean listing = request.method.equals("GET") && request.key.isEmpty() && !request.isSetting;
+      if ((completion || listing) && !text.strip().endsWith("Result>")) {
+        throw new IOException("the reply is not a whole result from an S3 server");
+      }
+      return new Answer(reply, text);
+    }
+  }
+
+  /**
+   * Prefers an endpoint that is already connected, other than the one whose turn it just was. So
+   * requests that come one at a time alternate between two connections, however large the store is,
+   * and concurrent ones spread over it.
+   */
+  private Endpoint choose(@Nullable Endpoint unwanted) {
+    int first = Math.floorMod(turn.getAndIncrement(), endpoints.size());
+    for (int i = 0; i < endpoints.size() - 1; i++) {
+      Endpoint candidate = endpoints.get((first + i) % endpoints.size());
+      if (candidate.hasIdle() && candidate.avoidForNanos() == 0 && !candidate.equals(unwanted)) {
+        turn.addAndGet(i);
+        return candidate;
+      }
+    }
+    return nextInTurn(first, unwanted);
+  }
+
+  /** The next endpoint that is in good standing, or else the likeliest to answer. */
+  private Endpoint nextInTurn(int first, @Nullable Endpoint unwanted) {
+    Endpoint best = endpoints.getFirst();
+    long bestWait = Long.MAX_VALUE;
+    for (int i = 0; i < endpoints.size() && bestWait > 0; i++) {
+      Endpoint candidate = endpoints.get((first + i) % endpoints.size());
+      // Asking the same node twice is better than waiting for one that is down.
+      long wait = candidate.rank() + (candidate.equals(unwanted) ? 1 : 0);
+      if (wait < bestWait) {
+        best = candidate;
+        bestWait = wait;
+        turn.addAndGet(wait == 0 ? i : 0);
+      }
+    }
+    return best;
+  }
+
+  /** Returns the reply to this try, or to a copy of it that was answered sooner. */
+  private Reply race(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
+    Race race = new Race();
+    try {
+      race.finish(exchange(new Try(request, endpoint, retries, race, 1)));
+    } catch (IOException e) {
+      if (race.end() == null) {
+        throw e;
+      }
+    }
+    Reply reply = Objects.requireNonNull(race.end());
+    if (!reply.endpoint.equals(endpoint)) {
+      endpoint.failed(false);
+    }
+    return reply;
+  }
+
+  /** Only a success can win from here. The first copy reports failures, and retries. */
+  private void repeat(Try late) {
+    Endpoint endpoint = choose(late.endpoint());
+    Try copy = new Try(late.request(), endpoint, newRetries(), late.race(), late.number() + 1);
+    try {
+      Reply reply = exchange(copy);
+      if (reply.status / 100 == 2 || copy.request().wasTaken(reply.status)) {
+        copy.race().finish(reply);
+      } else {
+        reply.connection.close();
+      }
+    } catch (IOException failedOrLost) {
+      // The first copy is still waiting, or has its answer.
+    }
+  }
+
+  private Reply exchange(Try attempt) throws IOException {
+    HttpConnection idle = attempt.endpoint().takeIdle();
+    if (idle != null) {
+      try {
+        return exchangeOn(idle, attempt);
+      } catch (IOException stale) {
+        // Most likely the server closed it while it was idle, which is no fault of the endpoint.
+        if (stale instanceof SocketTimeoutException || attempt.race().isOver()) {
+          throw stale;
+        }
+      }
+    }
+    return exchangeOn(dialer.connect(attempt.endpoint(), attempt.retries()), attempt);
+  }
+
+  private Reply exchangeOn(HttpConnection connection, Try attempt) throws IOException {
+    S3Request request = attempt.request();
+    Endpoint endpoint = attempt.endpoint();
+    int stallMillis = attempt.retries().stallMillis();
+    try {
+      attempt.race().enter(connection);
+      if (endpoints.size() > 1) {
+        connection.guardBy(liveness);
+      }
+      // Signed first, so that no pause after the gate can make the request last longer.
+      String head = head(endpoint, request);
+      pass(request.gate);
+      count(request);
+      connection.setReadTimeout(
+          stallMillis + SlowTransfers.arrivalMillis(request.bodyLength) + request.workMillis);
+      long lastMillis;
+      try {
+        lastMillis =
+            connection.send(head, request.body, request.bodyLength, stallMillis, sentBytes);
+      } catch (IOException cut) {
+        return earlyRefusal(endpoint, connection, cut);
+      }
+      return awaitReply(connection, attempt, lastMillis);
+    } catch (IOException | RuntimeException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  private Reply awaitReply(HttpConnection connection, Try attempt, long lastMillis)
+      throws IOException {
+    S3Request request = attempt.request();
+    Lateness lateness = request.isRead() ? lateReads : lateWrites;
+    boolean races = patience.repeatsLate() && request.mayRace(kind);
+    boolean mayCopy = races && attempt.number() < MOST_COPIES;
+    long drainMillis =
+        SlowTransfers.likelyArrivalMillis(request.bodyLength, lastMillis, kind)
+            + request.workMillis / USUAL_SPEED_UP;
+    long dueNanos = System.nanoTime() + drainMillis * 1_000_000;
+    long lateMillis = (long) lateness.limitMillis(System.nanoTime()) * attempt.number();
+    LateWrite asked = lateWrite(attempt);
+    if (asked != null) {
+      long earlyMillis = Math.min(drainMillis, LateWrite.FIRST_QUESTION_MILLIS);
+      if (!connection.awaitByte(earlyMillis + lateMillis)) {
+        long lostNanos = dueNanos + lateMillis * 1_000_000;
+        Watchdog.start(
+            "storage-inquiry",
+            () -> asked.follow(lostNanos, () -> mayCopy && startCopy(attempt, lateness)));
+      }
+    } else if (mayCopy && !connection.awaitByte(drainMillis + lateMillis)) {
+      var _ = startCopy(attempt, lateness);
+    }
+    Reply reply = new Reply(attempt.endpoint(), connection, request.method.equals("HEAD"));
+    if (races) {
+      long now = System.nanoTime();
+      lateness.answeredAfter((now - dueNanos) / 1_000_000, now);
+    }
+    return reply;
+  }
+
+  /** Null unless the store is to be asked about this try if it is late. */
+  private @Nullable LateWrite lateWrite(Try attempt) {
+    S3Request request = attempt.request();
+    // A part that is found after a failure may be the earlier try's, while this one still arrives.
+    boolean ambiguous = !request.createsOnly() && attempt.retries().failures() > 0;
+    if (request.inquiry == null || request.bodyLength <= LateWrite.SMALL_BYTES || ambiguous) {
+      return null;
+    }
+    return new LateWrite(
+        request,
+        request.inquiry,
+        attempt.race(),
+        question -> callOnce(choose(attempt.endpoint()), question, newRetries()),
+        attempt.retries().stallMillis());
+  }
+
+  /** Returns false if the ration of copies is spent. */
+  private boolean startCopy(Try late, Lateness lateness) {
+    boolean allowed = !late.race().isOver() && lateness.mayRepeat();
+    if (allowed) {
+      Watchdog.start("storage-repeat", () -> repeat(late));
+    }
+    return allowed;
+  }
+
+  /** Waits for more of an object's bytes, and says whether to ask for them again instead. */
+  boolean isLate(Reply reply) throws IOException {
+    return patience.repeatsLate()
+        && !reply.connection.awaitByte(
+            lateReads.limitMillis(System.nanoTime()) + SlowTransfers.PAUSE_MILLIS)
+        && lateReads.mayRepeat();
+  }
+
+  /** A server may refuse a request by its headers, and hang up on the body. */
+  private static Reply earlyRefusal(Endpoint endpoint, HttpConnection connection, IOException cut)
+      throws IOException {
+    try {
+      Reply reply = new Reply(endpoint, connection, false);
+      if (reply.status >= 300) {
+        return reply;
+      }
+    } catch (IOException silent) {
+      cut.addSuppressed(silent);
+    }
+    throw cut;
+  }
+
+  private void count(S3Request request) {
+    request.sends.incrementAndGet();
+    if (request.isRead()) {
+      reads.incrementAndGet();
+    } else if (!request.isDelete()) {
+      writes.incrementAndGet();
+    }
+  }
+
+  private String head(Endpoint endpoint, S3Request request) throws IOException {
+    String inBucket = "/" + settings.bucket() + (request.key.isEmpty() ? "" : "/" + request.key);
+    String path = UrlText.encodePath(Objects.requireNonNullElse(request.ownPath, inBucket));
+    Map<String, String> headers = new HashMap<>(request.headers);
+    headers.put("host", endpoint.uri.getRawAuthority());
+    var unsigned =
+        new SigV4.Request(request.method, path, request.query, headers, request.payloadHash);
+    StringBuilder head = new StringBuilder(768).append(request.method).append(' ').append(path);
+    head.append(request.query.isEmpty() ? "" : "?").append(request.query).append(" HTTP/1.1\r\n");
+    for (Map.Entry<String, String> header : signer().sign(unsigned, Instant.now()).entrySet()) {
+      if (header.getValue().indexOf('\n') >= 0 || header.getValue().indexOf('\r') >= 0) {
+        throw new IllegalArgumentException("the " + header.getKey() + " header has a line break");
+      }
+      head.append(header.getKey()).append(": ").append(header.getValue()).append("\r\n");
+    }
+    if (request.method.equals("PUT") || request.method.equals("POST")) {
+      head.append("content-length: ").append(request.bodyLength).append("\r\n");
+    }
+    return head.append("\r\n").toString();
+  }
+
+  private SigV4 signer() throws IOException {
+    Credentials keys = settings.credentials();
+    return keys.file() == null ? signer : new SigV4(keys.current(), settings.region(), "s3");
+  }
+}

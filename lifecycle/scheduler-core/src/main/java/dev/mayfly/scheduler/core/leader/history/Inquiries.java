@@ -1,0 +1,101 @@
+package dev.mayfly.scheduler.core.leader.history;
+
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Answers those who ask whether the cluster is current, and the operator who accepts a loss. */
+public final class Inquiries {
+  /** Clients repeat their requests for as long as storage is away. */
+  private static final int MOST_WAITING = 10_000;
+
+  /** A client that still waits has repeated its request by then. */
+  private static final long AWAITED_MS = 25_000;
+
+  private final LeaderContext context;
+  private final Vouching vouching;
+  private final LostManifests adoption;
+
+  /** Repeats of a request to accept a loss share one run. */
+  private final List<Runnable> awaitingAcceptance = new ArrayList<>();
+
+  private long acceptanceAskedAtMs;
+  private int waiting;
+
+  public Inquiries(LeaderContext context, Vouching vouching, LostManifests adoption) {
+    this.context = context;
+    this.vouching = vouching;
+    this.adoption = adoption;
+  }
+
+  public void received(Event.Vouch request) {
+    long number = request.request();
+    if (waiting == MOST_WAITING) {
+      context.emit(
+          new Effect.Refuse(
+              number, new Refusal(Refusal.Reason.UNAVAILABLE, "storage does not answer")));
+      return;
+    }
+    waiting++;
+    if (request.kind() == Event.Vouch.Kind.ACCEPT_LOSS) {
+      acceptanceAskedAtMs = context.nowMs();
+    }
+    vouching.look(() -> looked(request.kind(), () -> answer(number)));
+  }
+
+  private void looked(Event.Vouch.Kind kind, Runnable answer) {
+    boolean lost = vouching.loss() != null;
+    if (kind == Event.Vouch.Kind.ACCEPT_LOSS && lost) {
+      accept(answer);
+    } else if (kind == Event.Vouch.Kind.MARK && !lost) {
+      vouching.mark(answer);
+    } else {
+      answer.run();
+    }
+  }
+
+  private void accept(Runnable answer) {
+    awaitingAcceptance.add(answer);
+    if (awaitingAcceptance.size() == 1) {
+      beginAcceptance();
+    }
+  }
+
+  /** A disk that storage first shows when nobody is waiting is not the one that was meant. */
+  private void beginAcceptance() {
+    Runnable ended = () -> vouching.look(this::acceptanceEnded);
+    DiskWitness witness = new DiskWitness(adoption.chores(), context.uniqueNumber(), ended);
+    witness.place(
+        onOneDisk -> {
+          boolean awaited = context.since(acceptanceAskedAtMs) < AWAITED_MS;
+          if (awaited && onOneDisk) {
+            new Restoration(context, vouching, adoption, witness, ended).start();
+          } else {
+            witness.dismiss();
+            if (awaited) {
+              beginAcceptance();
+            } else {
+              ended.run();
+            }
+          }
+        });
+  }
+
+  private void acceptanceEnded() {
+    List<Runnable> answers = List.copyOf(awaitingAcceptance);
+    awaitingAcceptance.clear();
+    answers.forEach(Runnable::run);
+  }
+
+  private void answer(long request) {
+    waiting--;
+    String loss = vouching.loss();
+    context.emit(
+        loss == null
+            ? new Effect.Vouched(request)
+            : new Effect.Refuse(request, new Refusal(Refusal.Reason.STALE, loss)));
+  }
+}

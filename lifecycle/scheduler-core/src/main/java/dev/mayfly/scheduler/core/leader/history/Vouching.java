@@ -1,0 +1,347 @@
+package dev.mayfly.scheduler.core.leader.history;
+
+import com.google.protobuf.ByteString;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.Marker;
+import dev.mayfly.proto.Vouch;
+import dev.mayfly.protocol.MarkerKey;
+import dev.mayfly.protocol.ReceiptKey;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.Event;
+import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.leader.context.Chores;
+import dev.mayfly.scheduler.core.leader.context.LeaderContext;
+import dev.mayfly.scheduler.core.state.Markers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the log with the bucket, and ties the two together with markers. At most one look and
+ * one marker are under way, and all who ask meanwhile share the next.
+ */
+public final class Vouching {
+  /**
+   * How often a loss is looked at again, since the right disk may have been put back. So is the
+   * bucket while jobs run, since workers try it for minutes before they report an outage.
+   */
+  private static final long LOOK_AGAIN_MS = 5000;
+
+  /** A MinIO node that dies can leave one key locked for 100 s, while any other can be written. */
+  private static final long STUCK_MARKER_MS = 10_000;
+
+  /** Old markers are deleted this many at a time. */
+  private static final int STALE_MARKERS = 16;
+
+  /** Steps of a lost history may still be on their way, and must land below the new floor. */
+  private static final long GAP_AFTER_LOSS = 1000;
+
+  /** A store that takes no write at the first try is not sent markers for ever. */
+  private static final int MOST_UNDATED = 8;
+
+  /** Who waits for a marker: to be called once its confirmation is proposed, or is applied. */
+  private record Waiter(Runnable proposed, Runnable applied) {}
+
+  /** A marker that storage has yet to take. */
+  private record Write(MarkerKey marker, List<Waiter> served, long sinceMs) {}
+
+  private final LeaderContext context;
+  private final Chores chores;
+  private final String cluster;
+  private final Markers markers;
+  private final Map<Long, Runnable> proposed = new HashMap<>();
+  private final List<Runnable> awaitingLook = new ArrayList<>();
+  private final List<Waiter> awaitingMarker = new ArrayList<>();
+  private final List<Runnable> awaitingTrust = new ArrayList<>();
+  private boolean looking;
+  private boolean marking;
+  private @Nullable Write writing;
+
+  /** The marker after a stuck one is awaited for good, so a slow store is not outrun for ever. */
+  private boolean mayPassOver = true;
+
+  private boolean tidying;
+  private long listings;
+  private long listedAtMs;
+  private long doubts;
+  private long undatedInARow;
+
+  /** The newest listing that has been judged. */
+  private @Nullable MarkerListing judged;
+
+  private @Nullable String loss;
+
+  public Vouching(LeaderContext context, Chores chores, String cluster) {
+    this.context = context;
+    this.chores = chores;
+    this.cluster = cluster;
+    markers = context.state.markers();
+  }
+
+  /** Takes this leadership's first look, and sees to it that the log has a marker with a time. */
+  public void start() {
+    look(() -> {});
+    if (markers.confirmed() == null || markers.storedAtMs() == 0) {
+      mark(() -> {});
+    }
+  }
+
+  /** What the last look found to be lost, in words for an operator. */
+  public @Nullable String loss() {
+    return markers.accepting() ? MarkerListing.UNFINISHED : loss;
+  }
+
+  /** Whether this leader has looked, and found that the log and the bucket agree. */
+  public boolean trusted() {
+    return judged != null && loss() == null;
+  }
+
+  /** Runs a step now, or as soon as the log and the bucket are known to agree. */
+  public void whenTrusted(Runnable step) {
+    awaitingTrust.add(step);
+    advance();
+  }
+
+  /** Calls back when {@link #loss} rests on a listing that began after this call. */
+  public void look(Runnable then) {
+    awaitingLook.add(then);
+    advance();
+  }
+
+  /**
+   * Calls back once a log or a bucket that lacks anything from before this call would be noticed.
+   * It waits for as long as there is a loss.
+   */
+  public void mark(Runnable then) {
+    awaitingMarker.add(new Waiter(() -> {}, then));
+    advance();
+  }
+
+  /**
+   * Like {@link #mark}, but calls back as soon as the confirmation is proposed, which saves a round
+   * of the log. It is for a caller that only goes on to propose a record about a job. Only an
+   * accepted loss can refuse a confirmation, and that fails the job.
+   */
+  public void markAhead(Runnable then) {
+    awaitingMarker.add(new Waiter(then, () -> {}));
+    advance();
+  }
+
+  /**
+   * Holds for as long as every listing from now on shows the bucket that the log knows. Work counts
+   * only if this lasts from before a new marker, through the work, to a listing after it. Otherwise
+   * the work may have been done on a disk that has since been taken away.
+   */
+  public BooleanSupplier unbroken() {
+    long before = doubts;
+    return () -> doubts == before;
+  }
+
+  /** Logs that what is lost stays lost, given the number of the bucket's highest marker. */
+  void acceptLoss(long highest, Runnable then) {
+    log(Vouch.newBuilder().setAcceptLoss(highest + GAP_AFTER_LOSS), then);
+  }
+
+  public void tick() {
+    Write stuck = writing;
+    if (stuck != null && mayPassOver && context.since(stuck.sinceMs()) >= STUCK_MARKER_MS) {
+      // It stays intended and is never confirmed, as if an earlier leader had left it.
+      writing = null;
+      mayPassOver = false;
+      endMarking(false, stuck.served());
+    }
+    if (loss == null
+        && context.state.activeJobs().stream().allMatch(job -> job.state() == JobState.RESERVED)) {
+      listedAtMs = context.nowMs();
+    } else if (!looking && context.since(listedAtMs) >= LOOK_AGAIN_MS) {
+      look(() -> {});
+    }
+  }
+
+  /** The log has applied a {@link Vouch}. */
+  public void decided(LogRecord record) {
+    Runnable then = proposed.remove(record.getRequest());
+    if (then != null) {
+      then.run();
+    }
+  }
+
+  private void advance() {
+    if (!looking && !awaitingLook.isEmpty()) {
+      looking = true;
+      List<Runnable> served = take(awaitingLook);
+      examine(
+          _ -> {
+            looking = false;
+            finish(served);
+          });
+    }
+    if (trusted() && !marking && !awaitingMarker.isEmpty()) {
+      marking = true;
+      writeMarker(take(awaitingMarker));
+    }
+    if (trusted()) {
+      take(awaitingTrust).forEach(Runnable::run);
+    }
+  }
+
+  private void finish(List<Runnable> served) {
+    served.forEach(Runnable::run);
+    advance();
+  }
+
+  private static <T> List<T> take(List<T> waiting) {
+    List<T> taken = List.copyOf(waiting);
+    waiting.clear();
+    return taken;
+  }
+
+  /** Calls back with a new marker, which may now be written. */
+  void intend(Consumer<MarkerKey> then) {
+    log(
+        Vouch.newBuilder()
+            .setIntend(Marker.newBuilder().setCluster(cluster).setNonce(context.uniqueNumber())),
+        () -> then.accept(markers.newest()));
+  }
+
+  private void writeMarker(List<Waiter> served) {
+    intend(
+        marker -> {
+          writing = new Write(marker, served, context.nowMs());
+          chores.runForAll(
+              new Effect.Put(marker.toString(), ByteString.EMPTY),
+              written -> {
+                if (writing != null && writing.marker().equals(marker)) {
+                  writing = null;
+                  mayPassOver = true;
+                  examine(evidence -> confirm(marker, written, evidence, served));
+                }
+              });
+        });
+  }
+
+  /**
+   * The listing must show the new marker beside the last one. Otherwise the bucket may have gone
+   * back just before the write, and confirming would hide that.
+   */
+  private void confirm(
+      MarkerKey marker, Event.ChoreResult written, MarkerListing evidence, List<Waiter> served) {
+    if (evidence.loss(markers, cluster).isPresent() || !evidence.listed().contains(marker)) {
+      doubts++;
+      endMarking(false, served);
+      return;
+    }
+    logConfirmation(
+        marker,
+        written,
+        evidence.storedAtMs(),
+        () -> {
+          tidy(evidence);
+          endMarking(marker.equals(markers.confirmed()), served);
+        });
+    served.forEach(waiter -> waiter.proposed().run());
+  }
+
+  /**
+   * A late try can give a marker a new time on a store that ignores conditions. So the time of one
+   * that took several tries is not logged, and another marker follows.
+   */
+  void logConfirmation(
+      MarkerKey marker, Event.ChoreResult written, Map<MarkerKey, Long> listed, Runnable applied) {
+    boolean once = written instanceof Event.Done;
+    long storedAtMs = once ? listed.getOrDefault(marker, 0L) : 0;
+    log(Vouch.newBuilder().setConfirm(marker.sequence()).setStoredAtMs(storedAtMs), applied);
+    undatedInARow = once ? 0 : undatedInARow + 1;
+    if (!once && undatedInARow < MOST_UNDATED) {
+      mark(() -> {});
+    }
+  }
+
+  private void endMarking(boolean confirmed, List<Waiter> served) {
+    marking = false;
+    if (!confirmed) {
+      awaitingMarker.addAll(served);
+    }
+    finish(confirmed ? served.stream().map(Waiter::applied).toList() : List.of());
+  }
+
+  private void tidy(MarkerListing evidence) {
+    List<String> stale =
+        evidence.listed().stream()
+            .filter(marker -> marker.sequence() < markers.floor())
+            .map(MarkerKey::toString)
+            .toList();
+    if (stale.size() >= STALE_MARKERS && !tidying) {
+      tidying = true;
+      chores.runForAll(new Effect.Delete(stale), _ -> tidying = false);
+    }
+  }
+
+  /** Lists the markers and judges them. */
+  private void examine(Consumer<MarkerListing> then) {
+    long number = ++listings;
+    if (markers.inherited()) {
+      chores.runForAll(
+          new Effect.ListKeys(ReceiptKey.PREFIX),
+          receipts -> examine(number, !((Event.Listed) receipts).keys().isEmpty(), then));
+    } else {
+      examine(number, false, then);
+    }
+  }
+
+  private void examine(long number, boolean hasReceipts, Consumer<MarkerListing> then) {
+    listedAtMs = context.nowMs();
+    long era = markers.era();
+    MarkerKey expected = markers.confirmed();
+    long expectedAtMs = markers.storedAtMs();
+    chores.runForAll(
+        new Effect.ListMarkers(expected),
+        result -> {
+          MarkerListing evidence =
+              new MarkerListing(
+                  number,
+                  era,
+                  expected,
+                  expectedAtMs,
+                  MarkerListing.markersIn(result),
+                  hasReceipts);
+          if (evidence.loss(markers, cluster).isEmpty()) {
+            judge(evidence, then);
+          } else {
+            // A deposed leader would take its successor's markers for a loss. It can log nothing.
+            log(Vouch.newBuilder().setSuspect(true), () -> judge(evidence, then));
+          }
+        });
+  }
+
+  private void judge(MarkerListing evidence, Consumer<MarkerListing> then) {
+    if (evidence.isOutdated(markers)) {
+      examine(then);
+      return;
+    }
+    String found = evidence.loss(markers, cluster).orElse(null);
+    if (found != null) {
+      doubts++;
+    }
+    if (judged == null || evidence.number() > judged.number()) {
+      judged = evidence;
+      if (found != null && loss == null) {
+        context.count(Metric.LOSSES, "found");
+      }
+      loss = found;
+    }
+    then.accept(evidence);
+  }
+
+  /** Calls back once the log has applied the step. */
+  void log(Vouch.Builder step, Runnable applied) {
+    long number = context.uniqueNumber();
+    proposed.put(number, applied);
+    context.propose(LogRecord.newBuilder().setRequest(number).setVouch(step));
+  }
+}

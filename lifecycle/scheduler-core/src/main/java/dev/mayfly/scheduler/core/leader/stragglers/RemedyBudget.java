@@ -1,0 +1,52 @@
+package dev.mayfly.scheduler.core.leader.stragglers;
+
+import dev.mayfly.scheduler.core.state.Lease;
+import dev.mayfly.scheduler.core.state.Task;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Limits one stage's remedies. If they don't help, the trouble is not with single workers but with
+ * the store, the network or the data.
+ */
+final class RemedyBudget {
+  /** Less doubt than this is the jitter of heartbeats. */
+  private static final long LEAST_DOUBT_MS = 500;
+
+  private static final int FEW = 3;
+
+  /** A remedy wastes about one slot at worst, so this bounds their share of the bill. */
+  private static final double SHARE_OF_SLOTS = 0.03;
+
+  private final double allowance;
+  private final Map<Task, Integer> tries = new HashMap<>();
+
+  /** For each task that has not run well since, its leases and their doubt at the last remedy. */
+  private final Map<Task, Map<Lease, Long>> open = new HashMap<>();
+
+  RemedyBudget(int slots) {
+    allowance = FEW + SHARE_OF_SLOTS * slots;
+  }
+
+  /** Each further remedy takes more doubt, so that the last has had time to work. */
+  boolean allow(Lease lease, long doubtMs, boolean silent) {
+    if ((double) doubtMs < LEAST_DOUBT_MS * Math.pow(4, tries.getOrDefault(lease.task(), 0))) {
+      return false;
+    }
+    Long lastMs = open.getOrDefault(lease.task(), Map.of()).get(lease);
+    // Slow tasks cannot use up what is allowed for silent workers.
+    return lastMs == null
+        ? open.values().stream().mapToInt(Map::size).sum() < allowance * (silent ? 2 : 1)
+        : doubtMs >= 2 * lastMs;
+  }
+
+  void place(Lease lease, long doubtMs) {
+    tries.merge(lease.task(), 1, Integer::sum);
+    open.computeIfAbsent(lease.task(), _ -> new HashMap<>()).put(lease, doubtMs);
+  }
+
+  /** The task runs well, or has finished. */
+  void settle(Task task) {
+    open.remove(task);
+  }
+}
