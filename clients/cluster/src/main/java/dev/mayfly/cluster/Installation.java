@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record Installation(Path home) {
   /** As in the root pom. */
-  public static final String VERSION = "0.4.0";
+  public static final String VERSION = "0.5.0";
 
   /** The folders of a checkout that hold modules. The other modules are at its top. */
   private static final List<String> MODULE_GROUPS =
