@@ -319,13 +319,23 @@ class CommandLineIT {
 
   @Test
   void anotherUserGetsAPrivateProfile() throws Exception {
-    mayfly.ok("user", "add", "ana", "--profile-dir", "ana");
+    mayfly.ok("user", "add", "ana", "--trusted", "--profile-dir", "ana");
     JsonNode job = mayfly.json(nightly("by-ana", "--cluster", "ana", "--json"));
     assertThat(job.get("analyst").asString()).isEqualTo("ana");
     for (String file : List.of("ana/client.properties", ".mayfly/secrets.properties")) {
       assertThat(Files.getPosixFilePermissions(mayfly.folder().resolve(file)))
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
+  }
+
+  @Test
+  void aNewUserGetsNoKeysUnlessTrusted() throws Exception {
+    String token = mayfly.ok("user", "add", "dee", "--profile-dir", "dee").strip();
+
+    assertThat(mayfly.folder().resolve("dee/client.properties"))
+        .content()
+        .contains(token)
+        .doesNotContain("MAYFLY_STORAGE");
   }
 
   @Test

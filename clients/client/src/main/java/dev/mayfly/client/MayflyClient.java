@@ -69,6 +69,11 @@ public final class MayflyClient implements AutoCloseable {
         notices);
   }
 
+  /** A gateway's client for one user. It shares this one's connections, so close only this one. */
+  public MayflyClient actingFor(String token, String gatewaySecret) {
+    return new MayflyClient(api.actingFor(token, gatewaySecret), connections, notices);
+  }
+
   /** The scheduler's routes. */
   public SchedulerApi api() {
     return api;

@@ -1,5 +1,6 @@
 package dev.mayfly.client;
 
+import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.http.Tls;
 import java.io.IOException;
 import java.net.URI;
@@ -80,6 +81,13 @@ public record Profile(List<URI> schedulers, String token, Map<String, String> en
   /** The same cluster, as another user. */
   public Profile withToken(String other) {
     return new Profile(schedulers, other, environment);
+  }
+
+  /** The same, with nothing of the bucket. */
+  public Profile withoutStorage() {
+    Map<String, String> rest = new HashMap<>(environment);
+    rest.keySet().removeIf(name -> name.startsWith(StorageSettings.PREFIX));
+    return new Profile(schedulers, token, rest);
   }
 
   /** Leaves out the secrets. */

@@ -135,9 +135,9 @@ public final class LocalCluster implements AutoCloseable {
     return Secrets.read(folder);
   }
 
-  /** Adds a user, and returns the token. */
+  /** Adds a trusted user, and returns the token. */
   public String addUser(String name, boolean admin) throws IOException {
-    return Users.add(folder, name, admin);
+    return Users.add(folder, name, admin ? Users.Trust.ADMIN : Users.Trust.TRUSTED);
   }
 
   /** A node's data. */

@@ -19,27 +19,48 @@ public final class Users {
   /** Its name in a cluster folder. */
   public static final String FILE = "users";
 
+  /** How far a user is trusted. */
+  public enum Trust {
+    /** Runs SQL through a gateway, within their grants. */
+    UNTRUSTED(" untrusted"),
+    /** Also runs code, names locations and holds the bucket's keys. */
+    TRUSTED(""),
+    /** Also overrides owners, and repairs the cluster. */
+    ADMIN(" admin");
+
+    private final String suffix;
+
+    Trust(String suffix) {
+      this.suffix = suffix;
+    }
+  }
+
   private Users() {}
 
   /** Adds a user, and returns the token, which is not kept. */
-  public static synchronized String add(Path folder, String name, boolean admin)
-      throws IOException {
+  public static synchronized String add(Path folder, String name, Trust trust) throws IOException {
     if (!name.matches("\\w[\\w.@-]{0,63}")) {
       throw new IllegalArgumentException(
           "a user's name has up to 64 ASCII letters, digits and . _ @ -, unlike '" + name + "'");
+    }
+    if (name.equalsIgnoreCase("public")) {
+      throw new IllegalArgumentException(
+          "'public' stands for everyone in a GRANT, so it can't name a user");
     }
     Path file = folder.resolve(FILE);
     try (FileChannel lock = FileChannel.open(folder.resolve(FILE + ".lock"), CREATE, WRITE);
         FileLock _ = lock.lock()) {
       // Every byte stays as it is, whatever encoding an editor has used.
       String users =
-          Files.exists(file) ? Files.readString(file, ISO_8859_1).strip() : "# NAME SHA256 [admin]";
-      if (users.lines().anyMatch(line -> line.strip().split("\\s", 2)[0].equals(name))) {
+          Files.exists(file)
+              ? Files.readString(file, ISO_8859_1).strip()
+              : "# NAME SHA256 [admin|untrusted]";
+      if (users.lines().anyMatch(line -> line.strip().split("\\s", 2)[0].equalsIgnoreCase(name))) {
         throw new IOException("there is already a user '" + name + "' in " + file);
       }
       String token = Secrets.random();
       String hash = HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
-      String line = name + " " + hash + (admin ? " admin" : "");
+      String line = name + " " + hash + trust.suffix;
       PrivateFiles.write(file, (users + "\n" + line + "\n").getBytes(ISO_8859_1));
       return token;
     }

@@ -71,7 +71,7 @@ class FolderTest {
   @Test
   void aUserIsAddedBesideACommentInAnotherEncoding() throws IOException {
     Path file = Files.writeString(root.resolve(Users.FILE), "# Zoë left\n", ISO_8859_1);
-    Users.add(root, "ana", false);
+    Users.add(root, "ana", Users.Trust.TRUSTED);
     assertThat(Files.readString(file, ISO_8859_1)).startsWith("# Zoë left\nana ");
   }
 
@@ -79,7 +79,7 @@ class FolderTest {
   void aClusterThatHasLostItsSecretsIsNotMadeAnew() throws IOException {
     ClusterSpec spec = ClusterSpec.builder().build();
     Topology.of(new Ports(10_240), spec).write(root);
-    Users.add(root, "ana", false);
+    Users.add(root, "ana", Users.Trust.TRUSTED);
     Files.createDirectories(root.resolve("scheduler-1"));
 
     assertThatThrownBy(() -> LocalCluster.up(root, spec).close())

@@ -45,6 +45,11 @@ public final class Tickets {
     return HexFormat.of().formatHex(Base64.getUrlDecoder().decode(signature("cluster")), 0, 6);
   }
 
+  /** What a gateway shows to the scheduler. It can sign no ticket, and join no log. */
+  public String gatewaySecret() {
+    return signature("gateway");
+  }
+
   private String signature(String claims) {
     try {
       Mac mac = Mac.getInstance(key.getAlgorithm());

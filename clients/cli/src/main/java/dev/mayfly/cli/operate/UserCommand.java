@@ -21,8 +21,15 @@ public final class UserCommand {
     @Parameters(paramLabel = "NAME", description = "What jobs and fair shares are counted under.")
     private String name;
 
-    @Option(names = "--admin", description = "May cancel and replace the work of others.")
+    @Option(names = "--admin", description = "Is trusted, and may cancel and replace others' work.")
     private boolean admin;
+
+    @Option(
+        names = "--trusted",
+        description =
+            "May run code, name locations and hold the bucket's keys, which no grant limits. Others"
+                + " run only SQL, through a gateway.")
+    private boolean trusted;
 
     @Option(
         names = "--profile-dir",
@@ -39,11 +46,15 @@ public final class UserCommand {
       if (profileFolder != null && Files.exists(profileFolder.resolve(Profile.FILE))) {
         throw new IOException(profileFolder + " already holds a profile");
       }
-      String token = Users.add(folder(), name, admin);
+      Users.Trust trust =
+          admin ? Users.Trust.ADMIN : trusted ? Users.Trust.TRUSTED : Users.Trust.UNTRUSTED;
+      String token = Users.add(folder(), name, trust);
       // Nothing can show the token again, so it is printed before anything else can fail.
       report(Map.of("name", name, "token", token), List.of(token));
       if (profileFolder != null) {
-        own.withToken(token).export(profileFolder);
+        (trust == Users.Trust.UNTRUSTED ? own.withoutStorage() : own)
+            .withToken(token)
+            .export(profileFolder);
       }
       return true;
     }

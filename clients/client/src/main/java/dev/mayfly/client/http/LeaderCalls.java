@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
@@ -52,16 +54,30 @@ final class LeaderCalls {
   private final Transport transport;
   private final WaitLimits limits;
   private final Consumer<String> notices;
-  private volatile URI presumedLeader;
+  private final AtomicReference<URI> presumedLeader;
   private volatile boolean everAnswered;
   private volatile boolean expectsRestart;
 
   LeaderCalls(List<URI> members, Transport transport, WaitLimits limits, Consumer<String> notices) {
+    this(members, transport, limits, notices, new AtomicReference<>(members.getFirst()));
+  }
+
+  private LeaderCalls(
+      List<URI> members,
+      Transport transport,
+      WaitLimits limits,
+      Consumer<String> notices,
+      AtomicReference<URI> presumedLeader) {
     this.members = members;
     this.transport = transport;
     this.limits = limits;
     this.notices = notices;
-    this.presumedLeader = members.getFirst();
+    this.presumedLeader = presumedLeader;
+  }
+
+  /** Calls with other credentials, which share what these learn of who leads. */
+  LeaderCalls over(Transport other) {
+    return new LeaderCalls(members, other, limits, notices, presumedLeader);
   }
 
   /** Returns the leader's successful reply, and waits out refusals that give a time to retry. */
@@ -105,7 +121,7 @@ final class LeaderCalls {
     Map<URI, String> problems = new LinkedHashMap<>();
     Set<URI> absent = new HashSet<>();
     boolean announced = false;
-    URI target = presumedLeader;
+    URI target = Objects.requireNonNull(presumedLeader.get());
     int turn = -1;
     for (int tries = 1; ; tries++) {
       // A hint to an address outside the profile must not start the round again.
@@ -121,7 +137,7 @@ final class LeaderCalls {
         } else if (reply.status() >= 500) {
           problems.put(target, explain(reply));
         } else {
-          presumedLeader = target;
+          presumedLeader.set(target);
           return reply;
         }
       } catch (Deposed e) {

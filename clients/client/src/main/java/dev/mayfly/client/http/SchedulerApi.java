@@ -60,6 +60,17 @@ public final class SchedulerApi implements LeaderChecks {
     this.leader = new LeaderCalls(profile.schedulers(), transport, limits, notices);
   }
 
+  private SchedulerApi(SchedulerApi shared, Transport transport) {
+    this.transport = transport;
+    this.notices = shared.notices;
+    this.leader = shared.leader.over(transport);
+  }
+
+  /** The same routes, as a gateway calls them for the user whose token it was given. */
+  public SchedulerApi actingFor(String token, String gatewaySecret) {
+    return new SchedulerApi(this, transport.actingFor(token, gatewaySecret));
+  }
+
   /** Converts such messages once, sending nothing, so that real ones are converted quickly. */
   public static void rehearse(List<Object> requests, List<Object> replies) {
     Transport.rehearse(requests, replies);

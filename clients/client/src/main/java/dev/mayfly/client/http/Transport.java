@@ -1,6 +1,7 @@
 package dev.mayfly.client.http;
 
 import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.SignedIn;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -25,11 +26,21 @@ final class Transport {
       JsonMapper.builder().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
 
   private final String token;
+  private final @Nullable String gatewaySecret;
   private final @Nullable SSLSocketFactory tls;
 
   Transport(String token, @Nullable SSLSocketFactory tls) {
+    this(token, null, tls);
+  }
+
+  private Transport(String token, @Nullable String gatewaySecret, @Nullable SSLSocketFactory tls) {
     this.token = token;
+    this.gatewaySecret = gatewaySecret;
     this.tls = tls;
+  }
+
+  Transport actingFor(String userToken, String secret) {
+    return new Transport(userToken, secret, tls);
   }
 
   static void rehearse(List<Object> requests, List<Object> replies) {
@@ -82,6 +93,9 @@ final class Transport {
     connection.setInstanceFollowRedirects(false);
     connection.setRequestMethod(request.method());
     connection.setRequestProperty("Authorization", "Bearer " + token);
+    if (gatewaySecret != null) {
+      connection.setRequestProperty(SignedIn.GATEWAY_HEADER, gatewaySecret);
+    }
     connection.setRequestProperty("User-Agent", "mayfly");
     connection.setRequestProperty("Accept", "application/json");
     byte[] body = request.body();

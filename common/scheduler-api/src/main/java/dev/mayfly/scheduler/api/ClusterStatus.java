@@ -30,4 +30,23 @@ public record ClusterStatus(
     functions = functions == null ? List.of() : List.copyOf(functions);
     speeds = speeds == null ? ClusterSpeeds.DEFAULTS : speeds;
   }
+
+  /** The same, saying only whether there are problems. */
+  public ClusterStatus withoutDetails() {
+    String hidden = "an operator can see why";
+    return new ClusterStatus(
+        slots,
+        workers,
+        busy,
+        starting,
+        activeJobs,
+        queuedTasks,
+        invoked,
+        throttled,
+        neverDialled,
+        fleetProblem == null ? null : hidden,
+        storageProblem == null ? null : hidden,
+        List.of(),
+        speeds);
+  }
 }

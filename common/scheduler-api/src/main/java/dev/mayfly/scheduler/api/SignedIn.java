@@ -5,6 +5,10 @@ import java.util.List;
 /**
  * Whose token a request carried, and where else it is good.
  *
+ * @param trusted whether the user may run code, name locations and see others' jobs
  * @param members the API of every member
  */
-public record SignedIn(String name, boolean admin, List<String> members) {}
+public record SignedIn(String name, boolean admin, boolean trusted, List<String> members) {
+  /** The header in which a gateway sends the gateways' secret, beside its user's token. */
+  public static final String GATEWAY_HEADER = "Mayfly-Gateway";
+}

@@ -123,7 +123,7 @@ final class Scheduler implements AutoCloseable {
   private void startParts(
       ObjectStore store, Supplier<List<String>> silentNodes, Consumer<Throwable> fatal)
       throws IOException {
-    Users users = new Users(options.users);
+    Users users = new Users(options.users, tickets.gatewaySecret());
     Files.createDirectories(options.dir);
     Upgrade.check(options.dir, logSettings(), settings);
     LambdaInvoker invoker = own(new LambdaInvoker(platform(), settings, this::invocation));

@@ -8,7 +8,7 @@ import dev.mayfly.replication.ReplicatedLog;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
-import dev.mayfly.scheduler.core.Event.Caller;
+import dev.mayfly.scheduler.api.SignedIn;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.loop.Driver;
@@ -87,12 +87,12 @@ public final class Api implements RequestHandler, AutoCloseable {
     PutRoutes puts = new PutRoutes(services.driver());
     routes =
         List.of(
-            new Route("GET " + JOB, 0, evenBeforeALook(jobs::status)),
+            new Route("GET " + JOB, 0, evenBeforeALook(ifSeen(jobs::status))),
             new Route("POST /v1/jobs", ReserveRequest.MOST_BYTES, onLeader(jobs::reserve)),
             new Route("GET /v1/key", 0, onLeader(jobs::key)),
             new Route("POST /v1/key/release", SMALL_BODY, answeredIfCurrent(jobs::release)),
             new Route("PUT " + JOB + "/plan", PLAN_BODY, onLeader(jobs::submit)),
-            new Route("POST " + JOB + "/cancel", SMALL_BODY, onLeader(jobs::cancel)),
+            new Route("POST " + JOB + "/cancel", SMALL_BODY, onLeader(ifSeen(jobs::cancel))),
             new Route("POST " + JOB + "/release", SMALL_BODY, answeredIfCurrent(jobs::release)),
             new Route("POST /v1/outputs/prune", SMALL_BODY, onLeader(jobs::prune)),
             new Route("POST /v1/puts", NAMES_BODY, onLeader(puts::begin)),
@@ -102,10 +102,11 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("POST " + PUT + "/release", SMALL_BODY, evenIfStale(puts::release)),
             new Route("GET /v1/jobs", 0, onLeader(jobs::list)),
             new Route("GET /v1/totals", 0, onLeader(jobs::totals)),
-            new Route("GET " + JOB + "/attempts", 0, evenBeforeALook(jobs::attempts)),
-            new Route("GET " + JOB + "/source", 0, evenBeforeALook(jobs::source)),
+            new Route("GET " + JOB + "/attempts", 0, evenBeforeALook(ifSeen(jobs::attempts))),
+            new Route("GET " + JOB + "/source", 0, evenBeforeALook(ifSeen(jobs::source))),
             new Route("GET /v1/workers", 0, evenBeforeALook(_ -> jobs.workers())),
-            new Route("GET /v1/cluster", 0, evenBeforeALook(_ -> jobs.cluster())),
+            new Route(
+                "GET /v1/cluster", 0, evenBeforeALook(call -> call.access().shown(jobs.cluster()))),
             new Route("GET /v1/vouch", 0, evenIfStale(_ -> vouching.look())),
             new Route("POST /v1/vouch", SMALL_BODY, evenIfStale(_ -> vouching.mark())),
             new Route(
@@ -121,6 +122,27 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("GET /v1/me", 0, call -> Json.ok(member.signedIn(call))),
             new Route("GET /metrics", 0, _ -> scrape()));
     threads.execute(() -> WarmUp.run(services.outputs()));
+  }
+
+  /** A job that a user may not see is answered like one that does not exist. */
+  private Function<Call, Object> ifSeen(Function<Call, Object> action) {
+    return call -> {
+      if (!call.access().trusted() && !isSeen(call)) {
+        if (!Call.await(services.log().readBarrier())) {
+          throw RefusedException.unavailable("this member could not confirm that it leads");
+        }
+        if (!isSeen(call)) {
+          throw new RefusedException(Reason.NOT_FOUND, "there is no job " + call.job());
+        }
+      }
+      return action.apply(call);
+    };
+  }
+
+  private boolean isSeen(Call call) {
+    return Call.await(services.driver().query(core -> core.job(call.job())))
+        .filter(call.access()::sees)
+        .isPresent();
   }
 
   private Function<Call, Response> onLeader(Function<Call, Object> action) {
@@ -197,14 +219,15 @@ public final class Api implements RequestHandler, AutoCloseable {
   /** Returns what will take the body and run the request, unless the request has been refused. */
   private Optional<Body> admit(Exchange exchange) {
     try {
-      Caller caller = authenticate(exchange);
+      Access access = authenticate(exchange);
       String request = exchange.method() + " " + exchange.path();
+      access.require(request);
       EarlierCommands.refuse(request, exchange);
       for (Route route : routes) {
         Matcher matcher = route.request().matcher(request);
         if (matcher.matches()) {
           String job = matcher.groupCount() == 0 ? "" : matcher.group(1);
-          return Optional.of(admit(exchange, route, body -> new Call(exchange, caller, job, body)));
+          return Optional.of(admit(exchange, route, body -> new Call(exchange, access, job, body)));
         }
       }
       throw new RefusedException(Reason.NOT_FOUND, "there is no route " + request);
@@ -226,14 +249,14 @@ public final class Api implements RequestHandler, AutoCloseable {
         length, body -> threads.execute(() -> run(route, call.apply(body), release)), release);
   }
 
-  private Caller authenticate(Exchange exchange) {
+  private Access authenticate(Exchange exchange) {
     String header = exchange.header("Authorization");
     if (header == null || !header.regionMatches(true, 0, BEARER, 0, BEARER.length())) {
       throw new RefusedException(
           Reason.UNAUTHENTICATED, "send a token, as 'Authorization: Bearer TOKEN'");
     }
     return users
-        .find(header.substring(BEARER.length()).strip())
+        .find(header.substring(BEARER.length()).strip(), exchange.header(SignedIn.GATEWAY_HEADER))
         .orElseThrow(
             () -> new RefusedException(Reason.UNAUTHENTICATED, "the token is not a known user's"));
   }

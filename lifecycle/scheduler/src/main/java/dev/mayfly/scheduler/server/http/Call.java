@@ -19,9 +19,13 @@ import org.slf4j.LoggerFactory;
  *
  * @param job the id in its path, or empty
  */
-record Call(Exchange exchange, Caller caller, String job, byte[] body) {
+record Call(Exchange exchange, Access access, String job, byte[] body) {
   private static final Logger LOG = LoggerFactory.getLogger(Call.class);
   private static final Duration DEADLINE = Duration.ofSeconds(20);
+
+  Caller caller() {
+    return access.caller();
+  }
 
   <T> T json(Class<T> type) {
     return Json.read(body, type);
@@ -38,7 +42,7 @@ record Call(Exchange exchange, Caller caller, String job, byte[] body) {
   }
 
   void requireAdmin() {
-    if (!caller.admin()) {
+    if (!caller().admin()) {
       throw new RefusedException(Refusal.Reason.FORBIDDEN, "only an administrator may do this");
     }
   }

@@ -43,7 +43,8 @@ final class MemberRoutes {
   }
 
   SignedIn signedIn(Call call) {
-    return new SignedIn(call.caller().analyst(), call.caller().admin(), directory.urls());
+    return new SignedIn(
+        call.caller().analyst(), call.caller().admin(), call.access().trusted(), directory.urls());
   }
 
   MemberStatus overrideWait(Call call) {

@@ -3,11 +3,13 @@ package dev.mayfly.scheduler.server.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.protocol.Hashes;
+import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.core.Event.Caller;
 import dev.mayfly.scheduler.server.loop.RefusedException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -29,16 +31,19 @@ import org.slf4j.LoggerFactory;
 public final class Users {
   private static final Logger LOG = LoggerFactory.getLogger(Users.class);
   private static final Pattern LINE =
-      Pattern.compile("(\\S{1,64})\\s+(\\p{XDigit}{64})(\\s+admin)?(?:\\s+#.*)?", Pattern.DOTALL);
+      Pattern.compile(
+          "(\\S{1,64})\\s+(\\p{XDigit}{64})(?:\\s+(admin|untrusted))?(?:\\s+#.*)?", Pattern.DOTALL);
 
   private static final String NOT_UTF_8 = "\uFFFD";
 
   private final Path file;
-  private Map<String, Caller> byTokenHash = Map.of();
+  private final byte[] gatewaySecret;
+  private Map<String, Access> byTokenHash = Map.of();
   private byte @Nullable [] loaded;
 
   /** Reads the file, which must be there and well formed. */
-  public Users(Path file) throws IOException {
+  public Users(Path file, String gatewaySecret) throws IOException {
+    this.gatewaySecret = gatewaySecret.getBytes(UTF_8);
     this.file = file;
     List<String> problems;
     try {
@@ -51,8 +56,11 @@ public final class Users {
     }
   }
 
-  /** Returns the user whose token this is. */
-  synchronized Optional<Caller> find(String token) {
+  /** Returns what a request with this token may do, if it is a user's. */
+  synchronized Optional<Access> find(String token, @Nullable String gateway) {
+    if (gateway != null && !MessageDigest.isEqual(gatewaySecret, gateway.getBytes(UTF_8))) {
+      throw new RefusedException(Reason.FORBIDDEN, "the gateway's secret is not this cluster's");
+    }
     try {
       // A bad line is skipped, so that a typo cannot keep a removed user's token alive.
       loadIfChanged().forEach(LOG::warn);
@@ -64,7 +72,8 @@ public final class Users {
       throw RefusedException.unavailable("the scheduler cannot read its users file");
     }
     String hash = HexFormat.of().formatHex(Hashes.sha256().digest(token.getBytes(UTF_8)));
-    return Optional.ofNullable(byTokenHash.get(hash));
+    return Optional.ofNullable(byTokenHash.get(hash))
+        .map(user -> new Access(user.caller(), user.trusted(), gateway != null));
   }
 
   private List<String> loadIfChanged() throws IOException {
@@ -72,7 +81,7 @@ public final class Users {
     if (Arrays.equals(bytes, loaded)) {
       return List.of();
     }
-    Map<String, Caller> users = new HashMap<>();
+    Map<String, Access> users = new HashMap<>();
     List<String> problems = new ArrayList<>();
     List<String> lines = new String(bytes, UTF_8).lines().toList();
     for (int i = 0; i < lines.size(); i++) {
@@ -82,10 +91,14 @@ public final class Users {
         continue;
       }
       if (!user.matches() || user.group(1).contains(NOT_UTF_8)) {
-        problems.add(file + " line " + (i + 1) + " is not like NAME SHA256_OF_TOKEN [admin]");
+        problems.add(
+            file + " line " + (i + 1) + " is not like NAME SHA256_OF_TOKEN [admin|untrusted]");
       } else if (users.putIfAbsent(
               user.group(2).toLowerCase(Locale.ROOT),
-              new Caller(user.group(1), user.group(3) != null))
+              new Access(
+                  new Caller(user.group(1), "admin".equals(user.group(3))),
+                  !"untrusted".equals(user.group(3)),
+                  false))
           != null) {
         problems.add(file + " line " + (i + 1) + " repeats an earlier line's token");
       }
