@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterSpec(
     int schedulers,
     int hosts,
+    int gateways,
     int storageNodes,
     @Nullable String storageHost,
     @Nullable String storageFront,
@@ -43,6 +44,7 @@ public record ClusterSpec(
   public static final Path AWS = Path.of("aws");
 
   private static final int MAX_HOSTS = 64;
+  private static final int MAX_GATEWAYS = 8;
   private static final long WORKER_BYTES = 2L << 30;
 
   /** An S3 service that someone else runs. Its keys come from this process's environment. */
@@ -52,6 +54,9 @@ public record ClusterSpec(
     require(
         schedulers == 1 || schedulers == 3, "a cluster has 1 or 3 schedulers, not " + schedulers);
     require(hosts >= 1 && hosts <= MAX_HOSTS, "a cluster has 1 to 64 hosts, not " + hosts);
+    require(
+        gateways >= 0 && gateways <= MAX_GATEWAYS,
+        "a cluster has 0 to 8 gateways, not " + gateways);
     require(
         externalStore != null || storageNodes == 1 || (storageNodes >= 4 && storageNodes <= 16),
         "a cluster has 1 storage node, or 4 to 16 to replicate, not " + storageNodes);
@@ -86,6 +91,7 @@ public record ClusterSpec(
         new ClusterSpec(
             schedulers,
             hosts,
+            gateways,
             storageNodes,
             storageHost,
             storageFront,
@@ -129,6 +135,7 @@ public record ClusterSpec(
     private final Map<Role, List<String>> javaOptions = new EnumMap<>(Role.class);
     private int schedulers = 3;
     private int hosts = 1;
+    private int gateways;
     private int storageNodes = 1;
     private @Nullable String storageHost;
     private @Nullable ExternalStore externalStore;
@@ -156,6 +163,11 @@ public record ClusterSpec(
 
     public Builder hosts(int count) {
       hosts = count;
+      return this;
+    }
+
+    public Builder gateways(int count) {
+      gateways = count;
       return this;
     }
 
@@ -277,6 +289,7 @@ public record ClusterSpec(
       return new ClusterSpec(
           schedulers,
           hosts,
+          gateways,
           storageNodes,
           storageHost,
           storageFront,

@@ -35,6 +35,12 @@ public final class UpCommand extends ReportingCommand {
   private int hosts = 1;
 
   @Option(
+      names = "--gateways",
+      paramLabel = "N",
+      description = "SQL gateways, 0 to 8 (default: 1).")
+  private int gateways = 1;
+
+  @Option(
       names = "--storage-nodes",
       paramLabel = "N",
       description = "1 for the bundled store (the default), or 4 to 16 to replicate with MinIO.")
@@ -118,6 +124,9 @@ public final class UpCommand extends ReportingCommand {
     }
     List<String> lines = new ArrayList<>(NodesCommand.table(nodes));
     if (isCurrent()) {
+      nodes.stream()
+          .filter(node -> node.role().equals("gateway"))
+          .forEach(node -> lines.add("SQL clients connect to " + node.address()));
       lines.add("ready in " + folder() + ", for up to " + Amounts.count(spec.workers(), "worker"));
     }
     cluster.requireNotShutDown();
@@ -139,7 +148,8 @@ public final class UpCommand extends ReportingCommand {
   }
 
   private ClusterSpec spec() throws IOException {
-    ClusterSpec.Builder spec = ClusterSpec.builder().hosts(hosts).basePort(basePort);
+    ClusterSpec.Builder spec =
+        ClusterSpec.builder().hosts(hosts).gateways(gateways).basePort(basePort);
     LocalCluster.find(folder()).map(LocalCluster::spec).ifPresent(spec::shapedLike);
     if (storageNodes != null && external.store().isPresent()) {
       throw new IllegalArgumentException("give --storage-nodes or --storage-endpoint, not both");
