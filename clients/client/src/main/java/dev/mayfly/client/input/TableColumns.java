@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -123,8 +124,12 @@ public final class TableColumns {
   }
 
   private void merge(Source source, BinaryOperator<Known> join) {
+    Set<String> seen = new HashSet<>();
     for (Column column : source.columns()) {
-      byName.merge(key(column.name()), new Known(column, source.name()), join);
+      // A scan refuses a name that a file repeats, but only if the query uses it.
+      if (seen.add(key(column.name()))) {
+        byName.merge(key(column.name()), new Known(column, source.name()), join);
+      }
     }
   }
 

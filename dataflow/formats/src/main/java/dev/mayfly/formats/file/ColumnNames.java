@@ -32,7 +32,13 @@ public final class ColumnNames {
     int[] found = new int[declared.size()];
 
     for (int column = 0; column < found.length; column++) {
-      found[column] = find(names, declared.name(column).strip(), error);
+      found[column] = find(names, declared.name(column), 0);
+    }
+    for (int column : format.needed()) {
+      if (find(names, declared.name(column), found[column] + 1) != MISSING) {
+        throw error.apply(
+            "has more than one column named " + declared.name(column).strip() + ". Rename one.");
+      }
     }
     boolean none = Arrays.stream(found).allMatch(index -> index == MISSING);
     List<String> missing =
@@ -62,18 +68,13 @@ public final class ColumnNames {
     };
   }
 
-  private static int find(
-      List<String> names, String wanted, Function<String, BadInputException> error) {
-    int found = MISSING;
-    for (int index = 0; index < names.size(); index++) {
-      if (names.get(index).strip().equalsIgnoreCase(wanted)) {
-        if (found != MISSING) {
-          throw error.apply("has more than one column named " + wanted + ". Rename one.");
-        }
-        found = index;
+  private static int find(List<String> names, String wanted, int from) {
+    for (int index = from; index < names.size(); index++) {
+      if (names.get(index).strip().equalsIgnoreCase(wanted.strip())) {
+        return index;
       }
     }
-    return found;
+    return MISSING;
   }
 
   /** Lists names in a message. */

@@ -39,6 +39,7 @@ final class Conversion {
   private final Kind kind;
   private final StoredType stored;
   private final boolean narrow;
+  private final boolean int96;
   private final boolean round;
   private final ValueParser parser;
 
@@ -66,6 +67,7 @@ final class Conversion {
     this.kind = column.type().kind();
     this.stored = stored;
     this.narrow = element.getType() == Type.INT32 || element.getType() == Type.FLOAT;
+    this.int96 = element.getType() == Type.INT96;
     this.round = options.roundExcessDigits();
     this.parser = ValueParser.of(column, options, false);
     boolean dates = stored.meaning() == Meaning.DATE;
@@ -184,9 +186,7 @@ final class Conversion {
       done = FixedValues.decimals(bytes, from, width, out.longs(), count);
       out.resize(done);
       convertNumbers(out);
-    } else if (width == FixedValues.INT96_BYTES
-        && stored.meaning() == Meaning.TIMESTAMP
-        && kind == Kind.TIMESTAMP) {
+    } else if (int96 && kind == Kind.TIMESTAMP) {
       out.resize(count);
       done = FixedValues.times(bytes, from, round, out.longs(), count);
       for (int index = 0; oldCalendar != null && index < done; index++) {
@@ -230,7 +230,7 @@ final class Conversion {
     }
   }
 
-  /** Appends text, a wide decimal, a UUID, a 16-bit float or an INT96 timestamp. */
+  /** Appends text, a wide decimal, a UUID, a 16-bit float or a timestamp of 12 bytes. */
   void appendBytes(byte[] bytes, int from, int to, Vector out) {
     if (stored.meaning() == Meaning.TEXT) {
       parser.append(bytes, from, to, out);
@@ -253,15 +253,28 @@ final class Conversion {
       case BYTES -> out.appendUtf8(bytes, from, to - from);
       case UUID -> out.appendString(new UUID(in.getLong(), in.getLong()).toString());
       case TIMESTAMP -> {
-        long nanos = in.order(ByteOrder.LITTLE_ENDIAN).getLong();
-        long day =
-            in.getInt()
-                - FixedValues.JULIAN_DAY_OF_1970
-                + Math.floorDiv(nanos, Times.NANOS_PER_DAY);
-        appendTime(day, Math.floorMod(nanos, Times.NANOS_PER_DAY), out);
+        in.order(ByteOrder.LITTLE_ENDIAN);
+        appendWideTime(in.getLong(), in.getInt(), out);
       }
       default -> throw unsuitable();
     }
+  }
+
+  /** An INT96 is a day's nanoseconds and its Julian number. Any other is one count since 1970. */
+  private void appendWideTime(long low, int high, Vector out) {
+    if (int96) {
+      long day = high - FixedValues.JULIAN_DAY_OF_1970 + Math.floorDiv(low, Times.NANOS_PER_DAY);
+      appendTime(day, Math.floorMod(low, Times.NANOS_PER_DAY), out);
+      return;
+    }
+    BigInteger nanos = Decimals.join(high, low).multiply(BigInteger.TEN.pow(9 - stored.scale()));
+    BigInteger perDay = BigInteger.valueOf(Times.NANOS_PER_DAY);
+    BigInteger ofDay = nanos.mod(perDay);
+    BigInteger day = nanos.subtract(ofDay).divide(perDay);
+    if (day.bitLength() >= Integer.SIZE) {
+      throw new BadValueException(column, day + " days since 1970", "is out of range.");
+    }
+    appendTime(day.longValue(), ofDay.longValue(), out);
   }
 
   private void appendExact(BigDecimal value, Vector out) {

@@ -17,6 +17,7 @@ import org.apache.parquet.format.SchemaElement;
 public final class StoredColumns {
   private static final int UNSIGNED_LONG_DIGITS = 20;
   private static final int MOST_FOOTERS = 16;
+  private static final int KEPT_FRACTION_DIGITS = 18;
 
   /** Holds most footers, which spares a second request. */
   private static final int USUAL_TAIL = 32 << 10;
@@ -99,13 +100,18 @@ public final class StoredColumns {
             : element.getPrecision();
     return switch (stored.meaning()) {
       case EXACT ->
-          precision > 0
-              ? Type.decimal(
-                  Math.min(precision, Type.MAX_PRECISION),
-                  Math.min(stored.scale(), Type.MAX_PRECISION))
-              : narrow ? Type.INTEGER : Type.BIGINT;
+          precision > 0 ? decimal(precision, stored.scale()) : narrow ? Type.INTEGER : Type.BIGINT;
       case UNSIGNED -> narrow ? Type.BIGINT : Type.decimal(UNSIGNED_LONG_DIGITS, 0);
       default -> stored.widest();
     };
+  }
+
+  /**
+   * A wider type gives up digits on both sides. A value that needs them is refused as it is read.
+   */
+  private static Type decimal(int precision, int scale) {
+    int excess = Math.max(0, precision - Type.MAX_PRECISION);
+    return Type.decimal(
+        precision - excess, Math.min(scale, Math.max(scale - excess, KEPT_FRACTION_DIGITS)));
   }
 }

@@ -2,6 +2,7 @@ package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Type;
+import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimeUnit;
@@ -42,9 +43,42 @@ record StoredType(Meaning meaning, int scale) {
   }
 
   static StoredType of(SchemaElement element) {
-    if (!element.isSetType()) {
-      return new StoredType(Meaning.UNSUPPORTED);
-    }
+    StoredType claimed = element.isSetType() ? claimedBy(element) : null;
+    return claimed != null && claimed.suits(element)
+        ? claimed
+        : new StoredType(Meaning.UNSUPPORTED);
+  }
+
+  /** Any other pair of a meaning and a layout is from a later format, and would be misread. */
+  private boolean suits(SchemaElement element) {
+    boolean decimal =
+        element.isSetLogicalType()
+            ? element.getLogicalType().isSetDECIMAL()
+            : element.getConverted_type() == ConvertedType.DECIMAL;
+    int length = element.getType_length();
+    return meaning == Meaning.ALWAYS_NULL
+        || switch (element.getType()) {
+          case BOOLEAN -> meaning == Meaning.BOOLEAN;
+          case INT32 -> isWhole() || meaning == Meaning.DATE;
+          case INT64 -> isWhole() || meaning == Meaning.TIMESTAMP;
+          case INT96 -> meaning == Meaning.TIMESTAMP;
+          case FLOAT, DOUBLE -> meaning == Meaning.FLOATING;
+          case BYTE_ARRAY -> meaning == Meaning.TEXT || decimal;
+          case FIXED_LEN_BYTE_ARRAY ->
+              switch (meaning) {
+                case UUID -> length == 16;
+                case FLOATING -> length == 2;
+                case TIMESTAMP -> length == 12;
+                default -> meaning == Meaning.TEXT || decimal;
+              };
+        };
+  }
+
+  private boolean isWhole() {
+    return meaning == Meaning.EXACT || meaning == Meaning.UNSIGNED;
+  }
+
+  private static StoredType claimedBy(SchemaElement element) {
     if (element.isSetLogicalType()) {
       return ofLogical(element.getLogicalType());
     }
