@@ -133,8 +133,8 @@ final class RefusalTest {
     SELECT^\u00a01 => no-break space (U+00A0)
     SELECT ^'a => never closed
     SELECT 1; ^SELECT 2 => one query
-    ^INSERT INTO t VALUES (1) => found INSERT
-    CREATE ^VIEW w AS SELECT 1; SELECT 1 => CREATE VIEW is not supported
+    ^INSERT INTO s.t VALUES (1) => Only a query
+    CREATE ^MATERIALIZED VIEW w AS SELECT 1 => CREATE MATERIALIZED VIEW is not supported
     CREATE EXTERNAL TABLE ^T (a INT) LOCATION 'x'; SELECT 1 => declared twice
     CREATE EXTERNAL TABLE x (a INT, ^A INT) LOCATION 'x'; SELECT 1 => declared twice
     CREATE EXTERNAL TABLE x (a ^BLOB) LOCATION 'x'; SELECT 1 => Unknown type

@@ -11,8 +11,10 @@ import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.client.submit.Submission;
 import dev.mayfly.operators.planner.Costs;
 import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.sql.Dialect;
 import dev.mayfly.sql.Sql;
 import dev.mayfly.sql.script.SqlException;
+import dev.mayfly.sql.script.SqlSettings;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,6 +55,12 @@ public final class SqlCommand extends SubmittingCommand {
       paramLabel = "NAME=VALUE",
       description = "The value of $NAME in the SQL. It may be repeated.")
   private Map<String, String> parameters = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  @Option(
+      names = "--dialect",
+      paramLabel = "DIALECT",
+      description = "mayfly (the default) or trino.")
+  private String dialect = "mayfly";
 
   @Option(names = "--explain", description = "Show the stages, and submit nothing.")
   private boolean explain;
@@ -112,6 +120,9 @@ public final class SqlCommand extends SubmittingCommand {
     List<String> source =
         new ArrayList<>(List.of(sql, request.format(), String.valueOf(request.headerless())));
     new TreeMap<>(parameters).forEach((name, value) -> source.add(name + "=" + value));
+    if (settings().dialect() != Dialect.MAYFLY) {
+      source.add("dialect " + settings().dialect());
+    }
     return Submission.compiled(
             request.text().name(), source, catalog -> plan(request, catalog), output)
         .describedAs(
@@ -126,13 +137,22 @@ public final class SqlCommand extends SubmittingCommand {
   private TaskGraph plan(Request request, StoreCatalog catalog) throws IOException {
     try {
       return Planner.planFirstThatFits(
-          Sql.plans(request.text().sql(), parameters, catalog::columns)
+          Sql.plans(request.text().sql(), settings(), catalog::columns)
               .map(plan -> output(plan, request)),
           catalog,
           Costs.of(catalog.speeds()));
     } catch (SqlException e) {
       throw new IllegalArgumentException(request.text().origin() + ", " + e.getMessage(), e);
     }
+  }
+
+  private SqlSettings settings() {
+    if (!dialect.matches("(?i)mayfly|trino")) {
+      throw new IllegalArgumentException("--dialect is mayfly or trino, not '" + dialect + "'");
+    }
+    return SqlSettings.DEFAULT
+        .withParameters(parameters)
+        .inDialect(Dialect.valueOf(dialect.toUpperCase(Locale.ROOT)));
   }
 
   private Output output(Plan plan, Request request) {

@@ -1,10 +1,15 @@
 package dev.mayfly.sql.calcite;
 
 import dev.mayfly.api.plan.Plan;
-import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlException;
+import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.sql.script.TableReference;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.config.CalciteConnectionConfig;
 import org.apache.calcite.config.CalciteConnectionProperty;
@@ -34,35 +39,35 @@ import org.apache.calcite.sql.util.SqlOperatorTables;
 import org.apache.calcite.sql.validate.SqlAbstractConformance;
 import org.apache.calcite.sql.validate.SqlValidator;
 
-/** Takes a script's query through Calcite. */
+/** Takes a query through Calcite. */
 public final class Analyzer {
   private static final int MAX_NAME_LENGTH = 1024;
 
-  /** A declared table, as Calcite sees it. */
+  /** A table or a view, as Calcite sees it. */
   public static final class Table extends AbstractTable {
-    private final Plan.Scan scan;
+    private final Plan rows;
 
-    Table(Plan.Scan scan) {
-      this.scan = scan;
+    Table(Plan rows) {
+      this.rows = rows;
     }
 
-    public Plan.Scan scan() {
-      return scan;
+    public Plan rows() {
+      return rows;
     }
 
     @Override
     public RelDataType getRowType(RelDataTypeFactory types) {
       RelDataTypeFactory.Builder row = types.builder();
-      scan.table().columns().forEach(column -> row.add(column.name(), Opaque.anyType(types)));
+      rows.schema().columns().forEach(column -> row.add(column.name(), Opaque.anyType(types)));
       return row.build();
     }
   }
 
   /** A query's algebra, and the names of its result's columns. */
-  public record Analysis(RelRoot root, List<String> headings) {}
+  public record Analysis(RelRoot root, List<String> headings, SqlSettings settings) {}
 
   /** Standard SQL, and the additions that PostgreSQL and DuckDB have made usual. */
-  private static final class Dialect extends SqlAbstractConformance {
+  private static final class Conformance extends SqlAbstractConformance {
     /** Allows LEFT SEMI JOIN and LEFT ANTI JOIN. */
     @Override
     public boolean isLiberal() {
@@ -100,20 +105,37 @@ public final class Analyzer {
     }
   }
 
-  private Analyzer() {}
+  private final SqlSettings settings;
+  private final SqlNode parsed;
+
+  /** The catalog's tables, by the names that they have in {@link #parsed}. */
+  private final Map<String, TableReference> references;
+
+  /** Parses a query, in which the declared names are not the catalog's. */
+  public Analyzer(QueryText text, Set<String> declared, SqlSettings settings) {
+    this.settings = settings;
+    this.parsed = parse(text.text());
+    this.references = StoredNames.rename(parsed, text, declared, settings);
+  }
+
+  public List<TableReference> tables() {
+    return List.copyOf(references.values());
+  }
 
   /**
-   * Analyzes the script's query.
+   * Analyzes the query, which uses it up.
    *
    * @throws SqlException if it is wrong or unsupported
    */
-  public static Analysis analyze(Script script) {
-    SqlNode parsed = parse(script.query().text());
-    RealNames names = new RealNames(script, parsed);
+  public Analysis analyze(Map<String, Plan> declared, Map<TableReference, Plan> stored) {
+    Map<String, Plan> tables = new HashMap<>(declared);
+    references.forEach(
+        (name, table) -> tables.put(name, Objects.requireNonNull(stored.get(table))));
+    RealNames names = new RealNames(tables.values(), parsed);
     SqlNode query = new QueryMask(names).query(parsed);
     RelDataTypeFactory types = new SqlTypeFactoryImpl(RelDataTypeSystem.DEFAULT);
     CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
-    script.tables().forEach((name, scan) -> schema.add(name, new Table(scan)));
+    tables.forEach((name, rows) -> schema.add(name, new Table(rows)));
     CalciteCatalogReader catalog =
         new CalciteCatalogReader(
             schema,
@@ -127,7 +149,7 @@ public final class Analyzer {
             catalog,
             types,
             SqlValidator.Config.DEFAULT
-                .withConformance(new Dialect())
+                .withConformance(new Conformance())
                 .withIdentifierExpansion(true)
                 .withCallRewrite(false)
                 .withDefaultNullCollation(NullCollation.LAST));
@@ -137,7 +159,7 @@ public final class Analyzer {
       RelRoot root =
           new Converter(validator, catalog, cluster)
               .convertQuery(validator.validate(query), false, true);
-      return new Analysis(root, names.headings(root.validatedRowType.getFieldNames()));
+      return new Analysis(root, names.headings(root.validatedRowType.getFieldNames()), settings);
     } catch (RuntimeException | AssertionError e) {
       throw explain(e, parsed);
     }
@@ -161,9 +183,13 @@ public final class Analyzer {
       if (cause instanceof SqlException refusal) {
         return refusal;
       } else if (cause instanceof CalciteContextException located && cause.getCause() != null) {
+        String message = String.valueOf(cause.getCause().getMessage());
         return Refusals.at(
+            message.matches("(?s)Column '.*' not found.*")
+                ? SqlException.Code.COLUMN_NOT_FOUND
+                : SqlException.Code.GENERIC_USER_ERROR,
             new SqlParserPos(located.getPosLine(), located.getPosColumn()),
-            String.valueOf(cause.getCause().getMessage()));
+            message);
       }
       last = cause;
     }
@@ -178,7 +204,7 @@ public final class Analyzer {
     SqlParser.Config config =
         SqlParser.config()
             .withParserFactory(SqlBabelParserImpl.FACTORY)
-            .withConformance(new Dialect())
+            .withConformance(new Conformance())
             .withUnquotedCasing(Casing.UNCHANGED)
             .withIdentifierMaxLength(MAX_NAME_LENGTH);
     try {
@@ -195,6 +221,7 @@ public final class Analyzer {
               .replaceFirst(" at line [0-9]+, column [0-9]+\\.?", "")
               .replace("\"<EOF>\"", "the end of the query");
       throw Refusals.at(
+          SqlException.Code.SYNTAX_ERROR,
           Objects.requireNonNullElse(e.getPos(), new SqlParserPos(1, 1)),
           "Syntax error. " + message);
     }

@@ -1,7 +1,8 @@
 package dev.mayfly.sql.calcite;
 
-import dev.mayfly.sql.script.Script;
+import dev.mayfly.api.plan.Plan;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
@@ -26,9 +27,9 @@ import org.apache.calcite.sql.SqlWithItem;
 final class RealNames {
   private final Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
 
-  RealNames(Script script, SqlNode query) {
-    for (var scan : script.tables().values()) {
-      scan.table().columns().forEach(column -> names.add(column.name()));
+  RealNames(Collection<Plan> tables, SqlNode query) {
+    for (Plan table : tables) {
+      table.schema().columns().forEach(column -> names.add(column.name()));
     }
     within(query).forEach(node -> declaredBy(node).forEach(name -> names.add(name.toString())));
   }
@@ -64,7 +65,7 @@ final class RealNames {
                         && name.names.getLast().equalsIgnoreCase(alias));
   }
 
-  private static List<SqlNode> partsOf(SqlNode node) {
+  static List<SqlNode> partsOf(SqlNode node) {
     return switch (node) {
       case SqlCall call -> call.getOperandList();
       case SqlNodeList list -> list;

@@ -10,8 +10,12 @@ public final class Refusals {
   private Refusals() {}
 
   public static SqlException at(SqlParserPos place, String message) {
+    return at(SqlException.Code.GENERIC_USER_ERROR, place, message);
+  }
+
+  static SqlException at(SqlException.Code code, SqlParserPos place, String message) {
     return new SqlException(
-        place.getLineNum(), place.getColumnNum(), TableNames.withoutMarks(message));
+        code, place.getLineNum(), place.getColumnNum(), TableNames.withoutMarks(message));
   }
 
   /** Runs a step, and gives a place to the IllegalArgumentException that it may throw. */
@@ -26,7 +30,8 @@ public final class Refusals {
   }
 
   static SqlException unsupported(SqlNode node, String construct) {
-    return at(node.getParserPosition(), construct + " is not supported");
+    return at(
+        SqlException.Code.NOT_SUPPORTED, node.getParserPosition(), construct + " is not supported");
   }
 
   static void refuseIf(boolean present, SqlNode node, String construct) {

@@ -3,10 +3,11 @@ package dev.mayfly.sql.script;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
- * A query as Calcite is given it. Comments are blanked, or it would take some for hints, and the
- * few things that its grammar gets wrong or reserves are respelled. Lines stay as in the file.
+ * A query, or a part of one, as Calcite is given it. Comments are blanked, or it would take some
+ * for hints, and the few things that its grammar gets wrong or reserves are respelled.
  */
 public final class QueryText {
   /** The one key of a GROUP BY ALL, which Calcite's grammar lacks. */
@@ -26,14 +27,61 @@ public final class QueryText {
   private final int start;
   private int copied;
 
-  /** Takes the tokens up to a semicolon or the end. */
-  QueryText(String file, Tokens tokens) {
-    this.file = file;
+  private QueryText(Tokens tokens, int start) {
+    this.file = tokens.text();
     this.tokens = tokens;
-    this.start = tokens.peek().offset();
-    while (!tokens.atEnd() && !tokens.peek().is(";")) {
-      copyNext();
+    this.start = start;
+    this.copied = start;
+  }
+
+  /** Takes the tokens up to a semicolon or the end. */
+  static QueryText rest(Tokens tokens) {
+    return before(tokens, Integer.MAX_VALUE, "a query");
+  }
+
+  /** Takes a part of a statement, up to the token that {@link Tokens#distanceTo} finds. */
+  static QueryText until(Tokens tokens, String what, IntPredicate ends) {
+    return before(tokens, tokens.peek(tokens.distanceTo(ends)).offset(), what);
+  }
+
+  private static QueryText before(Tokens tokens, int end, String what) {
+    QueryText part = new QueryText(tokens, tokens.peek().offset());
+    while (!tokens.atEnd() && !tokens.peek().is(";") && tokens.peek().offset() < end) {
+      part.copyNext();
     }
+    if (part.origins.isEmpty()) {
+      throw tokens.expected(what);
+    }
+    return part;
+  }
+
+  /** A query that stands for a whole statement, and is in no file. */
+  static QueryText of(String sql) {
+    return rest(new Tokens(sql, Map.of()));
+  }
+
+  /**
+   * Makes a query from parts of this one's file, and from other objects, which are SQL as they
+   * print. An error in the latter is shown at the part before it.
+   */
+  public QueryText compose(List<?> parts) {
+    QueryText whole = new QueryText(tokens, start);
+    for (Object part : parts) {
+      int shift = whole.text.length();
+      if (part instanceof QueryText written) {
+        written.origins.forEach((at, origin) -> whole.origins.put(shift + at, origin));
+        whole.text.append(written.text);
+      } else {
+        whole.text.append(part);
+      }
+      whole.text.append(' ');
+    }
+    return whole;
+  }
+
+  /** Where it starts in the file. */
+  public Place place() {
+    return (code, problem) -> tokens.error(code, start, problem);
   }
 
   /** Copies a token, and those that are respelled with it. */
@@ -56,6 +104,10 @@ public final class QueryText {
       write(token, "TABLE(" + token.text());
       copyParentheses();
       text.append(')');
+    } else if (token.is("FOR")
+        && tokens.peek().text().matches("(?i)version|timestamp")
+        && tokens.peek(1).is("AS")) {
+      write(token, "." + Tokens.quoteName(AsOf.read(tokens)));
     } else if (token.is("GROUP") && tokens.skip("BY", "ALL")) {
       write(token, "GROUP BY \"" + ALL_KEYS + '"');
     } else if (token.text().matches("(?i)ignore|respect") && tokens.skip("NULLS", ")")) {
@@ -157,7 +209,8 @@ public final class QueryText {
     List<Integer> starts = Tokens.lineStarts(text());
     int lineStart = starts.get(Math.clamp(error.line(), 1, starts.size()) - 1);
     Map.Entry<Integer, Integer> token = origins.floorEntry(lineStart + error.column() - 1);
-    SqlException moved = tokens.error(token == null ? start : token.getValue(), error.problem());
+    SqlException moved =
+        tokens.error(error.code(), token == null ? start : token.getValue(), error.problem());
     moved.initCause(error.getCause());
     return moved;
   }

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The words and symbols of a file, with a cursor. Calcite reads the query again by itself. */
-final class Tokens {
+public final class Tokens {
   private static final Pattern TOKEN =
       Pattern.compile(
           "(?<space>\\s++|--[^\\r\\n"
@@ -26,21 +28,21 @@ final class Tokens {
    *
    * @param parameter whether the file names a parameter here, whose value this is, in quotes
    */
-  record Token(String text, int offset, int end, boolean parameter) {
-    boolean is(String word) {
+  public record Token(String text, int offset, int end, boolean parameter) {
+    public boolean is(String word) {
       return text.equalsIgnoreCase(word);
     }
 
-    boolean isString() {
+    public boolean isString() {
       return text.startsWith("'");
     }
 
-    boolean isName() {
+    public boolean isName() {
       return text.startsWith("\"") || text.matches("[\\p{L}_].*");
     }
 
     /** The text without its quotes. */
-    String value() {
+    public String value() {
       if (!isString() && !text.startsWith("\"")) {
         return text;
       }
@@ -54,7 +56,7 @@ final class Tokens {
   private final Map<String, String> parameters = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private int next;
 
-  Tokens(String text, Map<String, String> parameters) {
+  public Tokens(String text, Map<String, String> parameters) {
     this.text = text;
     this.parameters.putAll(parameters);
     Matcher matcher = TOKEN.matcher(text);
@@ -106,7 +108,7 @@ final class Tokens {
       throw error(
           at, "The parameter %s has no value; give it with --param %<s=VALUE".formatted(name));
     }
-    return "'" + value.replace("'", "''") + "'";
+    return quoteText(value);
   }
 
   private int closing(String mark, int from, int opening, String what) {
@@ -117,18 +119,18 @@ final class Tokens {
     return at + mark.length();
   }
 
-  Token peek() {
+  public Token peek() {
     return tokens.get(next);
   }
 
   /** The token that is this far from the next one. It is empty outside the file. */
-  Token peek(int distance) {
+  public Token peek(int distance) {
     int index = next + distance;
     return index < 0 || index >= tokens.size() ? tokens.getLast() : tokens.get(index);
   }
 
   /** Takes the next tokens if they are these words or symbols. */
-  boolean skip(String... words) {
+  public boolean skip(String... words) {
     boolean found =
         next + words.length < tokens.size()
             && IntStream.range(0, words.length)
@@ -137,35 +139,103 @@ final class Tokens {
     return found;
   }
 
-  boolean atEnd() {
+  public boolean atEnd() {
     return next == tokens.size() - 1;
   }
 
-  Token take() {
+  public Token take() {
     return atEnd() ? peek() : tokens.get(next++);
   }
 
-  void expect(String word) {
-    if (!skip(word)) {
-      throw expected(word);
+  public void expect(String... words) {
+    for (String word : words) {
+      if (!skip(word)) {
+        throw expected(word);
+      }
     }
   }
 
-  String name(String what) {
+  /** Takes a text in single quotes. */
+  public String string(String what) {
+    if (!peek().isString()) {
+      throw expected(what + " in single quotes");
+    }
+    return take().value();
+  }
+
+  /** Reads one or more things with commas between them. */
+  public <T> List<T> list(Supplier<T> item) {
+    List<T> items = new ArrayList<>();
+    do {
+      items.add(item.get());
+    } while (skip(","));
+    return items;
+  }
+
+  /**
+   * The distance to the first token that passes a test and is outside all brackets and CASEs, or
+   * else to the end of the statement or of the brackets that are open.
+   */
+  int distanceTo(IntPredicate wanted) {
+    int distance = 0;
+    for (int depth = 0; !peek(distance).is("") && !peek(distance).is(";"); distance++) {
+      Token token = peek(distance);
+      if (token.isName() && peek(distance - 1).is(".")) {
+        continue;
+      }
+      boolean closes = token.is(")") || token.is("]") || (token.is("END") && depth > 0);
+      if (depth == 0 && (closes || wanted.test(distance))) {
+        break;
+      }
+      depth += closes ? -1 : (token.is("(") || token.is("[") || token.is("CASE")) ? 1 : 0;
+    }
+    return distance;
+  }
+
+  /** The whole file. */
+  String text() {
+    return text;
+  }
+
+  /** The place of the next token. */
+  public Place place() {
+    int offset = peek().offset();
+    return (code, problem) -> error(code, offset, problem);
+  }
+
+  /** Refuses what starts at the next token. */
+  SqlException unsupported(String what) {
+    return place().error(SqlException.Code.NOT_SUPPORTED, what + " is not supported");
+  }
+
+  public static String quoteName(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  public static String quoteText(String value) {
+    return "'" + value.replace("'", "''") + "'";
+  }
+
+  public String name(String what) {
     if (!peek().isName()) {
       throw expected(what);
     }
     return take().value();
   }
 
-  SqlException expected(String what) {
+  public SqlException expected(String what) {
     String found = atEnd() ? "the end of the file" : peek().text();
-    return error(peek().offset(), "Expected " + what + " but found " + found);
+    return place()
+        .error(SqlException.Code.SYNTAX_ERROR, "Expected " + what + " but found " + found);
   }
 
-  SqlException error(int offset, String message) {
+  public SqlException error(int offset, String message) {
+    return error(SqlException.Code.GENERIC_USER_ERROR, offset, message);
+  }
+
+  SqlException error(SqlException.Code code, int offset, String message) {
     List<Integer> starts = lineStarts(text.substring(0, offset));
-    return new SqlException(starts.size(), offset - starts.getLast() + 1, message);
+    return new SqlException(code, starts.size(), offset - starts.getLast() + 1, message);
   }
 
   /** Where each line starts, as Calcite and editors count them. */

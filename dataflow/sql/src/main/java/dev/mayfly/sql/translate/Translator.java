@@ -92,7 +92,7 @@ public final class Translator {
             .toList();
     return switch (node) {
       case WithUse use -> named(use.query());
-      case TableScan scan -> scan.getTable().unwrapOrThrow(Analyzer.Table.class).scan();
+      case TableScan scan -> scan.getTable().unwrapOrThrow(Analyzer.Table.class).rows();
       case Values values
           when values.getTuples().size() == 1 && values.getRowType().getFieldCount() == 1 ->
           ONE_ROW;

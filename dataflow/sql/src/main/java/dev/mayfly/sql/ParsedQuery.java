@@ -1,0 +1,67 @@
+package dev.mayfly.sql;
+
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.sql.calcite.Analyzer;
+import dev.mayfly.sql.calcite.Refusals;
+import dev.mayfly.sql.script.QueryText;
+import dev.mayfly.sql.script.SqlException;
+import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.sql.script.TableReference;
+import dev.mayfly.sql.subquery.Allowance;
+import dev.mayfly.sql.translate.Translator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.parser.SqlParserPos;
+
+/** A query that has been parsed, and waits to be told what its tables are. It is planned once. */
+public final class ParsedQuery {
+  private final QueryText text;
+  private final Analyzer analyzer;
+
+  /**
+   * Parses a query.
+   *
+   * @param declared the names of one part that are not the catalog's
+   * @throws SqlException if it is wrong
+   */
+  public ParsedQuery(QueryText text, Set<String> declared, SqlSettings settings) {
+    this.text = text;
+    this.analyzer = refusing(text, () -> new Analyzer(text, declared, settings));
+  }
+
+  /** Its uses of the catalog's tables and views. */
+  public List<TableReference> tables() {
+    return analyzer.tables();
+  }
+
+  /**
+   * Compiles it to plans that give the same rows. The first is the best, and each later one is made
+   * only if it is asked for, and gives up something to take fewer stages.
+   *
+   * @param stored the rows of each of its {@link #tables}
+   * @throws SqlException if it is wrong or unsupported, also as a plan is taken
+   */
+  public Stream<Plan> plans(Map<String, Plan> declared, Map<TableReference, Plan> stored) {
+    Analyzer.Analysis query = refusing(text, () -> analyzer.analyze(declared, stored));
+    return Stream.iterate(
+            Optional.of(Allowance.full()),
+            Optional::isPresent,
+            last -> last.flatMap(Allowance::smaller))
+        .map(each -> refusing(text, () -> Translator.translate(query, each.orElseThrow())));
+  }
+
+  private static <T> T refusing(QueryText text, Supplier<T> step) {
+    try {
+      return Refusals.locating(SqlParserPos.ZERO, "", step);
+    } catch (SqlException e) {
+      throw text.inFile(e);
+    } catch (StackOverflowError e) {
+      throw text.inFile(
+          new SqlException(0, 0, "The query is nested too deeply; for a long OR, use IN"));
+    }
+  }
+}

@@ -1,0 +1,154 @@
+package dev.mayfly.sql.script;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.sql.script.Statement.IfExists;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Reads CREATE, and the columns and properties that ALTER also has. */
+final class CreateReader {
+  private final Tokens tokens;
+  private final NameReader names;
+
+  CreateReader(Tokens tokens, NameReader names) {
+    this.tokens = tokens;
+    this.names = names;
+  }
+
+  Statement create() {
+    tokens.expect("CREATE");
+    boolean replaces = tokens.skip("OR", "REPLACE");
+    if (replaces && tokens.peek().is("SCHEMA")) {
+      throw tokens.unsupported("CREATE OR REPLACE SCHEMA");
+    }
+    boolean external = tokens.skip("EXTERNAL", "TABLE");
+    Target.Kind kind = external ? Target.Kind.TABLE : names.kind("CREATE");
+    Place place = tokens.place();
+    boolean skips = tokens.skip("IF", "NOT", "EXISTS");
+    if (replaces && skips) {
+      throw place.error(
+          SqlException.Code.SYNTAX_ERROR, "Write OR REPLACE or IF NOT EXISTS, but not both");
+    }
+    IfExists ifExists = replaces ? IfExists.REPLACE : skips ? IfExists.SKIP : IfExists.FAIL;
+    Target target = names.target(kind);
+    return switch (kind) {
+      case SCHEMA -> schema(target, ifExists);
+      case VIEW -> view(target, ifExists);
+      case TABLE ->
+          external
+              ? new Statement.CreateExternalTable(target, ifExists, ExternalTable.read(tokens))
+              : table(target, ifExists);
+    };
+  }
+
+  private Statement schema(Target target, IfExists ifExists) {
+    String owner = tokens.skip("AUTHORIZATION") ? names.user() : null;
+    if (tokens.peek().is("WITH")) {
+      throw tokens.unsupported("A schema with properties");
+    }
+    return new Statement.CreateSchema(target, ifExists, owner);
+  }
+
+  private Statement view(Target target, IfExists ifExists) {
+    String comment = commentIfAny();
+    if (tokens.skip("SECURITY")) {
+      if (tokens.peek().is("INVOKER")) {
+        throw tokens.unsupported("SECURITY INVOKER");
+      }
+      tokens.expect("DEFINER");
+    }
+    tokens.expect("AS");
+    int start = tokens.peek().offset();
+    QueryText query = QueryText.rest(tokens);
+    String text = tokens.text().substring(start, tokens.peek(-1).end());
+    return new Statement.CreateView(target, ifExists, comment, query, text);
+  }
+
+  private Statement table(Target target, IfExists ifExists) {
+    List<Identifier> aliases = names.columnsIfAny();
+    if (aliases.isEmpty() && tokens.skip("(")) {
+      List<Statement.Column> columns = tokens.list(this::column);
+      tokens.expect(")");
+      Identifier.requireDistinct(columns.stream().map(Statement.Column::name).toList());
+      return new Statement.CreateTable(
+          target, ifExists, columns, commentIfAny(), propertiesIfAny());
+    }
+    String comment = commentIfAny();
+    List<Statement.Property> properties = propertiesIfAny();
+    if (!tokens.skip("AS")) {
+      throw tokens.expected("columns with their types, or AS and a query,");
+    }
+    QueryText query = QueryText.until(tokens, "a query", this::startsWithData);
+    boolean withData = tokens.skip("WITH", "DATA") || !tokens.skip("WITH", "NO", "DATA");
+    return new Statement.CreateTableAs(
+        target, ifExists, aliases, comment, properties, query, withData);
+  }
+
+  /** A query may itself start with {@code WITH data AS}. */
+  private boolean startsWithData(int distance) {
+    int data = distance + (tokens.peek(distance + 1).is("NO") ? 2 : 1);
+    return tokens.peek(distance).is("WITH")
+        && tokens.peek(data).is("DATA")
+        && tokens.peek(data + 1).text().matches(";?");
+  }
+
+  Statement.Column column() {
+    refuseConstraints("LIKE|PRIMARY|FOREIGN|CONSTRAINT");
+    Identifier name = names.column();
+    Type type = ColumnTypes.read(tokens);
+    boolean required = tokens.skip("NOT", "NULL");
+    refuseConstraints("PRIMARY|UNIQUE|DEFAULT|CHECK|REFERENCES");
+    return new Statement.Column(name, type, required, commentIfAny());
+  }
+
+  private void refuseConstraints(String words) {
+    String word = tokens.peek().text().toUpperCase(Locale.ROOT);
+    if (word.matches(words)) {
+      throw tokens.unsupported(
+          word + (tokens.peek(1).is("KEY") ? " KEY" : "") + " among a table's columns");
+    }
+  }
+
+  private @Nullable String commentIfAny() {
+    return tokens.skip("COMMENT") ? tokens.string("a comment") : null;
+  }
+
+  private List<Statement.Property> propertiesIfAny() {
+    if (tokens.peek().is("PARTITIONED")) {
+      throw tokens.expected("WITH (partitioning = ARRAY['column'])");
+    } else if (!tokens.skip("WITH")) {
+      return List.of();
+    }
+    tokens.expect("(");
+    List<Statement.Property> properties = properties("=");
+    tokens.expect(")");
+    return properties;
+  }
+
+  /** Reads names and their values, with these symbols between the two. */
+  List<Statement.Property> properties(String... symbols) {
+    List<Statement.Property> properties =
+        tokens.list(
+            () -> {
+              Identifier name = names.identifier("a name");
+              tokens.expect(symbols);
+              return new Statement.Property(name, values());
+            });
+    Identifier.requireDistinct(properties.stream().map(Statement.Property::name).toList());
+    return properties;
+  }
+
+  List<String> values() {
+    if (tokens.skip("ARRAY", "[", "]")) {
+      return List.of();
+    } else if (tokens.skip("ARRAY", "[")) {
+      List<String> values = tokens.list(() -> tokens.string("a text"));
+      tokens.expect("]");
+      return values;
+    } else if (!tokens.peek().text().matches("(?is)['0-9].*|true|false")) {
+      throw tokens.expected("a constant or an ARRAY of texts");
+    }
+    return List.of(tokens.take().value());
+  }
+}

@@ -1,0 +1,105 @@
+package dev.mayfly.sql.script;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/** Reads names, and completes them with the session's schema. */
+final class NameReader {
+  private final Tokens tokens;
+  private final @Nullable String schema;
+
+  NameReader(Tokens tokens, @Nullable String schema) {
+    this.tokens = tokens;
+    this.schema = schema;
+  }
+
+  /** Reads SCHEMA, TABLE or VIEW, and refuses by name whatever else a verb is applied to. */
+  Target.Kind kind(String verb) {
+    for (Target.Kind kind : Target.Kind.values()) {
+      if (tokens.skip(kind.name())) {
+        return kind;
+      }
+    }
+    String word = tokens.peek().text().toUpperCase(Locale.ROOT);
+    String second = tokens.peek(1).text().toUpperCase(Locale.ROOT);
+    throw tokens.peek().isName()
+        ? tokens.unsupported(verb + " " + word + (second.matches("TABLE|VIEW") ? " " + second : ""))
+        : tokens.expected("SCHEMA, TABLE or VIEW");
+  }
+
+  Target table() {
+    return target(Target.Kind.TABLE);
+  }
+
+  Target target(Target.Kind kind) {
+    Place place = tokens.place();
+    return complete(kind, parts("the " + kind.name().toLowerCase(Locale.ROOT) + "'s name"), place);
+  }
+
+  Target complete(Target.Kind kind, List<String> parts, Place place) {
+    if (kind != Target.Kind.SCHEMA) {
+      return new Target(kind, TableName.complete(parts, schema, place), place);
+    } else if (parts.size() > 2) {
+      throw place.error(SqlException.Code.SYNTAX_ERROR, "A schema's name has one or two parts");
+    }
+    String catalog = parts.size() == 2 ? parts.getFirst() : TableName.CATALOG;
+    return new Target(kind, new TableName(catalog, parts.getLast(), ""), place);
+  }
+
+  /** The session's schema, for a statement that names none. */
+  Target currentSchema() {
+    if (schema == null) {
+      throw tokens
+          .place()
+          .error(SqlException.Code.MISSING_SCHEMA_NAME, "No schema is set; add FROM SCHEMA");
+    }
+    return complete(Target.Kind.SCHEMA, List.of(schema), tokens.place());
+  }
+
+  List<String> parts(String what) {
+    List<String> parts = new ArrayList<>();
+    do {
+      parts.add(identifier(what).name());
+    } while (tokens.skip("."));
+    return parts;
+  }
+
+  Identifier identifier(String what) {
+    Place place = tokens.place();
+    if (tokens.peek().value().isEmpty()) {
+      throw tokens.expected(what);
+    }
+    return new Identifier(tokens.name(what).toLowerCase(Locale.ROOT), place);
+  }
+
+  Identifier column() {
+    return identifier("a column's name");
+  }
+
+  /** Reads columns in parentheses, unless there are none or a query starts there. */
+  List<Identifier> columnsIfAny() {
+    if (!tokens.peek().is("(") || !(tokens.peek(2).is(",") || tokens.peek(2).is(")"))) {
+      return List.of();
+    }
+    tokens.expect("(");
+    List<Identifier> columns = tokens.list(this::column);
+    tokens.expect(")");
+    Identifier.requireDistinct(columns);
+    return columns;
+  }
+
+  /** Reads {@code [USER] name}. Users' names keep their letter case. */
+  String user() {
+    if (tokens.peek().is("ROLE") && tokens.peek(1).isName()) {
+      throw tokens.unsupported("ROLE");
+    } else if (tokens.peek(1).isName()) {
+      tokens.skip("USER");
+    }
+    if (tokens.peek().value().isEmpty()) {
+      throw tokens.expected("a user's name");
+    }
+    return tokens.name("a user's name");
+  }
+}
