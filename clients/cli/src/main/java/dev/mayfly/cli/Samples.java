@@ -7,6 +7,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import java.util.List;
 
 /** Made-up messages of the scheduler's API, with every part filled in, to practise on. */
@@ -37,7 +38,8 @@ final class Samples {
         false,
         false,
         new JobStatus.Counts(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0),
-        cost);
+        cost,
+        new CommitStatus(CommitStatus.Outcome.COMMITTED, "job", 1L, 1));
   }
 
   static ClusterStatus cluster() {

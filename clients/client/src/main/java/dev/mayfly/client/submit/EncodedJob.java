@@ -3,11 +3,14 @@ package dev.mayfly.client.submit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.CommitTask;
 import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.client.Parallel;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.SubmitRequest;
+import dev.mayfly.scheduler.api.catalog.Transaction;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.security.MessageDigest;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class EncodedJob {
   private static final int LABEL_CHARACTERS = 500;
 
+  private final PlannedTransaction planned;
   private final TaskGraph graph;
   private final byte[] jar;
 
@@ -29,14 +33,16 @@ final class EncodedJob {
   private final List<byte[]> code = new ArrayList<>();
   private final Parts parts;
 
-  EncodedJob(TaskGraph graph, @Nullable JobJar jobJar) throws IOException {
+  EncodedJob(PlannedTransaction planned, @Nullable JobJar jobJar) throws IOException {
+    this.planned = planned;
+    graph = planned.graph();
     long tasks = graph.stages().stream().mapToLong(stage -> stage.tasks().size()).sum();
     if (graph.stages().size() > Limits.JOB_STAGES || tasks > Limits.JOB_TASKS) {
       throw new BadInputException(
           "the job has %d stages and %d tasks, and may have %d and %d"
               .formatted(graph.stages().size(), tasks, Limits.JOB_STAGES, Limits.JOB_TASKS));
     }
-    this.graph = graph;
+
     this.jar = jobJar == null ? new byte[0] : jobJar.bytes();
     for (TaskGraph.Stage stage : graph.stages()) {
       code.add(StageCode.serialize(stage, jobJar == null ? _ -> {} : jobJar::requireShipped));
@@ -102,6 +108,13 @@ final class EncodedJob {
 
   void upload(ObjectStore store, String job) throws IOException {
     parts.upload(store, job);
+    Parallel.map(
+        planned.uploads(),
+        Parallel.TRANSFERS,
+        upload -> {
+          upload.store(store, job);
+          return upload;
+        });
   }
 
   SubmitRequest request(Submission submission) {
@@ -129,10 +142,12 @@ final class EncodedJob {
               stage.minSplit(),
               merges == null
                   ? null
-                  : new SubmitRequest.Merging(merges.mostParts(), merges.shrinks())));
+                  : new SubmitRequest.Merging(merges.mostParts(), merges.shrinks()),
+              stage.code() instanceof CommitTask));
     }
     List<SubmitRequest.Column> columns =
         graph.columns().stream().map(c -> new SubmitRequest.Column(c.name(), c.type())).toList();
+    Transaction transaction = planned.transaction();
     return new SubmitRequest(
         submission.name(),
         part(shipped),
@@ -140,7 +155,8 @@ final class EncodedJob {
         graph.format(),
         columns,
         shorten(submission.description()),
-        submission.limits());
+        submission.limits(),
+        transaction.equals(Transaction.reading(List.of())) ? null : transaction);
   }
 
   /** Stepping back by a code point never parts a surrogate pair. */

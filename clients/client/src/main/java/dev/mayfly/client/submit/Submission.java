@@ -33,9 +33,14 @@ public record Submission(
     String description,
     boolean retry) {
 
+  /** The output path of a job that changes the catalog. */
+  public static final String NO_OUTPUT = "";
+
   public Submission {
     source = List.copyOf(source);
-    output = OutputPaths.normalise(output);
+    if (!(work instanceof Transacting && output.equals(NO_OUTPUT))) {
+      output = OutputPaths.normalise(output);
+    }
     if (replace && work instanceof Planned) {
       throw new IllegalArgumentException(
           "a graph that was planned before the submit can't replace an output, since it may have"
@@ -98,6 +103,17 @@ public record Submission(
   /** Code in this process. It runs again if its inputs change meanwhile. */
   public non-sealed interface Planning extends Work {
     TaskGraph plan(StoreCatalog catalog) throws IOException;
+  }
+
+  /** As {@link Planning}, for a job that reads or changes the catalog of tables. */
+  public non-sealed interface Transacting extends Work {
+    PlannedTransaction plan(StoreCatalog catalog) throws IOException;
+  }
+
+  /** A query of the catalog's tables, or with {@link #NO_OUTPUT} a change of them. */
+  public static Submission transacting(
+      String name, List<String> source, Transacting planning, String output) {
+    return new Submission(name, null, planning, source, output, false, null);
   }
 
   /** A {@code Job} or a {@code TaskJob} from a JAR. */

@@ -72,7 +72,10 @@ public final class Submitter {
       if (earlier.isPresent() && !(submission.retry() && earlier.get().state().ended())) {
         return earlier.get();
       }
-      StoreCatalog catalog = bucket.publishingAt(submission.output());
+      StoreCatalog catalog =
+          submission.output().equals(Submission.NO_OUTPUT)
+              ? bucket
+              : bucket.publishingAt(submission.output());
       try {
         EncodedJob encoded = catalog.inOneState(state -> encode(submission, state));
         // The scheduler knows whether a step of an append has been applied.
@@ -156,13 +159,16 @@ public final class Submitter {
     }
   }
 
-  private static TaskGraph plan(Submission.Work work, @Nullable JobJar jar, StoreCatalog catalog)
-      throws IOException {
+  private static PlannedTransaction plan(
+      Submission.Work work, @Nullable JobJar jar, StoreCatalog catalog) throws IOException {
     return switch (work) {
-      case Submission.Planned(TaskGraph graph) -> graph;
-      case Submission.Planning planning -> planning.plan(catalog);
+      case Submission.Planned(TaskGraph graph) -> PlannedTransaction.ofQuery(graph, List.of());
+      case Submission.Planning planning ->
+          PlannedTransaction.ofQuery(planning.plan(catalog), List.of());
+      case Submission.Transacting planning -> planning.plan(catalog);
       case Submission.JobClass(String name, List<String> arguments) ->
-          Objects.requireNonNull(jar).plan(name, catalog, arguments);
+          PlannedTransaction.ofQuery(
+              Objects.requireNonNull(jar).plan(name, catalog, arguments), List.of());
     };
   }
 

@@ -137,7 +137,8 @@ class SubmitterTest {
     var scan = new TaskGraph.Stage("scan", new Stub(0), List.of(), task, 0);
     var plan = new TaskGraph.Stage("plan", new Stub(expected), List.of(0, 1), task, 0);
     var graph = new TaskGraph(List.of(scan, scan, plan), "csv", List.of());
-    assertThat(new EncodedJob(graph, null).workersToStart()).isEqualTo(workers);
+    assertThat(new EncodedJob(PlannedTransaction.ofQuery(graph, List.of()), null).workersToStart())
+        .isEqualTo(workers);
   }
 
   @Test
@@ -179,7 +180,10 @@ class SubmitterTest {
     List<String> hashes = new ArrayList<>();
     for (String file : List.of("total/first.csv", "total/appended.csv")) {
       store.put(file, new byte[1]);
-      var encoded = new EncodedJob(planning.plan(new StoreCatalog(store, 1)), null);
+      var encoded =
+          new EncodedJob(
+              PlannedTransaction.ofQuery(planning.plan(new StoreCatalog(store, 1)), List.of()),
+              null);
       hashes.add(encoded.requestHash(Submission.of("append", null, planning, "out")));
     }
     KnownBug.shows(

@@ -1,11 +1,13 @@
 package dev.mayfly.scheduler.api;
 
+import dev.mayfly.scheduler.api.catalog.CommitStatus;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One job, as every job route returns it.
  *
+ * @param output its output path, or nothing if it changes the catalog
  * @param submittedAt zero until it is submitted
  * @param endedAt zero until it ends
  * @param waitingFor why it is not moving, if it is not
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param manifest the key of its manifest, once it has succeeded
  * @param pruned whether its result has since been deleted
  * @param repeat whether this answers a submit whose key had already started the job
+ * @param commit what came of its transaction, once it has committed, repeated or been rejected
  */
 public record JobStatus(
     String id,
@@ -34,7 +37,9 @@ public record JobStatus(
     boolean pruned,
     boolean repeat,
     Counts counts,
-    Cost cost) {
+    Cost cost,
+    @Nullable CommitStatus commit) {
+
   /** The same, as the answer to a repeated key. */
   public JobStatus asRepeat() {
     return with(waitingFor, true);
@@ -66,7 +71,8 @@ public record JobStatus(
         pruned,
         isRepeat,
         counts,
-        cost);
+        cost,
+        commit);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.api;
 
+import dev.mayfly.scheduler.api.catalog.Transaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,20 @@ public record SubmitRequest(
     String format,
     List<Column> columns,
     @Nullable String source,
-    @Nullable JobLimits limits) {
+    @Nullable JobLimits limits,
+    @Nullable Transaction transaction) {
+  /** For a job that does not use the catalog. */
+  public SubmitRequest(
+      String name,
+      @Nullable Part jar,
+      List<Stage> stages,
+      String format,
+      List<Column> columns,
+      @Nullable String source,
+      @Nullable JobLimits limits) {
+    this(name, jar, stages, format, columns, source, limits, null);
+  }
+
   /** With no source to show, and the cluster's limits. */
   public SubmitRequest(
       String name, @Nullable Part jar, List<Stage> stages, String format, List<Column> columns) {
@@ -28,10 +42,11 @@ public record SubmitRequest(
       List<Integer> inputs,
       List<Task> tasks,
       long minSplit,
-      @Nullable Merging merges) {
-    /** A stage that does not merge. */
+      @Nullable Merging merges,
+      boolean commits) {
+    /** A stage that neither merges nor commits. */
     public Stage(String name, Part code, List<Integer> inputs, List<Task> tasks, long minSplit) {
-      this(name, code, inputs, tasks, minSplit, null);
+      this(name, code, inputs, tasks, minSplit, null, false);
     }
   }
 

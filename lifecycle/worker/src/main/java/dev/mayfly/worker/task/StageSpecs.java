@@ -1,5 +1,6 @@
 package dev.mayfly.worker.task;
 
+import dev.mayfly.api.task.CommitTask;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.MergeSpec;
@@ -15,6 +16,7 @@ public final class StageSpecs {
         StageSpec.newBuilder()
             .setName(stage.name())
             .setCode(code)
+            .setCommits(stage.code() instanceof CommitTask)
             .addAllInputs(stage.inputs())
             .setMinSplit(stage.minSplit());
     TaskGraph.Merging merges = stage.merges();

@@ -1,6 +1,7 @@
 package dev.mayfly.worker.task;
 
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.CommitTask;
 import dev.mayfly.api.task.LostObjectException;
 import dev.mayfly.api.task.PlanningTask;
 import dev.mayfly.api.task.ResumableTask;
@@ -97,6 +98,9 @@ public final class TaskAttempt implements AutoCloseable {
 
     Thread.currentThread().setContextClassLoader(loader);
     task = (ResumableTask) Objects.requireNonNull(Closures.deserialize(codeBytes, loader));
+    if (task instanceof CommitTask commit) {
+      commit.baseOn(StagedCommits.basesOf(grant));
+    }
     Optional<DataInputStream> saved =
         grant.hasHead()
             ? Optional.of(new DataInputStream(new BufferedInputStream(state, STATE_BUFFER)))
@@ -204,6 +208,8 @@ public final class TaskAttempt implements AutoCloseable {
       phase = Phase.RUNNING;
     } else if (task instanceof PlanningTask planning) {
       new PlanWriter(writes, jobFolder).write(planning.stages(), builder);
+    } else if (task instanceof CommitTask commit) {
+      builder.setStaged(StagedCommits.encode(grant, commit.result()));
     }
     findings.moveTo(builder, writes);
     Writes.Batch batch = writes.takeBatch();

@@ -190,7 +190,7 @@ public final class Oracle {
         world.reach(Branch.JOB_FORGOTTEN);
       }
       case VOUCH, BILL -> {}
-      case FAIL, ADOPT, CHANGE_NOT_SET ->
+      case FAIL, ADOPT, CATALOG, RAISE_LEVEL, CHANGE_NOT_SET ->
           throw new Violation(
               Invariant.DURABLE_JOBS, "accepted to no effect: " + record.getChangeCase());
     }

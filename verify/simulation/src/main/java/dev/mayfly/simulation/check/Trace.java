@@ -42,7 +42,8 @@ final class Trace {
           case VOUCH -> record.getVouch().getStepCase().name();
           case ADOPT -> record.getAdopt().getJob();
           case PUT -> record.getPut().getToken() + " " + record.getPut().getStepCase().name();
-          case CHANGE_NOT_SET -> "";
+          case CATALOG -> record.getCatalog().getJob() + " " + record.getCatalog().getStepCase();
+          case RAISE_LEVEL, CHANGE_NOT_SET -> "";
         };
     return "log: " + record.getChangeCase().name() + " " + applied.outcome() + " " + detail;
   }

@@ -54,7 +54,7 @@ class PureCoreTest {
             packages,
             "dev.mayfly.proto",
             "dev.mayfly.protocol",
-            "dev.mayfly.scheduler.api",
+            "dev.mayfly.scheduler.api..",
             "com.google.protobuf",
             "java..",
             "org.jspecify..")

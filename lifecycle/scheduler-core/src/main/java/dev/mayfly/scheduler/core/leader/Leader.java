@@ -221,6 +221,8 @@ public final class Leader {
           FAIL,
           PLAN_MERGE,
           DROP_MERGE,
+          CATALOG,
+          RAISE_LEVEL,
           CHANGE_NOT_SET -> {}
     }
   }

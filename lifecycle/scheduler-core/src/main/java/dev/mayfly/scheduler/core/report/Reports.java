@@ -46,7 +46,8 @@ public final class Reports {
         job.pruned(),
         false,
         counts(job),
-        JobCosts.of(job, nowMs));
+        JobCosts.of(job, nowMs),
+        null);
   }
 
   private static JobLimits limits(JobSpec spec) {

@@ -72,7 +72,7 @@ public final class Rules {
       }
       case PUT -> state.puts().apply(record.getPut(), at);
       case ADOPT -> vouching.adopt(record.getAdopt(), at);
-      case CHANGE_NOT_SET ->
+      case CATALOG, RAISE_LEVEL, CHANGE_NOT_SET ->
           throw new IllegalStateException("the log holds a record from a newer Mayfly; upgrade");
     };
   }

@@ -41,7 +41,7 @@ final class VouchingRules {
       case CONFIRM -> state.markers().confirm(vouch.getConfirm(), vouch.getStoredAtMs());
       case ACCEPTING -> state.markers().setAccepting(vouch.getAccepting());
       case COPIED_AT_MS -> state.markers().acceptCopy(vouch.getCopiedAtMs());
-      case SUSPECT -> Verdict.DONE;
+      case SUSPECT, KEY_MARKS -> Verdict.DONE;
       case ACCEPT_LOSS -> acceptLoss(vouch.getAcceptLoss(), at);
       case KEEP -> keep(vouch.getKeep());
       case RECALL -> recall(vouch.getRecall(), at);

@@ -42,6 +42,7 @@ final class SubmittedPlans {
 
   static JobSpec encode(SubmitRequest plan, JobLimits defaults) {
     List<SubmitRequest.Stage> stages = required(plan.stages(), "stages");
+    check(plan.transaction() == null, "this scheduler does not run transactions yet");
     check(!stages.isEmpty(), "a job needs at least one stage");
     limit(stages.size(), Limits.JOB_STAGES, "a job", "stages");
     JobSpec.Builder spec =

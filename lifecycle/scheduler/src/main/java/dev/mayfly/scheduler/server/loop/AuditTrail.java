@@ -147,6 +147,10 @@ public final class AuditTrail implements AutoCloseable {
               .put("analyst", record.getPut().getAnalyst())
               .put("step", record.getPut().getStepCase().name());
       case ADOPT -> line.put("job", record.getAdopt().getJob());
+      case CATALOG ->
+          line.put("job", record.getCatalog().getJob())
+              .put("step", record.getCatalog().getStepCase().name());
+      case RAISE_LEVEL -> line.put("level", record.getRaiseLevel().getLevel());
       case CHANGE_NOT_SET -> {}
     }
   }

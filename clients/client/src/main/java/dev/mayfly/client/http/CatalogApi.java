@@ -1,0 +1,30 @@
+package dev.mayfly.client.http;
+
+import dev.mayfly.client.http.Transport.Request;
+import dev.mayfly.scheduler.api.catalog.CatalogListing;
+import dev.mayfly.scheduler.api.catalog.CatalogRequest;
+import dev.mayfly.scheduler.api.catalog.CommitKey;
+import dev.mayfly.scheduler.api.catalog.CommitKeyStatus;
+import java.io.IOException;
+
+/** The scheduler's routes for the catalog of tables. They fail as {@link SchedulerApi}'s do. */
+public final class CatalogApi {
+  private final LeaderCalls leader;
+
+  CatalogApi(LeaderCalls leader) {
+    this.leader = leader;
+  }
+
+  /** Resolves names, or lists, as of one place in the log and for this user. */
+  public CatalogListing read(CatalogRequest request) throws IOException {
+    return leader.call(Request.write("POST", "/v1/catalog/read", request)).as(CatalogListing.class);
+  }
+
+  /**
+   * Says whether a statement is a repeat. It is refused as {@code CONFLICT} if the key was spent on
+   * another statement, or on rows that have since gone.
+   */
+  public CommitKeyStatus key(CommitKey key) throws IOException {
+    return leader.call(Request.write("POST", "/v1/catalog/key", key)).as(CommitKeyStatus.class);
+  }
+}

@@ -1,0 +1,27 @@
+package dev.mayfly.client.submit;
+
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.scheduler.api.catalog.Transaction;
+import java.util.List;
+
+/**
+ * A planned job, with what it reads of the catalog and what it changes there.
+ *
+ * @param graph it ends in a commit stage if any write is staged, though that may be planned later
+ * @param uploads the heads that the writes name
+ */
+public record PlannedTransaction(
+    TaskGraph graph, Transaction transaction, List<HeadUpload> uploads) {
+
+  /** A change of definitions alone, which starts no worker. */
+  public static PlannedTransaction ofDefinitions(
+      Transaction transaction, List<HeadUpload> uploads) {
+    return new PlannedTransaction(new TaskGraph(List.of(), "", List.of()), transaction, uploads);
+  }
+
+  /** A job that only reads these entries, and publishes at an output path. */
+  public static PlannedTransaction ofQuery(TaskGraph graph, List<Read> reads) {
+    return new PlannedTransaction(graph, Transaction.reading(reads), List.of());
+  }
+}

@@ -1,0 +1,22 @@
+package dev.mayfly.scheduler.api.catalog;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One schema, table, view, external table or role.
+ *
+ * @param id never repeats. A rename keeps it, and a replacement has a new one
+ * @param version starts at 1, and rises by one with each new head
+ * @param head null for a schema or a role that was given none
+ * @param viewReads the names that a view reads, whatever they mean when it is read
+ */
+public record CatalogEntry(
+    String id,
+    EntryName name,
+    EntryKind kind,
+    String owner,
+    long version,
+    @Nullable Head head,
+    List<Grant> grants,
+    List<EntryName> viewReads) {}

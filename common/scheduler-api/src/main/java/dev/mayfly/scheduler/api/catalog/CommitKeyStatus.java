@@ -1,0 +1,12 @@
+package dev.mayfly.scheduler.api.catalog;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a client learns of a key before it plans. With neither field, it submits its job, which
+ * still ends as a repeat if the key is spent by then.
+ *
+ * @param repeat the commit that the same statement has made under the key
+ * @param running the caller's own job that is running the same statement under the key
+ */
+public record CommitKeyStatus(@Nullable CommitStatus repeat, @Nullable String running) {}

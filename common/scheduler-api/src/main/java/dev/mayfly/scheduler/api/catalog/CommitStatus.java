@@ -1,0 +1,27 @@
+package dev.mayfly.scheduler.api.catalog;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What came of a job's transaction.
+ *
+ * @param job the job that committed, which for a repeat is another. Null if none did
+ * @param rows how many rows that commit wrote or changed. Null if it changed only definitions
+ * @param committedAt when it was sealed, or zero
+ */
+public record CommitStatus(
+    Outcome outcome, @Nullable String job, @Nullable Long rows, long committedAt) {
+
+  /** The first two are successes. The others are failures that changed nothing. */
+  public enum Outcome {
+    COMMITTED,
+    /** The same statement had already committed under its key. */
+    REPEAT,
+    /** Another commit got in its way. Plan it again, and submit it under another submit key. */
+    CONFLICT,
+    /** Its user lacks a right. */
+    DENIED,
+    /** Its key was spent on another statement, or on rows that have since gone. */
+    KEY_SPENT
+  }
+}

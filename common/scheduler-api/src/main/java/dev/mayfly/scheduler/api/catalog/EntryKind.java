@@ -1,0 +1,10 @@
+package dev.mayfly.scheduler.api.catalog;
+
+/** What an entry of the catalog is. Tables, views and external tables share a schema's names. */
+public enum EntryKind {
+  SCHEMA,
+  TABLE,
+  VIEW,
+  EXTERNAL,
+  ROLE
+}

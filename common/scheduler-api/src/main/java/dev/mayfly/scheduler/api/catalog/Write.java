@@ -1,0 +1,177 @@
+package dev.mayfly.scheduler.api.catalog;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change of the catalog. It is a conflict if its name no longer means what it did when planned.
+ *
+ * @param id the entry that the name meant, or null if it was free
+ * @param version that entry's version then
+ * @param kind of the entry that is created
+ * @param head an object that the client uploads with the job
+ * @param staged whether the job's commit stage gives the entry its head
+ * @param viewReads the names that a new view reads, whatever they mean when it is read
+ * @param user the grantee or the new owner. A new entry with none is the caller's
+ * @param privileges those that are granted or revoked, or that a commit needs. A commit that names
+ *     none is for the owner alone
+ * @param grantOption whether a grant may be passed on, or a revocation takes only that away
+ * @param rolledBackTo the version whose rows the new head goes back to, if it does
+ */
+public record Write(
+    Action action,
+    EntryName name,
+    @Nullable String id,
+    long version,
+    @Nullable EntryKind kind,
+    @Nullable Head head,
+    boolean staged,
+    List<EntryName> viewReads,
+    @Nullable EntryName newName,
+    @Nullable String user,
+    List<Privilege> privileges,
+    boolean grantOption,
+    @Nullable Long rolledBackTo) {
+
+  /** What a write does. */
+  public enum Action {
+    /** Makes an entry with a new id. If it replaces one, it keeps that one's grants. */
+    CREATE,
+    /** Swaps in a head that the client made. It is a conflict if the version has changed. */
+    ALTER,
+    /**
+     * Swaps in the head that the commit stage made, which runs again if the version has changed.
+     */
+    COMMIT,
+    /** Gives it a name that was free. A schema must be empty. */
+    RENAME,
+    /** A schema must be empty. */
+    DROP,
+    GRANT,
+    REVOKE,
+    SET_OWNER
+  }
+
+  /** Makes an entry under a free name, or in the place of another. */
+  public static Write create(
+      EntryName name, EntryKind kind, @Nullable Head head, @Nullable CatalogEntry replaced) {
+    return new Write(
+        Action.CREATE,
+        name,
+        replaced == null ? null : replaced.id(),
+        replaced == null ? 0 : replaced.version(),
+        kind,
+        head,
+        false,
+        List.of(),
+        null,
+        null,
+        List.of(),
+        false,
+        null);
+  }
+
+  public static Write alter(CatalogEntry entry, Head head) {
+    return new Write(
+        Action.ALTER,
+        entry.name(),
+        entry.id(),
+        entry.version(),
+        null,
+        head,
+        false,
+        List.of(),
+        null,
+        null,
+        List.of(),
+        false,
+        null);
+  }
+
+  public static Write commit(CatalogEntry table, List<Privilege> needed) {
+    return on(Action.COMMIT, table, null, null, needed, false).byCommitStage();
+  }
+
+  public static Write rename(CatalogEntry entry, EntryName newName) {
+    return on(Action.RENAME, entry, newName, null, List.of(), false);
+  }
+
+  public static Write drop(CatalogEntry entry) {
+    return on(Action.DROP, entry, null, null, List.of(), false);
+  }
+
+  public static Write grant(
+      CatalogEntry entry, String grantee, List<Privilege> privileges, boolean grantOption) {
+    return on(Action.GRANT, entry, null, grantee, privileges, grantOption);
+  }
+
+  public static Write revoke(
+      CatalogEntry entry, String grantee, List<Privilege> privileges, boolean onlyGrantOption) {
+    return on(Action.REVOKE, entry, null, grantee, privileges, onlyGrantOption);
+  }
+
+  public static Write setOwner(CatalogEntry entry, String owner) {
+    return on(Action.SET_OWNER, entry, null, owner, List.of(), false);
+  }
+
+  private static Write on(
+      Action action,
+      CatalogEntry entry,
+      @Nullable EntryName newName,
+      @Nullable String user,
+      List<Privilege> privileges,
+      boolean grantOption) {
+    return new Write(
+        action,
+        entry.name(),
+        entry.id(),
+        entry.version(),
+        null,
+        null,
+        false,
+        List.of(),
+        newName,
+        user,
+        privileges,
+        grantOption,
+        null);
+  }
+
+  /** For a new table with rows. The commit stage is given its {@code head}, if it has one. */
+  public Write byCommitStage() {
+    return with(true, viewReads, user, rolledBackTo);
+  }
+
+  /** For a new view. */
+  public Write reading(List<EntryName> names) {
+    return with(staged, names, user, rolledBackTo);
+  }
+
+  /** For a new entry that is not to be the caller's. */
+  public Write ownedBy(String owner) {
+    return with(staged, viewReads, owner, rolledBackTo);
+  }
+
+  /** For a head that takes away the rows of all versions after this one. */
+  public Write rollingBackTo(long earlier) {
+    return with(staged, viewReads, user, earlier);
+  }
+
+  private Write with(
+      boolean byStage, List<EntryName> reads, @Nullable String whose, @Nullable Long earlier) {
+    return new Write(
+        action,
+        name,
+        id,
+        version,
+        kind,
+        head,
+        byStage,
+        reads,
+        newName,
+        whose,
+        privileges,
+        grantOption,
+        earlier);
+  }
+}

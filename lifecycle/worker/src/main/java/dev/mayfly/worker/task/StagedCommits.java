@@ -1,0 +1,54 @@
+package dev.mayfly.worker.task;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.TableCommit;
+import dev.mayfly.proto.Grant;
+import dev.mayfly.proto.StagedCommit;
+import dev.mayfly.proto.StagedTable;
+import dev.mayfly.protocol.Limits;
+import java.util.List;
+
+/** Converts what a commit stage is given, and what it returns, between the protocol and the API. */
+final class StagedCommits {
+  private StagedCommits() {}
+
+  static List<TableCommit.Base> basesOf(Grant grant) {
+    return grant.getBasesList().stream()
+        .map(
+            base ->
+                new TableCommit.Base(
+                    base.getId(),
+                    base.getVersion(),
+                    base.hasHead() ? ObjectRefs.toObject(base.getHead()) : null))
+        .toList();
+  }
+
+  /** The versions are the grant's, so no code can claim a base that it was not given. */
+  static StagedCommit encode(Grant grant, TableCommit.Result result) {
+    StagedCommit.Builder staged = StagedCommit.newBuilder();
+    List<StagedTable.Builder> tables =
+        grant.getBasesList().stream()
+            .map(base -> StagedTable.newBuilder().setBaseVersion(base.getVersion()))
+            .toList();
+    switch (result) {
+      case TableCommit.Conflict(String reason) ->
+          staged.setConflict(
+              reason.isEmpty()
+                  ? "another commit came first"
+                  : reason.substring(0, Math.min(reason.length(), Limits.FAILURE_TEXT)));
+      case TableCommit.NewHeads(var heads, long rows) -> {
+        if (heads.size() != tables.size()) {
+          throw new BadInputException(
+              "the commit stage made %d heads for %d tables"
+                  .formatted(heads.size(), tables.size()));
+        }
+        for (int i = 0; i < heads.size(); i++) {
+          tables.get(i).setHead(heads.get(i).head().key()).addAllAdded(heads.get(i).added());
+        }
+        staged.setRows(rows);
+      }
+    }
+    tables.forEach(staged::addTables);
+    return staged.build();
+  }
+}
