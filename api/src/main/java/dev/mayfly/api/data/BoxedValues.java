@@ -4,6 +4,11 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between a vector's rows and the classes that {@link Row} lists. */
@@ -17,7 +22,7 @@ final class BoxedValues {
     Type.Kind kind = type.kind();
     if (value == null) {
       out.appendNull();
-    } else if (value instanceof String string && out.isText()) {
+    } else if (value instanceof String string && kind == Type.Kind.VARCHAR) {
       out.appendString(whole(string));
     } else if ((value instanceof Long || value instanceof Integer) && type.isExact()) {
       appendWhole(((Number) value).longValue(), out);
@@ -32,10 +37,62 @@ final class BoxedValues {
     } else if (value instanceof LocalDateTime time && kind == Type.Kind.TIMESTAMP) {
       long micros = Math.multiplyExact(time.toEpochSecond(ZoneOffset.UTC), MICROS_PER_SECOND);
       out.appendLong(Math.addExact(micros, time.toLocalTime().toNanoOfDay() / 1000 % 1_000_000));
+    } else if (value instanceof List<?> elements && kind == Type.Kind.ARRAY) {
+      appendNested(elements, out);
+    } else if (value instanceof Map<?, ?> map && kind == Type.Kind.MAP) {
+      List<@Nullable Object> members = new ArrayList<>();
+      map.forEach(
+          (key, entry) -> {
+            members.add(key);
+            members.add(entry);
+          });
+      appendNested(members, out);
+    } else if (value instanceof Row row
+        && kind == Type.Kind.ROW
+        && row.size() == type.fields().size()) {
+      appendNested(row.values(), out);
     } else {
       throw new IllegalArgumentException(
           "Expected " + type + " but got the " + value.getClass().getSimpleName() + " " + value);
     }
+  }
+
+  private static void appendNested(List<? extends @Nullable Object> members, Vector out) {
+    Batch fields = new Batch(new Schema(out.type().fields()).types());
+    NestedBuilder built = new NestedBuilder();
+    int index = 0;
+    for (Object member : members) {
+      Vector field = fields.column(index++ % fields.width());
+      field.clear();
+      append(member, field);
+      built.add(field, 0);
+    }
+    if (out.type().kind() == Type.Kind.MAP) {
+      built.orderEntries(0, out.type());
+    }
+    built.appendTo(out);
+  }
+
+  private static Object getNested(Vector in, int row) {
+    Schema schema = new Schema(in.type().fields());
+    Batch fields = new Batch(schema.types());
+    Members members = new Members();
+    @Nullable Object[] values = new Object[members.open(in, row)];
+    for (int index = 0; index < values.length; index++) {
+      Vector field = fields.column(index % fields.width());
+      field.clear();
+      members.appendTo(index, field);
+      values[index] = get(field, 0);
+    }
+    if (in.type().kind() != Type.Kind.MAP) {
+      Row all = new Row(schema, values);
+      return in.type().kind() == Type.Kind.ROW ? all : all.values();
+    }
+    Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+    for (int key = 0; key < values.length; key += 2) {
+      map.put(values[key], values[key + 1]);
+    }
+    return Collections.unmodifiableMap(map);
   }
 
   /** UTF-8 can't hold half of a pair, and Java would write a question mark for it. */
@@ -72,6 +129,7 @@ final class BoxedValues {
       case DOUBLE -> Double.valueOf(in.getDouble(row));
       case DECIMAL -> in.getDecimal(row);
       case VARCHAR -> in.getString(row);
+      case ARRAY, MAP, ROW -> getNested(in, row);
       case DATE -> LocalDate.ofEpochDay(in.getLong(row));
       case TIMESTAMP ->
           LocalDateTime.ofEpochSecond(

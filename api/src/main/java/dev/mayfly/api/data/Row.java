@@ -7,12 +7,14 @@ import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One immutable row, as users' functions see and return it. Values are {@link Boolean}, {@link
  * Integer}, {@link Long}, {@link Double}, {@link BigDecimal}, {@link String}, {@link LocalDate},
- * {@link LocalDateTime} or null. The typed getters throw on a null: ask {@link #isNull} first.
+ * {@link LocalDateTime} or null. An ARRAY is a {@link List} of those, a MAP is a {@link Map}, and a
+ * ROW is another row. The typed getters throw on a null: ask {@link #isNull} first.
  */
 public final class Row implements Serializable {
   private static final long serialVersionUID = 1;
@@ -93,6 +95,21 @@ public final class Row implements Serializable {
 
   public LocalDateTime getTimestamp(String name) {
     return typed(name, LocalDateTime.class);
+  }
+
+  /** Reads an ARRAY. */
+  public List<?> getList(String name) {
+    return typed(name, List.class);
+  }
+
+  /** Reads a MAP, whose entries are in the order of their keys. */
+  public Map<?, ?> getMap(String name) {
+    return typed(name, Map.class);
+  }
+
+  /** Reads a ROW. */
+  public Row getRow(String name) {
+    return typed(name, Row.class);
   }
 
   private <T> T typed(String name, Class<T> wanted) {

@@ -25,15 +25,7 @@ public record Schema(List<Column> columns) implements Serializable {
 
   /** Reads a list such as {@code "account BIGINT, rate DECIMAL(8,4)"}. */
   public static Schema parse(String text) {
-    List<Column> columns = new ArrayList<>();
-    for (String column : text.split(",(?![^(]*\\))", -1)) {
-      String[] parts = column.strip().split("\\s+", 2);
-      if (parts.length != 2) {
-        throw new IllegalArgumentException("Expected a name and a type, not '" + column + "'");
-      }
-      columns.add(new Column(parts[0], Type.parse(parts[1])));
-    }
-    return new Schema(columns);
+    return new Schema(TypeText.columns(text));
   }
 
   public int size() {

@@ -1,9 +1,10 @@
 package dev.mayfly.api.data;
 
 import java.io.Serializable;
-import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +12,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param precision a decimal's digits in all; zero for other kinds
  * @param scale a decimal's digits after the point; zero for other kinds
+ * @param fields a ROW's fields, an ARRAY's {@code element}, or a MAP's {@code key} and {@code
+ *     value}; none for other kinds
  */
-public record Type(Kind kind, int precision, int scale) implements Serializable {
+public record Type(Kind kind, int precision, int scale, List<Schema.Column> fields)
+    implements Serializable {
   public static final int MAX_PRECISION = 38;
+
+  /** The most arrays, maps and rows that can lie inside one another. */
+  public static final int MAX_DEPTH = 32;
+
+  /** Types travel as text, in tasks and in manifests. */
+  private static final int MAX_SPELLING = 20_000;
 
   public static final Type BOOLEAN = new Type(Kind.BOOLEAN, 0, 0);
   public static final Type INTEGER = new Type(Kind.INTEGER, 0, 0);
@@ -32,10 +42,22 @@ public record Type(Kind kind, int precision, int scale) implements Serializable 
     DECIMAL,
     VARCHAR,
     DATE,
-    TIMESTAMP
+    TIMESTAMP,
+    ARRAY,
+    MAP,
+    ROW
+  }
+
+  /** A type that is not nested. */
+  public Type(Kind kind, int precision, int scale) {
+    this(kind, precision, scale, List.of());
   }
 
   public Type {
+    fields = List.copyOf(fields);
+    if (!fields.isEmpty() || kind == Kind.ARRAY || kind == Kind.MAP || kind == Kind.ROW) {
+      checkFields(kind, fields);
+    }
     boolean valid =
         kind == Kind.DECIMAL
             ? precision >= 1 && precision <= MAX_PRECISION && scale >= 0 && scale <= precision
@@ -51,23 +73,96 @@ public record Type(Kind kind, int precision, int scale) implements Serializable 
     return new Type(Kind.DECIMAL, precision, scale);
   }
 
+  public static Type array(Type element) {
+    return new Type(Kind.ARRAY, 0, 0, List.of(new Schema.Column("element", element)));
+  }
+
+  public static Type map(Type key, Type value) {
+    return new Type(
+        Kind.MAP, 0, 0, List.of(new Schema.Column("key", key), new Schema.Column("value", value)));
+  }
+
+  /** A ROW. A field whose name is empty has none. */
+  public static Type row(List<Schema.Column> fields) {
+    return new Type(Kind.ROW, 0, 0, fields);
+  }
+
+  /** A ROW whose fields have no names. */
+  public static Type unnamedRow(List<Type> types) {
+    return row(types.stream().map(type -> new Schema.Column("", type)).toList());
+  }
+
   /** Reads what {@link #toString} writes, in any letter case. */
   public static Type parse(String text) {
-    String name = text.strip().toUpperCase(Locale.ROOT);
-    Matcher decimal =
-        Pattern.compile("DECIMAL\\s*\\(\\s*(\\d{1,3})\\s*,\\s*(\\d{1,3})\\s*\\)").matcher(name);
-    if (decimal.matches()) {
-      return decimal(Integer.parseInt(decimal.group(1)), Integer.parseInt(decimal.group(2)));
+    return TypeText.parse(text, 0);
+  }
+
+  private static void checkFields(Kind kind, List<Schema.Column> fields) {
+    List<String> names = fields.stream().map(Schema.Column::name).toList();
+    boolean valid =
+        switch (kind) {
+          case ARRAY -> names.equals(List.of("element"));
+          case MAP -> names.equals(List.of("key", "value"));
+          default -> kind == Kind.ROW && !fields.isEmpty();
+        };
+    if (!valid) {
+      throw new IllegalArgumentException(kind + " cannot have the fields " + fields);
+    } else if (kind == Kind.MAP && fields.getFirst().type().isNested()) {
+      throw new IllegalArgumentException(
+          "A MAP whose keys are " + fields.getFirst().type() + " is not supported");
     }
-    for (Kind kind : Kind.values()) {
-      if (kind != Kind.DECIMAL && kind.name().equals(name)) {
-        return new Type(kind, 0, 0);
+    Set<String> taken = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (int index = 0; index < fields.size(); index++) {
+      if (!taken.add(storedName(fields, index))) {
+        throw new IllegalArgumentException(
+            "A ROW has more than one field named " + storedName(fields, index));
       }
     }
-    throw new IllegalArgumentException(
-        "Unknown type '"
-            + text.strip()
-            + "': use BOOLEAN, INTEGER, BIGINT, DOUBLE, DECIMAL(p,s), VARCHAR, DATE or TIMESTAMP");
+    checkDepth(depth(fields));
+    if (TypeText.spell(kind, fields).length() > MAX_SPELLING) {
+      throw new IllegalArgumentException(
+          "A type takes over " + MAX_SPELLING + " characters to write");
+    }
+  }
+
+  static void checkDepth(int depth) {
+    if (depth > MAX_DEPTH) {
+      throw new IllegalArgumentException("A type is nested over " + MAX_DEPTH + " levels deep");
+    }
+  }
+
+  private static int depth(List<Schema.Column> fields) {
+    return fields.stream().mapToInt(field -> 1 + depth(field.type().fields)).max().orElse(0);
+  }
+
+  /** Whether this is an ARRAY, a MAP or a ROW. */
+  public boolean isNested() {
+    return !fields.isEmpty();
+  }
+
+  /** The type of one of the {@link #fields}. */
+  public Type field(int index) {
+    return fields.get(index).type();
+  }
+
+  /** A field's name in files and in JSON. One that has none is {@code field0}, and so on. */
+  public String storedName(int index) {
+    return storedName(fields, index);
+  }
+
+  private static String storedName(List<Schema.Column> fields, int index) {
+    return fields.get(index).name().isEmpty() ? "field" + index : fields.get(index).name();
+  }
+
+  /** The same kind and names, with other types for the {@link #fields}. */
+  public Type withFieldTypes(List<Type> types) {
+    return new Type(
+        kind,
+        precision,
+        scale,
+        IntStream.range(0, fields.size())
+            .mapToObj(at -> new Schema.Column(fields.get(at).name(), types.get(at)))
+            .toList());
   }
 
   /** Whether this is INTEGER or BIGINT. */
@@ -99,17 +194,23 @@ public record Type(Kind kind, int precision, int scale) implements Serializable 
     return other instanceof Type type
         && kind == type.kind
         && precision == type.precision
-        && scale == type.scale;
+        && scale == type.scale
+        && (fields.isEmpty() || fields.equals(type.fields));
   }
 
   @Override
   public int hashCode() {
-    return (kind.ordinal() * 64 + precision) * 64 + scale;
+    return (kind.ordinal() * 64 + precision) * 64
+        + scale
+        + (fields.isEmpty() ? 0 : fields.hashCode());
   }
 
   /** The type as SQL spells it. */
   @Override
   public String toString() {
+    if (isNested()) {
+      return TypeText.spell(kind, fields);
+    }
     return kind == Kind.DECIMAL ? "DECIMAL(" + precision + "," + scale + ")" : kind.name();
   }
 }

@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
  * A growable, reusable column of values. Not thread-safe while it is written.
  *
  * <p>A VARCHAR is UTF-8 in {@link #bytes}, from {@code offsets[row]} to {@code offsets[row + 1]}.
- * Every other type is one element of {@link #longs}: 0 or 1, an integer, a double's bits, a
- * decimal's unscaled value, days since 1970 or microseconds since 1970. Decimals that outgrow a
- * long also have {@link #highs}. A null holds zero or the empty string.
+ * An ARRAY, a MAP or a ROW is held as text is, in bytes that {@link NestedBuilder} writes and
+ * {@link Members} reads. Every other type is one element of {@link #longs}: 0 or 1, an integer, a
+ * double's bits, a decimal's unscaled value, days since 1970 or microseconds since 1970. Decimals
+ * that outgrow a long also have {@link #highs}. A null holds zero or the empty string.
  *
  * <p>Fill it with the append methods, or call {@link #resize} and write into {@link #longs}. Arrays
  * may be longer than {@link #size}, and are replaced when the vector grows.
@@ -49,7 +50,7 @@ public final class Vector {
 
   public Vector(Type type) {
     this.type = type;
-    this.text = type.kind() == Type.Kind.VARCHAR;
+    this.text = type.kind() == Type.Kind.VARCHAR || type.isNested();
     this.bytes = new byte[text ? PADDING : 0];
   }
 
@@ -57,7 +58,7 @@ public final class Vector {
     return type;
   }
 
-  /** Whether this is a VARCHAR vector. */
+  /** Whether the values are in {@link #bytes}: those of a VARCHAR, or of a nested type. */
   public boolean isText() {
     return text;
   }

@@ -67,6 +67,11 @@ public final class Exprs {
     if (List.of(left, right).containsAll(List.of(Type.DATE, Type.TIMESTAMP))) {
       return Type.TIMESTAMP;
     }
+    if (left.isNested()
+        && left.kind() == right.kind()
+        && left.fields().size() == right.fields().size()) {
+      return commonFields(left, right);
+    }
     Checks.require(left.isNumeric() && right.isNumeric(), "Cannot mix %s with %s", left, right);
     if (!left.isExact() || !right.isExact()) {
       return Type.DOUBLE;
@@ -76,6 +81,24 @@ public final class Exprs {
     }
     return decimal(
         Math.max(left.wholeDigits(), right.wholeDigits()), Math.max(left.scale(), right.scale()));
+  }
+
+  /** Some engines match the fields of rows by place and others by name, so those must agree. */
+  private static Type commonFields(Type left, Type right) {
+    List<Schema.Column> fields = new ArrayList<>();
+    for (int index = 0; index < left.fields().size(); index++) {
+      String first = left.fields().get(index).name();
+      String second = right.fields().get(index).name();
+      Checks.require(
+          first.isEmpty() || second.isEmpty() || first.equalsIgnoreCase(second),
+          "Cannot mix %s with %s, whose fields have other names; cast one",
+          left,
+          right);
+      fields.add(
+          new Schema.Column(
+              first.isEmpty() ? second : first, commonType(left.field(index), right.field(index))));
+    }
+    return new Type(left.kind(), 0, 0, fields);
   }
 
   /**

@@ -9,10 +9,17 @@ public final class JsonChecker {
 
   private byte[] line = {};
 
+  /** The text that was checked last, in the form that {@link JsonSyntax} reads. */
+  byte[] line() {
+    return line;
+  }
+
   public boolean isValid(Vector text, int row) {
-    byte[] bytes = text.bytes();
-    int from = text.offsets()[row];
-    int length = text.offsets()[row + 1] - from;
+    return isValid(text.bytes(), text.offsets()[row], text.offsets()[row + 1]);
+  }
+
+  boolean isValid(byte[] bytes, int from, int to) {
+    int length = to - from;
     if (line.length < length + SPARE) {
       line = new byte[2 * length + SPARE];
     }

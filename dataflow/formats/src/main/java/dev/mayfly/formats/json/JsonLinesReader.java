@@ -289,7 +289,7 @@ public final class JsonLinesReader extends TextReader {
   }
 
   private void append(ValueParser parser, byte[] bytes, int from, int to, Vector vector) {
-    if (vector.isText()) {
+    if (vector.type().kind() == Type.Kind.VARCHAR) {
       vector.appendUtf8(bytes, from, to - from);
     } else {
       parser.append(bytes, from, to, vector);

@@ -2,6 +2,7 @@ package dev.mayfly.formats.json;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.BatchWriter;
 import dev.mayfly.formats.text.TextWriter;
 import java.io.IOException;
@@ -10,12 +11,15 @@ import java.io.OutputStream;
 /** Writes an object a line, with every key. */
 public final class JsonLinesWriter extends TextWriter {
   private final byte[][] keys;
+  private final boolean[] nested;
 
   private JsonLinesWriter(Schema schema, OutputStream out) {
     super(out);
     keys = new byte[schema.size()][];
+    nested = new boolean[schema.size()];
     for (int column = 0; column < keys.length; column++) {
       keys[column] = JsonValues.key(schema.name(column));
+      nested[column] = schema.type(column).isNested();
     }
   }
 
@@ -31,7 +35,12 @@ public final class JsonLinesWriter extends TextWriter {
         text.append(',');
       }
       text.append(keys[column]);
-      JsonValues.write(batch.column(column), row, text);
+      Vector values = batch.column(column);
+      if (nested[column] && !values.isNull(row)) {
+        text.append(values.bytes(), values.offsets()[row], values.offsets()[row + 1]);
+      } else {
+        JsonValues.write(values, row, text);
+      }
     }
     text.append('}');
   }

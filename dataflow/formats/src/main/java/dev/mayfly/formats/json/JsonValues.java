@@ -90,6 +90,7 @@ public final class JsonValues {
       case BOOLEAN, INTEGER, BIGINT, DECIMAL -> true;
       case DOUBLE -> Double.isFinite(vector.getDouble(row));
       case VARCHAR, DATE, TIMESTAMP -> false;
+      case ARRAY, MAP, ROW -> throw new IllegalArgumentException("NestedJson writes those");
     };
   }
 }

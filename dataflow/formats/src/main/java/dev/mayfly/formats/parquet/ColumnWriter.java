@@ -75,6 +75,8 @@ final class ColumnWriter {
     int precision = column.type().precision();
     int scale = column.type().scale();
     return switch (column.type().kind()) {
+      case ARRAY, MAP, ROW ->
+          throw new BadInputException("Parquet output of " + column.type() + " is not supported");
       case BOOLEAN -> element.setType(Type.BOOLEAN);
       case INTEGER -> element.setType(Type.INT32);
       case BIGINT -> element.setType(Type.INT64);

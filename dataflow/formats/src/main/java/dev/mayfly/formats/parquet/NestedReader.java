@@ -7,12 +7,11 @@ import dev.mayfly.formats.json.JsonPath;
 import dev.mayfly.formats.json.JsonValues;
 import dev.mayfly.formats.parquet.Footer.Field;
 import dev.mayfly.formats.value.BadValueException;
+import dev.mayfly.formats.value.LastValue;
 import dev.mayfly.formats.value.TextBuffer;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -283,30 +282,6 @@ final class NestedReader implements FieldReader {
         text.appendValue(leaf.values(), row);
       }
       text.drain();
-    }
-  }
-
-  /** Adds what is written to the last value of a vector. */
-  private static final class LastValue extends OutputStream {
-    private @Nullable Vector vector;
-
-    void start(Vector out) {
-      vector = out;
-      out.appendEmpty(1);
-    }
-
-    @Override
-    public void write(int b) {
-      write(new byte[] {(byte) b}, 0, 1);
-    }
-
-    @Override
-    public void write(byte[] bytes, int from, int length) {
-      Vector out = Objects.requireNonNull(vector);
-      int end = out.offsets()[out.size()];
-      out.reserveBytes(Math.addExact(end, length));
-      System.arraycopy(bytes, from, out.bytes(), end, length);
-      out.offsets()[out.size()] = end + length;
     }
   }
 }

@@ -56,7 +56,8 @@ public final class TextBuffer {
       case DOUBLE -> append(Double.toString(vector.getDouble(row)).getBytes(UTF_8));
       case DATE -> appendDate(value);
       case TIMESTAMP -> appendTimestamp(value);
-      case VARCHAR -> throw new IllegalArgumentException("Each format escapes text itself");
+      case VARCHAR, ARRAY, MAP, ROW ->
+          throw new IllegalArgumentException("Each format escapes text itself");
     }
   }
 

@@ -7,6 +7,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.formats.TableFormat;
 import dev.mayfly.formats.TableOptions;
+import dev.mayfly.formats.json.NestedParser;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.function.IntFunction;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * every other goes through a string and the JDK.
  */
 public abstract sealed class ValueParser
-    permits ValueParser.Text, ValueParser.Flag, NumberParser, TimeParser {
+    permits ValueParser.Text, ValueParser.Flag, ValueParser.Nested, NumberParser, TimeParser {
   final Column column;
 
   /** What means null besides nothing at all. Text has none, since its format decides that. */
@@ -62,6 +63,7 @@ public abstract sealed class ValueParser
         switch (column.type().kind()) {
           case VARCHAR -> new Text(column);
           case BOOLEAN -> new Flag(column);
+          case ARRAY, MAP, ROW -> new Nested(column, options);
           case INTEGER, BIGINT, DECIMAL, DOUBLE ->
               new NumberParser(column, options, pointIsCertain, wasExact);
           case DATE, TIMESTAMP -> new TimeParser(column, options);
@@ -138,6 +140,25 @@ public abstract sealed class ValueParser
     @Override
     void appendOther(String text, Vector vector) {
       throw refusal(text, "is not UTF-8. Set the table option encoding, such as 'windows-1252'.");
+    }
+  }
+
+  static final class Nested extends ValueParser {
+    private final NestedParser json;
+
+    Nested(Column column, TableOptions options) {
+      super(column);
+      json = new NestedParser(column, options);
+    }
+
+    @Override
+    boolean appendUsual(byte[] bytes, int from, int to, Vector vector) {
+      return json.append(bytes, from, to, vector);
+    }
+
+    @Override
+    void appendOther(String text, Vector vector) {
+      throw unreadable(text, "is not JSON.");
     }
   }
 

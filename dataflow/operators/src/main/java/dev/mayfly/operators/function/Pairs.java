@@ -72,14 +72,17 @@ final class Pairs {
     byte[] pair = in[0].bytes();
     int end = CodePoints.end(in[0], row);
     if (out.isText()) {
-      String text = in[0].getString(row);
-      StringBuilder value = new StringBuilder();
-      int at = text.indexOf(0) + 1;
-      while (at < text.length()) {
-        char next = text.charAt(at++);
-        value.append(next == 1 ? (char) (text.charAt(at++) - 1) : next);
+      int at = end;
+      while (pair[at - 1] != 0) {
+        at--;
       }
-      out.appendString(value.toString());
+      byte[] value = new byte[end - at];
+      int length = 0;
+      while (at < end) {
+        byte next = pair[at++];
+        value[length++] = next == 1 ? (byte) (pair[at++] - 1) : next;
+      }
+      out.appendUtf8(value, 0, length);
     } else if (out.type().kind() == Type.Kind.DECIMAL) {
       out.appendLong(0);
       out.setWide(

@@ -16,11 +16,16 @@ import java.util.List;
 final class CodedText {
   private static final int MOST_ENTRIES = 1 << Byte.SIZE;
 
-  private final KeyTable entries = new KeyTable(List.of(Type.VARCHAR));
+  private final KeyTable entries;
   private final KeyTable.Lookup lookup = new KeyTable.Lookup();
-  private final Dictionary dictionary = new Dictionary(entries.keys().column(0));
+  private final Dictionary dictionary;
   private byte[] codes = {};
   private int size;
+
+  CodedText(Type type) {
+    entries = new KeyTable(List.of(type));
+    dictionary = new Dictionary(entries.keys().column(0));
+  }
 
   /** Adds a column's next rows, or returns false, after which it only has the earlier ones. */
   boolean add(Vector text, int rows) {

@@ -76,7 +76,7 @@ final class JoinTable {
     this.columnBytes = new long[types.size()];
     for (int column = 0; column < coded.length; column++) {
       if (rows.column(column).isText()) {
-        coded[column] = new CodedText();
+        coded[column] = new CodedText(types.get(column));
         paged[column] = new PagedText();
       } else {
         rows.column(column).reserve(expectedRows);

@@ -1,0 +1,157 @@
+package dev.mayfly.api.data;
+
+import java.util.Arrays;
+
+/**
+ * Builds one nested value after another from its {@link Members}. One thread uses it. Any method
+ * throws {@link ArithmeticException} if the value outgrows {@link #MAX_BYTES}.
+ */
+public final class NestedBuilder {
+  /**
+   * The most that one value may take. A member takes a byte or two more than its text or digits.
+   */
+  public static final int MAX_BYTES = 16 << 20;
+
+  private final Members entries = new Members();
+  private byte[] bytes = new byte[64];
+  private int size;
+
+  /** Starts on a new value. */
+  public void clear() {
+    size = 0;
+  }
+
+  /** Appends the value to a vector of its type. A map must have had {@link #orderEntries}. */
+  public void appendTo(Vector out) {
+    out.appendUtf8(bytes, 0, size);
+  }
+
+  public void addNull() {
+    put(NestedEncoding.NULL);
+  }
+
+  /** Starts a member that is nested itself, and returns the place of its own members. */
+  public int begin() {
+    put(NestedEncoding.INNER);
+    return size;
+  }
+
+  /** Ends what {@link #begin} started. */
+  public void end() {
+    put(NestedEncoding.END);
+  }
+
+  /** Adds a member of another value. */
+  public void add(Members members, int member) {
+    put(members.bytes(), members.start(member), members.start(member + 1));
+  }
+
+  /** Adds a row of a vector. */
+  public void add(Vector values, int row) {
+    if (values.isNull(row)) {
+      addNull();
+    } else if (values.type().kind() == Type.Kind.DOUBLE) {
+      long bits = Double.doubleToLongBits(values.getDouble(row) + 0.0);
+      put(NestedEncoding.DOUBLE);
+      putLast(Long.BYTES, bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
+    } else if (!values.isText()) {
+      addWhole(values.getHigh(row), values.getLong(row));
+    } else if (values.type().isNested()) {
+      begin();
+      put(values.bytes(), values.offsets()[row], values.offsets()[row + 1]);
+      end();
+    } else {
+      addText(values.bytes(), values.offsets()[row], values.offsets()[row + 1]);
+    }
+  }
+
+  private void addWhole(long high, long low) {
+    long sign = high >> 63;
+    int highBytes = significantBytes(high ^ sign);
+    int lowBytes = highBytes > 0 ? Long.BYTES : significantBytes(low ^ sign);
+    int width = highBytes + lowBytes;
+    put((byte) (sign < 0 ? NestedEncoding.MINUS_ONE - width : NestedEncoding.ZERO + width));
+    putLast(highBytes, high);
+    putLast(lowBytes, low);
+  }
+
+  private static int significantBytes(long word) {
+    return Long.BYTES - Long.numberOfLeadingZeros(word) / Byte.SIZE;
+  }
+
+  private void addText(byte[] text, int from, int to) {
+    put(NestedEncoding.TEXT);
+    int copied = from;
+    for (int at = from; at < to; at++) {
+      if ((text[at] & ~NestedEncoding.ESCAPE) == 0) {
+        put(text, copied, at);
+        put(NestedEncoding.ESCAPE);
+        put((byte) (text[at] + 1));
+        copied = at + 1;
+      }
+    }
+    put(text, copied, to);
+    put(NestedEncoding.END);
+  }
+
+  /**
+   * Makes a map of the keys and values that were added last.
+   *
+   * @param from what {@link #begin} returned, or 0 if the map is the whole value
+   * @throws ArithmeticException if a key is null or comes twice
+   */
+  public void orderEntries(int from, Type map) {
+    int members = entries.open(bytes, from, size, Integer.MAX_VALUE);
+    boolean ordered = true;
+    for (int key = 0; key < members; key += 2) {
+      if (entries.isNull(key)) {
+        throw new ArithmeticException("A map's key cannot be null");
+      }
+      ordered = ordered && (key == 0 || entries.compare(key - 2, entries, key) < 0);
+    }
+    if (ordered) {
+      return;
+    }
+    entries.open(Arrays.copyOfRange(bytes, from, size), 0, size - from, members);
+    Integer[] keys = new Integer[members / 2];
+    Arrays.setAll(keys, entry -> 2 * entry);
+    Arrays.sort(keys, (left, right) -> entries.compare(left, entries, right));
+    size = from;
+    for (int entry = 0; entry < keys.length; entry++) {
+      if (entry > 0 && entries.compare(keys[entry - 1], entries, keys[entry]) == 0) {
+        Vector key = new Vector(map.field(0));
+        entries.appendTo(keys[entry], key);
+        throw new ArithmeticException("A map has the key '%.80s' twice".formatted(key.get(0)));
+      }
+      add(entries, keys[entry]);
+      add(entries, keys[entry] + 1);
+    }
+  }
+
+  private void putLast(int count, long word) {
+    reserve(count);
+    for (int left = count - 1; left >= 0; left--) {
+      bytes[size++] = (byte) (word >>> (left * Byte.SIZE));
+    }
+  }
+
+  private void put(byte next) {
+    reserve(1);
+    bytes[size++] = next;
+  }
+
+  private void put(byte[] source, int from, int to) {
+    reserve(to - from);
+    System.arraycopy(source, from, bytes, size, to - from);
+    size += to - from;
+  }
+
+  private void reserve(int more) {
+    if (more > bytes.length - size) {
+      if (more > MAX_BYTES - size) {
+        throw new ArithmeticException("An array, a map or a row takes more than 16 MiB");
+      }
+      bytes = Arrays.copyOf(bytes, Math.min(MAX_BYTES, 2 * (size + more)));
+    }
+  }
+}

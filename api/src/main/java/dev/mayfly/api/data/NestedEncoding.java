@@ -1,0 +1,60 @@
+package dev.mayfly.api.data;
+
+/**
+ * How a vector holds an ARRAY, a MAP or a ROW: as the bytes of its members, one after another.
+ * Equal values have equal bytes, and bytes sort as their values do. So whatever hashes, sorts or
+ * saves text does the same for these. Only running jobs store this form.
+ *
+ * <p>A member is a tag and then, by the tag:
+ *
+ * <ul>
+ *   <li>The fewest bytes of a flag, an integer, an unscaled decimal, a date or a time, highest
+ *       first. The tag's distance from {@link #ZERO} or {@link #MINUS_ONE} counts them.
+ *   <li>The eight bytes of a double. There is one zero and one NaN.
+ *   <li>Text and an {@link #END}, with the bytes 0 and 1 written as 1 1 and 1 2.
+ *   <li>The members of an inner value and an {@link #END}.
+ *   <li>Nothing, for a null, which sorts last.
+ * </ul>
+ *
+ * <p>A map's members are a key and a value for each entry, in the order of the keys.
+ */
+final class NestedEncoding {
+  static final byte END = 0;
+  static final byte ESCAPE = 1;
+  static final byte MINUS_ONE = 0x3f;
+  static final byte ZERO = 0x40;
+  static final byte DOUBLE = 0x60;
+  static final byte TEXT = 0x61;
+  static final byte INNER = 0x62;
+  static final byte NULL = 0x7f;
+
+  private NestedEncoding() {}
+
+  /** The bytes after an integer's tag. */
+  static int width(byte tag) {
+    return tag >= ZERO ? tag - ZERO : MINUS_ONE - tag;
+  }
+
+  /** Returns the end of the member that starts at an index. */
+  static int pastMember(byte[] bytes, int from) {
+    int at = from;
+    int open = 0;
+    do {
+      byte tag = bytes[at++];
+      switch (tag) {
+        case TEXT -> {
+          while (bytes[at] != END) {
+            at++;
+          }
+          at++;
+        }
+        case INNER -> open++;
+        case END -> open--;
+        case DOUBLE -> at += Long.BYTES;
+        case NULL -> {}
+        default -> at += width(tag);
+      }
+    } while (open > 0);
+    return at;
+  }
+}
