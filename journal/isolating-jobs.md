@@ -86,3 +86,12 @@ gave much the same: 2.2 and 4.0 s, 92% and 154 s.
 | Slots busy while work waits | 79% | 91% |
 | Seconds to the last manifest | 170 | 148 |
 | Billed seconds | 8,456 | 7,638 |
+
+That gain is an upper bound. The stand-in then ended an invocation at its reply, and let the next one wait in the
+restarting sandbox. Lambda ends it when the runtime asks for the next, so the restart is billed and a call that follows at once
+starts cold. The stand-in now holds and bills the sandbox too. It replies before the sandbox is free only with `earlyReplies`, which the
+`aws` profile sets, since whether a call is warm then depends on a race. The table has not been measured again.
+
+Lambda also refuses `PR_SET_CHILD_SUBREAPER`, so an orphan of job code was no descendant, and outlived the restart. Looking for
+any other process of the same user would find Lambda's own and its extensions, and never restart. So the worker notes the
+processes that exist before it loads a job's code, and does not restart beside any other.

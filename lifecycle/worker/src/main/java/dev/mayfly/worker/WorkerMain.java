@@ -1,6 +1,7 @@
 package dev.mayfly.worker;
 
 import dev.mayfly.worker.lambda.Exit;
+import dev.mayfly.worker.lambda.JobPrograms;
 import dev.mayfly.worker.lambda.Restart;
 import dev.mayfly.worker.lambda.RuntimeLoop;
 import dev.mayfly.worker.lambda.Scratch;
@@ -48,7 +49,7 @@ public final class WorkerMain {
     Worker worker;
     try {
       Scratch.clear();
-      worker = Worker.ofProcess(environment, Exit::claimDescendants);
+      worker = Worker.ofProcess(environment, JobPrograms::track);
     } catch (IOException | IllegalArgumentException e) {
       runtime.reportInitError(String.valueOf(e.getMessage()));
       throw e;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.proto.Blob;
 import dev.mayfly.proto.Commit;
 import dev.mayfly.proto.Committed;
+import dev.mayfly.proto.Dismiss;
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.Failure.Cause;
 import dev.mayfly.proto.Grant;
@@ -193,6 +194,37 @@ class WorkerIT {
       Thread.sleep(10);
     }
     assertThat(runs(daemon)).isFalse();
+  }
+
+  @Test
+  void aWorkerThatMayNotAdoptOrphansDoesNotRestartBesideOne() throws Exception {
+    stand.close();
+    String path = JAR + ":" + Stand.TARGET.resolve("test-classes");
+    stand =
+        new Stand(
+            scratch,
+            Map.of(),
+            OPTIONS,
+            "-XX:MaxRAM=256m",
+            "-Dmayfly.ownTmpdir=true",
+            "-cp",
+            path,
+            WithoutSubreaper.class.getName());
+    try (Peer peer = stand.invoke(LIFE)) {
+      peer.grant(grant(Tasks.startsADaemon()));
+      byte[] id = stand.store.get(peer.commit().getCheckpoint().getSegments(0).getKey());
+      ProcessHandle daemon =
+          ProcessHandle.of(Long.parseLong(new String(id, UTF_8).strip())).orElseThrow();
+      try {
+        assertThat(stand.process.descendants()).as("the worker's own").doesNotContain(daemon);
+        peer.send(ToWorker.newBuilder().setDismiss(Dismiss.newBuilder().setRestart(true)));
+        stand.api.result();
+
+        assertThat(stand.process.waitFor(Duration.ofSeconds(30))).as("it has exited").isTrue();
+      } finally {
+        daemon.destroyForcibly();
+      }
+    }
   }
 
   /** A process that has ended has no command, even if nothing has reaped it. */

@@ -32,6 +32,9 @@ public final class FakeFunction {
       String id = next.getHeaderField("Lambda-Runtime-Aws-Request-Id");
       if (words[0].equals("fail")) {
         post(id + "/error", "{\"errorType\":\"Asked\"}");
+      } else if (words[0].equals("linger")) {
+        post(id + "/response", run("pid", 0));
+        obey(Integer.parseInt(words[1]));
       } else {
         post(id + "/response", run(words[0], words.length > 1 ? Integer.parseInt(words[1]) : 0));
       }

@@ -46,6 +46,22 @@ final class InvokeTest extends SharedRig {
   }
 
   @Test
+  void aSandboxIsHeldAndBilledAfterItsReplyUntilItAsksForMore() throws Exception {
+    rig.admin.changeProfile(Map.of("earlyReplies", true));
+    try (var server = listen()) {
+      String lingering = rig.answerTo("linger " + server.getLocalPort());
+      try (var worker = server.accept()) {
+        assertThat(rig.admin.meter().running()).isOne();
+        double billed = rig.admin.meter().gbSeconds();
+        await("a higher bill", () -> rig.admin.meter().gbSeconds() > billed);
+        assertThat(rig.answerTo("pid")).isNotEqualTo(lingering);
+        worker.getOutputStream().write(0);
+        await("its end", () -> rig.admin.meter().running() == 0);
+      }
+    }
+  }
+
+  @Test
   void aColdStartTakesItsDelay() throws Exception {
     String warm = rig.answerTo("pid");
     assertThat(rig.admin.dropWarm()).isPositive();

@@ -18,7 +18,7 @@ public final class Handler implements RequestStreamHandler {
 
   public Handler() throws IOException {
     Scratch.clear();
-    worker = Worker.ofProcess(System.getenv(), Exit::claimDescendants);
+    worker = Worker.ofProcess(System.getenv(), JobPrograms::track);
   }
 
   @Override

@@ -15,13 +15,12 @@ final class Libc {
 
   private Libc() {}
 
-  /** Calls a function of up to three arguments, and ignores whether it failed. */
-  static void call(String name, long first, long second, long third) {
+  /** Calls a function of up to three arguments. Most return -1 if they fail. */
+  static int call(String name, long first, long second, long third) {
     try {
-      int _ =
-          (int)
-              CALL.invokeExact(
-                  Linker.nativeLinker().defaultLookup().findOrThrow(name), first, second, third);
+      return (int)
+          CALL.invokeExact(
+              Linker.nativeLinker().defaultLookup().findOrThrow(name), first, second, third);
     } catch (Throwable e) {
       throw new IllegalStateException(name + "(2) can't be called", e);
     }

@@ -39,7 +39,7 @@ public final class Restart {
   public void attempt() throws IOException {
     if (!ownsScratch
         || hasChangedTmp()
-        || Exit.mayHaveChildren()
+        || JobPrograms.mayRemain()
         || inheritance.isEmpty()
         || !inheritance.equals(inheritance())
         || !Files.isSameFile(Path.of(folder), Path.of("/proc/self/cwd"))) {

@@ -19,6 +19,9 @@ public final class RuntimeLoop {
   /** Anything longer is not Mayfly's. */
   static final int PAYLOAD_BYTES = 64 << 10;
 
+  /** A retry has its request's id, so Lambda tells it from a run that timed out by this. */
+  private static final String RUN_HEADER = "Lambda-Runtime-Invocation-Id";
+
   private final String base;
 
   /** Creates a client of the API at {@code host:port}. */
@@ -42,17 +45,22 @@ public final class RuntimeLoop {
     InvocationReply reply =
         InvocationReply.to(
             payload, Duration.ofMillis(deadline - System.currentTimeMillis()), worker);
-    post("invocation/" + id + (reply.errorType() == null ? "/response" : "/error"), reply);
+    HttpURLConnection result =
+        open("invocation/" + id + (reply.errorType() == null ? "/response" : "/error"));
+    String run = next.getHeaderField(RUN_HEADER);
+    if (run != null) {
+      result.setRequestProperty(RUN_HEADER, run);
+    }
+    post(result, reply);
     return reply.sequel();
   }
 
   /** Tells the platform why this process cannot take any invocation. */
   public void reportInitError(String message) throws IOException {
-    post("init/error", new InvocationReply("Mayfly.BadSettings", message, Sequel.EXITS));
+    post(open("init/error"), new InvocationReply("Mayfly.BadSettings", message, Sequel.EXITS));
   }
 
-  private void post(String path, InvocationReply reply) throws IOException {
-    HttpURLConnection request = open(path);
+  private static void post(HttpURLConnection request, InvocationReply reply) throws IOException {
     request.setReadTimeout((int) REQUEST_LIMIT.toMillis());
     request.setDoOutput(true);
     request.setRequestProperty("Content-Type", "application/json");

@@ -230,6 +230,11 @@ public final class Dispatcher {
       case ToPlatform.AttemptEnded _ -> run.updateAttempt(attempt -> attempt.ended(now));
       case ToPlatform.Fired(Fault fault, boolean midTask) -> fired(run, fault, midTask);
       case ToPlatform.Missed(Fault fault) -> injector.answered(fault, List.of());
+      case ToPlatform.Answered(Ending ending, byte[] payload) -> {
+        if (profile.earlyReplies()) {
+          run.reply(new InvokeRequest.Result(ending, payload));
+        }
+      }
       case ToPlatform.Finished finished -> finished(run, finished);
     }
   }
@@ -286,7 +291,7 @@ public final class Dispatcher {
     ledger.close(run);
     dealer.ended(run, worked);
     injector.ended(run);
-    run.caller.accept(result);
+    run.reply(result);
     events.pump();
   }
 

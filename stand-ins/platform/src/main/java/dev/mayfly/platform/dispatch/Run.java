@@ -19,7 +19,7 @@ final class Run {
   final InvokeRequest request;
   final Origin origin;
   final SandboxSpec spec;
-  final Consumer<InvokeRequest.Result> caller;
+  private final Consumer<InvokeRequest.Result> caller;
 
   /** Faults that the host has been told to time, and that have not fired. */
   final List<ToHost.Arm> armed = new ArrayList<>();
@@ -31,6 +31,7 @@ final class Run {
 
   private final long invokedAt = System.currentTimeMillis();
   private boolean cold;
+  private boolean replied;
   private long startedAt;
   private long startedNanos;
   private long deliveredAt;
@@ -88,6 +89,14 @@ final class Run {
     attempt = latest;
     if (attempts == 1) {
       firstAttempt = latest;
+    }
+  }
+
+  /** The caller hears only the first result. */
+  void reply(InvokeRequest.Result result) {
+    if (!replied) {
+      replied = true;
+      caller.accept(result);
     }
   }
 

@@ -86,6 +86,12 @@ final class HostedRun {
     activity.repeat();
   }
 
+  void answer(Ending ending, byte[] payload) {
+    activity.disarm();
+    sabotage.repairAll();
+    report(new ToPlatform.Answered(ending, payload));
+  }
+
   void finish(Ending ending, byte[] payload) {
     activity.disarm();
     sabotage.repairAll();

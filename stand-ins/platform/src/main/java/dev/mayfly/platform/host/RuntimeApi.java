@@ -22,6 +22,7 @@ import java.util.regex.Pattern;
 final class RuntimeApi implements RequestHandler {
   static final String REGION = "us-east-1";
   private static final String ROOT = "/2018-06-01/runtime/";
+  private static final String RUN_HEADER = "lambda-runtime-invocation-id";
   private static final Pattern RESULT =
       Pattern.compile("POST " + ROOT + "invocation/([^/]+)/(response|error)");
   private static final byte[] ACCEPTED = "{\"status\":\"OK\"}".getBytes(UTF_8);
@@ -50,6 +51,7 @@ final class RuntimeApi implements RequestHandler {
     waiting.respond(
         Response.json(200, invoke.payload())
             .withHeader("Lambda-Runtime-Aws-Request-Id", invoke.requestId())
+            .withHeader(RUN_HEADER, invoke.run())
             .withHeader(
                 "Lambda-Runtime-Deadline-Ms", Long.toString(now + invoke.lifetime().toMillis()))
             .withHeader(
@@ -69,7 +71,7 @@ final class RuntimeApi implements RequestHandler {
       sandbox.askedForNext(exchange);
     } else if (result.matches()) {
       Ending ending = result.group(2).equals("error") ? Ending.FUNCTION_ERROR : Ending.RESPONDED;
-      if (sandbox.isRunning(result.group(1))) {
+      if (sandbox.isRunning(result.group(1), exchange.header(RUN_HEADER))) {
         exchange.respond(Response.json(202, ACCEPTED));
         sandbox.answered(ending, exchange.body());
       } else {

@@ -34,7 +34,7 @@ final class Sandbox {
     void gone(Sandbox sandbox);
   }
 
-  private record Doom(Ending ending, byte[] payload) {}
+  private record Outcome(Ending ending, byte[] payload) {}
 
   final String id;
   final SandboxSpec spec;
@@ -54,7 +54,10 @@ final class Sandbox {
   private @Nullable Exchange waiting;
 
   /** Set when the host decides to end the process, to what its invocation's caller will be told. */
-  private @Nullable Doom doom;
+  private @Nullable Outcome doom;
+
+  /** Set from the worker's response until its invocation ends. */
+  private @Nullable Outcome answer;
 
   private SelectorLoop.Timer deadline = SelectorLoop.Timer.NONE;
   private boolean used;
@@ -208,6 +211,7 @@ final class Sandbox {
       process.hold();
     }
     waiting = request;
+    finishIfAnswered();
     if (invocation == null) {
       deadline.cancel();
     }
@@ -232,18 +236,31 @@ final class Sandbox {
     waiting = null;
   }
 
-  boolean isRunning(String requestId) {
+  /** A worker need not say which run of the request it answers. */
+  boolean isRunning(String requestId, @Nullable String run) {
     return invocation != null
         && invocation.delivered
-        && invocation.order.requestId().equals(requestId);
+        && answer == null
+        && invocation.order.requestId().equals(requestId)
+        && (run == null || invocation.order.run().equals(run));
   }
 
+  /** As on Lambda, the invocation lasts until the worker asks for the next one, or exits. */
   void answered(Ending ending, byte[] payload) {
-    HostedRun done = invocation;
-    if (done != null && done.delivered && doom == null) {
-      invocation = null;
+    if (invocation != null && invocation.delivered && doom == null && answer == null) {
+      answer = new Outcome(ending, payload);
+      invocation.answer(ending, payload);
       expireAfter(TIME_TO_ASK);
-      owner.finished(done, ending, payload);
+    }
+  }
+
+  private void finishIfAnswered() {
+    HostedRun done = invocation;
+    Outcome given = answer;
+    if (done != null && given != null) {
+      invocation = null;
+      answer = null;
+      owner.finished(done, given.ending(), given.payload());
     }
   }
 
@@ -267,7 +284,7 @@ final class Sandbox {
   /** The ending is reported only once the process is dead, so that a caller can rely on it. */
   void destroy(Ending ending, byte[] payload) {
     if (doom == null) {
-      doom = new Doom(ending, payload);
+      doom = new Outcome(ending, payload);
       if (process != null) {
         process.kill();
       }
@@ -283,6 +300,7 @@ final class Sandbox {
     deadline.cancel();
     closers.forEach(Runnable::run);
     launcher.deleteFolder(folderName);
+    finishIfAnswered();
     owner.gone(this);
     HostedRun last = invocation;
     invocation = null;
@@ -291,10 +309,10 @@ final class Sandbox {
     }
     String cause = "Runtime exited with error: " + how;
     String output = lastLine.isBlank() ? "" : ". Its last output: " + lastLine;
-    Doom end =
+    Outcome end =
         doom != null
             ? doom
-            : new Doom(Ending.EXITED, last.error("Runtime.ExitError", cause + output));
+            : new Outcome(Ending.EXITED, last.error("Runtime.ExitError", cause + output));
     if (last.delivered || end.ending() == Ending.KILLED) {
       owner.finished(last, end.ending(), end.payload());
     } else if (used) {

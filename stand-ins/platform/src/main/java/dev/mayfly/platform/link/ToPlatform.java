@@ -37,6 +37,9 @@ public sealed interface ToPlatform {
 
   record Missed(Fault fault) implements Step {}
 
+  /** The worker has responded. It holds its sandbox, and is billed, until the run has finished. */
+  record Answered(Ending ending, byte[] payload) implements Step {}
+
   /** {@code worked} is the time that the run spent inside tasks. */
   record Finished(Ending ending, byte[] payload, Duration worked) implements Step {}
 }

@@ -16,6 +16,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param diskMb the most that a sandbox's folder may hold, or 0 for no cap
  * @param startRate new sandboxes for each function in ten seconds, or 0 for no limit
  * @param coldStart a delay before a new sandbox's process is spawned
+ * @param earlyReplies whether a caller has its reply before the sandbox is free, as on Lambda
  * @param bandwidthMbit a worker's storage bandwidth each way, or 0 for no cap
  * @param slowDownloaders the percentage of sandboxes capped at {@code slowDownloaderMbit} instead
  * @param relay whether control connections can be cut even if {@code faults} has no cuts
@@ -32,6 +33,7 @@ public record Profile(
     int startRate,
     Range coldStart,
     Duration warmFor,
+    boolean earlyReplies,
     List<Duration> retryDelays,
     double bandwidthMbit,
     double slowDownloaders,
@@ -64,6 +66,7 @@ public record Profile(
           LAMBDA_START_RATE,
           /* coldStart= */ Range.parse("0ms"),
           /* warmFor= */ Duration.ofMinutes(5),
+          /* earlyReplies= */ false,
           /* retryDelays= */ List.of(Duration.ofMinutes(1), Duration.ofMinutes(2)),
           /* bandwidthMbit= */ 0,
           /* slowDownloaders= */ 0,
@@ -78,7 +81,11 @@ public record Profile(
 
   /** Lambda's limits for a function of 2 GB. */
   public static final Profile AWS =
-      DEFAULT.with("bandwidthMbit", 625).with("coldStart", "100ms-1s").with("diskMb", 512);
+      DEFAULT
+          .with("bandwidthMbit", 625)
+          .with("coldStart", "100ms-1s")
+          .with("diskMb", 512)
+          .with("earlyReplies", true);
 
   public Profile {
     require(workers >= 0, "workers can't be negative");
