@@ -1,0 +1,64 @@
+package dev.mayfly.scheduler.core.rights;
+
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.Grant;
+import dev.mayfly.scheduler.api.catalog.Privilege;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * A user or a role, with what they own and were granted. Owning a schema, or a grant on it, counts
+ * for all that is in it.
+ */
+record Principal(Rights.Catalog catalog, String name, boolean admin) {
+  private static final String EVERYONE = "public";
+
+  /** Whether this is that user, or a member of that role through any number of roles. */
+  boolean actsAs(String other) {
+    Set<String> seen = new HashSet<>();
+    Deque<String> pending = new ArrayDeque<>(List.of(other));
+    while (!pending.isEmpty()) {
+      String next = pending.pop();
+      // SQL folds the case of names, and the users file does not.
+      if (next.equalsIgnoreCase(name) || next.equals(EVERYONE)) {
+        return true;
+      }
+      CatalogEntry role = seen.add(next) ? catalog.byName(EntryName.ofRole(next)) : null;
+      if (role != null) {
+        role.grants().stream().filter(grant -> grant.privilege() == Privilege.MEMBER).forEach(grant -> pending.push(grant.grantee()));
+      }
+    }
+    return false;
+  }
+
+  /** Whether this has an owner's rights on an entry. */
+  boolean controls(CatalogEntry entry) {
+    return admin || withSchema(entry).stream().anyMatch(each -> actsAs(each.owner()));
+  }
+
+  boolean has(Privilege privilege, CatalogEntry entry, boolean toGrant) {
+    return holds(entry, grant -> grant.privilege() == privilege && (grant.grantOption() || !toGrant));
+  }
+
+  /** The right to create in a schema says nothing of what others have created there. */
+  boolean hasAnyRightOn(CatalogEntry entry) {
+    return holds(entry, grant -> grant.privilege() != Privilege.CREATE);
+  }
+
+  private boolean holds(CatalogEntry entry, Predicate<Grant> wanted) {
+    return controls(entry)
+        || withSchema(entry).stream().flatMap(each -> each.grants().stream()).anyMatch(grant -> wanted.test(grant) && actsAs(grant.grantee()));
+  }
+
+  private List<CatalogEntry> withSchema(CatalogEntry entry) {
+    boolean inSchema = entry.kind() != EntryKind.SCHEMA && entry.kind() != EntryKind.ROLE;
+    CatalogEntry schema = inSchema ? catalog.byName(EntryName.ofSchema(entry.name().schema())) : null;
+    return schema == null ? List.of(entry) : List.of(entry, schema);
+  }
+}

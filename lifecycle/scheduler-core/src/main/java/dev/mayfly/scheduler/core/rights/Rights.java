@@ -1,0 +1,159 @@
+package dev.mayfly.scheduler.core.rights;
+
+import dev.mayfly.scheduler.api.catalog.CatalogEntry;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.EntryName;
+import dev.mayfly.scheduler.api.catalog.Privilege;
+import dev.mayfly.scheduler.api.catalog.Read;
+import dev.mayfly.scheduler.api.catalog.Transaction;
+import dev.mayfly.scheduler.api.catalog.Write;
+import dev.mayfly.scheduler.core.Event.Caller;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges one user's requests against one state of the catalog.
+ *
+ * <p>An entry that a transaction names and the catalog lacks is no denial. A read of it was judged
+ * when it was admitted, and a write of it is a conflict.
+ */
+public final class Rights {
+  /** The entries, all as of one place in the log. */
+  public interface Catalog {
+    @Nullable CatalogEntry byId(String id);
+
+    @Nullable CatalogEntry byName(EntryName name);
+  }
+
+  /**
+   * One step on the way through views.
+   *
+   * @param passedOn whether the rows go on to someone other than the reader
+   */
+  private record Reading(Principal reader, CatalogEntry entry, boolean passedOn) {}
+
+  private final Catalog catalog;
+  private final Principal user;
+
+  public Rights(Catalog catalog, Caller caller) {
+    this.catalog = catalog;
+    this.user = new Principal(catalog, caller.analyst(), caller.admin());
+  }
+
+  /** Whether the user may know an entry's name and definition. */
+  public boolean sees(CatalogEntry entry) {
+    return entry.kind() == EntryKind.SCHEMA || entry.kind() == EntryKind.ROLE || user.hasAnyRightOn(entry);
+  }
+
+  /** Why the user may not ask for an entry by name, if they may not. */
+  public Optional<String> denialToName(CatalogEntry entry) {
+    return unless(sees(entry), "has no privilege on " + entry.name());
+  }
+
+  /** Why the user may not run a transaction, if they may not. */
+  public Optional<String> denial(Transaction transaction) {
+    return denialToRead(transaction.reads())
+        .or(() -> transaction.writes().stream().flatMap(write -> denial(write).stream()).findFirst());
+  }
+
+  private Optional<String> denial(Write write) {
+    CatalogEntry entry = write.id() == null ? null : catalog.byId(write.id());
+    if (entry == null) {
+      return write.action() == Write.Action.CREATE ? denialToCreate(write) : Optional.empty();
+    }
+    Optional<String> notOwner = unless(user.controls(entry), "does not own " + entry.name());
+    return switch (write.action()) {
+      case CREATE -> notOwner.or(() -> denialToCreate(write));
+      case DROP, REVOKE -> notOwner;
+      case ALTER -> notOwner.or(() -> denialToSpeakFor(entry.kind(), entry.owner()));
+      case SET_OWNER -> notOwner.or(() -> denialToSpeakFor(entry.kind(), write.user()));
+      case RENAME -> notOwner.or(() -> denialToTake(Objects.requireNonNullElse(write.newName(), write.name())));
+      case COMMIT, GRANT ->
+          write.privileges().isEmpty() ? notOwner : denialToUse(entry, write.privileges(), write.action() == Write.Action.GRANT);
+    };
+  }
+
+  private Optional<String> denialToCreate(Write write) {
+    return denialToTake(write.name())
+        .or(() -> denialToSpeakFor(write.kind(), write.user()))
+        .or(() -> denialToRead(named(write.viewReads()).stream().map(Read::of).toList()));
+  }
+
+  /** A role gets the rights of any user of its name, so only an administrator names one. */
+  private Optional<String> denialToTake(EntryName name) {
+    if (name.schema().isEmpty()) {
+      return unless(user.admin(), "is no administrator, and so can't name a role");
+    }
+    CatalogEntry schema = name.name().isEmpty() ? null : catalog.byName(EntryName.ofSchema(name.schema()));
+    return schema == null ? Optional.empty() : denialToUse(schema, List.of(Privilege.CREATE), false);
+  }
+
+  /** A view reads with its owner's rights, so nobody else may put a query under that name. */
+  private Optional<String> denialToSpeakFor(@Nullable EntryKind kind, @Nullable String owner) {
+    return unless(kind != EntryKind.VIEW || owner == null || user.admin() || user.actsAs(owner),
+        "can't define a view that reads with the rights of " + owner);
+  }
+
+  private Optional<String> denialToUse(CatalogEntry entry, List<Privilege> needed, boolean toGrant) {
+    return needed.stream()
+        .filter(privilege -> !user.has(privilege, entry, toGrant))
+        .findFirst()
+        .map(privilege -> "%s %s %s on %s".formatted(user.name(), toGrant ? "may not grant" : "lacks", privilege, entry.name()));
+  }
+
+  private Optional<String> denialToRead(List<Read> reads) {
+    Set<String> reached = new HashSet<>();
+    boolean allFound = true;
+    for (Read read : reads) {
+      CatalogEntry entry = catalog.byId(read.id());
+      allFound &= entry != null;
+      if (entry != null && !read.indirect() && !user.admin() && !mayRead(entry, reached)) {
+        // What a view reads may itself be a secret.
+        return denialToUse(entry, List.of(Privilege.SELECT), false)
+            .or(() -> unless(false, "can't read %s, since a view's owner may not pass on all that it reads".formatted(entry.name())));
+      }
+    }
+    // If an entry has gone since the admission, it may be the view that led to the others.
+    return !allFound
+        ? Optional.empty()
+        : reads.stream()
+            .filter(read -> !reached.contains(read.id()))
+            .map(read -> Objects.requireNonNull(catalog.byId(read.id())))
+            .flatMap(entry -> denialToUse(entry, List.of(Privilege.SELECT), false).stream())
+            .findFirst();
+  }
+
+  /** It does not recurse, since users choose how deep their views go. */
+  private boolean mayRead(CatalogEntry first, Set<String> reached) {
+    Set<String> opened = new HashSet<>();
+    Deque<Reading> pending = new ArrayDeque<>(List.of(new Reading(user, first, false)));
+    while (!pending.isEmpty()) {
+      Reading step = pending.pop();
+      CatalogEntry entry = step.entry();
+      if (!step.reader().has(Privilege.SELECT, entry, step.passedOn())) {
+        return false;
+      }
+      reached.add(entry.id());
+      boolean passedOn = step.passedOn() || !step.reader().actsAs(entry.owner());
+      if (opened.add(entry.id() + " " + passedOn)) {
+        var owner = new Principal(catalog, entry.owner(), false);
+        named(entry.viewReads()).forEach(inner -> pending.push(new Reading(owner, inner, passedOn)));
+      }
+    }
+    return true;
+  }
+
+  private List<CatalogEntry> named(List<String> viewReads) {
+    return viewReads.stream().map(catalog::byId).filter(Objects::nonNull).toList();
+  }
+
+  private Optional<String> unless(boolean allowed, String problem) {
+    return allowed ? Optional.empty() : Optional.of(user.name() + " " + problem);
+  }
+}

@@ -1,0 +1,2 @@
+/** Who may see, read and change each entry of the catalog. It holds no state. */
+package dev.mayfly.scheduler.core.rights;
