@@ -18,6 +18,7 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.scheduler.api.PruneRequest;
+import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.RetryLimits;
@@ -225,6 +226,19 @@ public final class MayflyClient implements AutoCloseable {
     Stamp stamp = Stamp.take(api);
     Manifests manifests = new Manifests(stamp.guard(store));
     return stamp.vouchFor(() -> manifests.pruneBelow(path, newest.version() + 1));
+  }
+
+  /** Deletes the rows of a query that a gateway ran. Several gateways may do so at once. */
+  public void expire(ManifestKey result) throws IOException {
+    Stamp stamp = Stamp.take(api);
+    try {
+      api.allowPrune(new PruneRequest(result.path(), result.version() + 1));
+    } catch (RefusedException e) {
+      if (e.refusal().reason() != Refusal.Reason.NOT_FOUND) {
+        throw e;
+      }
+    }
+    var _ = new Manifests(stamp.guard(store)).pruneBelow(result.path(), result.version() + 1);
   }
 
   /** Copies what a job's code printed. The text is the job's own, escapes and all. */

@@ -73,7 +73,8 @@ public final class Exchange {
     return request.headers().names();
   }
 
-  List<String> headers(String name) {
+  /** Every value of a header. */
+  public List<String> headers(String name) {
     return request.headers().getAll(name);
   }
 

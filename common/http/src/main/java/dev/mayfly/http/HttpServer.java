@@ -56,30 +56,46 @@ public final class HttpServer implements AutoCloseable {
       int port,
       @Nullable SSLContext tls,
       int threads,
+      int maxHeadBytes,
       int maxBodyBytes,
       Duration readTimeout,
       Duration idleTimeout) {
     /** No TLS, two threads, bodies of 8 MiB, 30 s to read and 2 minutes idle. */
     public static Options of(String name, String bind, int port) {
       return new Options(
-          name, bind, port, null, 2, 8 << 20, Duration.ofSeconds(30), Duration.ofMinutes(2));
+          name,
+          bind,
+          port,
+          null,
+          2,
+          MAX_HEAD_BYTES,
+          8 << 20,
+          Duration.ofSeconds(30),
+          Duration.ofMinutes(2));
     }
 
     public Options withTls(@Nullable SSLContext context) {
       return new Options(
-          name, bind, port, context, threads, maxBodyBytes, readTimeout, idleTimeout);
+          name, bind, port, context, threads, maxHeadBytes, maxBodyBytes, readTimeout, idleTimeout);
     }
 
     public Options withThreads(int count) {
-      return new Options(name, bind, port, tls, count, maxBodyBytes, readTimeout, idleTimeout);
+      return new Options(
+          name, bind, port, tls, count, maxHeadBytes, maxBodyBytes, readTimeout, idleTimeout);
+    }
+
+    public Options withMaxHeadBytes(int bytes) {
+      return new Options(
+          name, bind, port, tls, threads, bytes, maxBodyBytes, readTimeout, idleTimeout);
     }
 
     public Options withMaxBodyBytes(int bytes) {
-      return new Options(name, bind, port, tls, threads, bytes, readTimeout, idleTimeout);
+      return new Options(
+          name, bind, port, tls, threads, maxHeadBytes, bytes, readTimeout, idleTimeout);
     }
 
     public Options withTimeouts(Duration read, Duration idle) {
-      return new Options(name, bind, port, tls, threads, maxBodyBytes, read, idle);
+      return new Options(name, bind, port, tls, threads, maxHeadBytes, maxBodyBytes, read, idle);
     }
   }
 
@@ -185,7 +201,7 @@ public final class HttpServer implements AutoCloseable {
     HttpDecoderConfig limits =
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_HEAD_BYTES)
-            .setMaxHeaderSize(MAX_HEAD_BYTES)
+            .setMaxHeaderSize(options.maxHeadBytes())
             .setMaxChunkSize(MAX_READ_BYTES);
     return new ChannelInitializer<>() {
       @Override

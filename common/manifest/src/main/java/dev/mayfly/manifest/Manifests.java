@@ -162,6 +162,13 @@ public final class Manifests {
     return pruned;
   }
 
+  /** The versions in a folder whose pruning has begun and not ended. */
+  public List<ManifestKey> beingPruned(String folder) throws IOException {
+    return store.list(PRUNING + folder).stream()
+        .flatMap(object -> ManifestKey.parse(object.key().substring(PRUNING.length())).stream())
+        .toList();
+  }
+
   private void delete(List<String> keys, boolean wasBegun) throws IOException {
     if (wasBegun) {
       var _ = store.deleteAgain(keys, ObjectStore.Gate.OPEN);

@@ -77,7 +77,7 @@ public final class OutputSites {
     PublishedVersion.Builder seen = newest.toBuilder();
     if (removes) {
       inside(path).ifPresent(seen::setObstacle);
-    } else if (readable(newest) == 0) {
+    } else if (readable(newest) == 0 && !path.startsWith(GatewayKeys.RESULTS)) {
       Optional<String> table = tableAt(path);
       table.ifPresent(seen::setObstacle);
       if (table.isEmpty()) {

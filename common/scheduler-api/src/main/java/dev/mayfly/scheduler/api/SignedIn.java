@@ -11,4 +11,7 @@ import java.util.List;
 public record SignedIn(String name, boolean admin, boolean trusted, List<String> members) {
   /** The header in which a gateway sends the gateways' secret, beside its user's token. */
   public static final String GATEWAY_HEADER = "Mayfly-Gateway";
+
+  /** The environment variable that gives a gateway that secret. */
+  public static final String GATEWAY_VARIABLE = "MAYFLY_GATEWAY_SECRET";
 }

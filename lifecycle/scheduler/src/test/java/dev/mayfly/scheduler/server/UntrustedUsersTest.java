@@ -122,6 +122,8 @@ class UntrustedUsersTest {
 
     assertThat(uma.send("POST", "/v1/jobs", request, SignedIn.GATEWAY_HEADER, "wrong").statusCode())
         .isEqualTo(403);
+    assertThat(uma.as(GATEWAY[1]).send("POST", "/v1/jobs", request, GATEWAY).statusCode())
+        .isEqualTo(403);
     assertThat(uma.as("nobody").send("POST", "/v1/jobs", request, GATEWAY).statusCode())
         .isEqualTo(401);
   }

@@ -31,7 +31,9 @@ record Principal(Rights.Catalog catalog, String name, boolean admin) {
       }
       CatalogEntry role = seen.add(next) ? catalog.byName(EntryName.ofRole(next)) : null;
       if (role != null) {
-        role.grants().stream().filter(grant -> grant.privilege() == Privilege.MEMBER).forEach(grant -> pending.push(grant.grantee()));
+        role.grants().stream()
+            .filter(grant -> grant.privilege() == Privilege.MEMBER)
+            .forEach(grant -> pending.push(grant.grantee()));
       }
     }
     return false;
@@ -43,7 +45,8 @@ record Principal(Rights.Catalog catalog, String name, boolean admin) {
   }
 
   boolean has(Privilege privilege, CatalogEntry entry, boolean toGrant) {
-    return holds(entry, grant -> grant.privilege() == privilege && (grant.grantOption() || !toGrant));
+    return holds(
+        entry, grant -> grant.privilege() == privilege && (grant.grantOption() || !toGrant));
   }
 
   /** The right to create in a schema says nothing of what others have created there. */
@@ -53,12 +56,15 @@ record Principal(Rights.Catalog catalog, String name, boolean admin) {
 
   private boolean holds(CatalogEntry entry, Predicate<Grant> wanted) {
     return controls(entry)
-        || withSchema(entry).stream().flatMap(each -> each.grants().stream()).anyMatch(grant -> wanted.test(grant) && actsAs(grant.grantee()));
+        || withSchema(entry).stream()
+            .flatMap(each -> each.grants().stream())
+            .anyMatch(grant -> wanted.test(grant) && actsAs(grant.grantee()));
   }
 
   private List<CatalogEntry> withSchema(CatalogEntry entry) {
     boolean inSchema = entry.kind() != EntryKind.SCHEMA && entry.kind() != EntryKind.ROLE;
-    CatalogEntry schema = inSchema ? catalog.byName(EntryName.ofSchema(entry.name().schema())) : null;
+    CatalogEntry schema =
+        inSchema ? catalog.byName(EntryName.ofSchema(entry.name().schema())) : null;
     return schema == null ? List.of(entry) : List.of(entry, schema);
   }
 }

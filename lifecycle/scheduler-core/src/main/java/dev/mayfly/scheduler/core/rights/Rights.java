@@ -48,7 +48,9 @@ public final class Rights {
 
   /** Whether the user may know an entry's name and definition. */
   public boolean sees(CatalogEntry entry) {
-    return entry.kind() == EntryKind.SCHEMA || entry.kind() == EntryKind.ROLE || user.hasAnyRightOn(entry);
+    return entry.kind() == EntryKind.SCHEMA
+        || entry.kind() == EntryKind.ROLE
+        || user.hasAnyRightOn(entry);
   }
 
   /** Why the user may not ask for an entry by name, if they may not. */
@@ -59,7 +61,9 @@ public final class Rights {
   /** Why the user may not run a transaction, if they may not. */
   public Optional<String> denial(Transaction transaction) {
     return denialToRead(transaction.reads())
-        .or(() -> transaction.writes().stream().flatMap(write -> denial(write).stream()).findFirst());
+        .or(
+            () ->
+                transaction.writes().stream().flatMap(write -> denial(write).stream()).findFirst());
   }
 
   private Optional<String> denial(Write write) {
@@ -73,9 +77,13 @@ public final class Rights {
       case DROP, REVOKE -> notOwner;
       case ALTER -> notOwner.or(() -> denialToSpeakFor(entry.kind(), entry.owner()));
       case SET_OWNER -> notOwner.or(() -> denialToSpeakFor(entry.kind(), write.user()));
-      case RENAME -> notOwner.or(() -> denialToTake(Objects.requireNonNullElse(write.newName(), write.name())));
+      case RENAME ->
+          notOwner.or(
+              () -> denialToTake(Objects.requireNonNullElse(write.newName(), write.name())));
       case COMMIT, GRANT ->
-          write.privileges().isEmpty() ? notOwner : denialToUse(entry, write.privileges(), write.action() == Write.Action.GRANT);
+          write.privileges().isEmpty()
+              ? notOwner
+              : denialToUse(entry, write.privileges(), write.action() == Write.Action.GRANT);
     };
   }
 
@@ -90,21 +98,30 @@ public final class Rights {
     if (name.schema().isEmpty()) {
       return unless(user.admin(), "is no administrator, and so can't name a role");
     }
-    CatalogEntry schema = name.name().isEmpty() ? null : catalog.byName(EntryName.ofSchema(name.schema()));
-    return schema == null ? Optional.empty() : denialToUse(schema, List.of(Privilege.CREATE), false);
+    CatalogEntry schema =
+        name.name().isEmpty() ? null : catalog.byName(EntryName.ofSchema(name.schema()));
+    return schema == null
+        ? Optional.empty()
+        : denialToUse(schema, List.of(Privilege.CREATE), false);
   }
 
   /** A view reads with its owner's rights, so nobody else may put a query under that name. */
   private Optional<String> denialToSpeakFor(@Nullable EntryKind kind, @Nullable String owner) {
-    return unless(kind != EntryKind.VIEW || owner == null || user.admin() || user.actsAs(owner),
+    return unless(
+        kind != EntryKind.VIEW || owner == null || user.admin() || user.actsAs(owner),
         "can't define a view that reads with the rights of " + owner);
   }
 
-  private Optional<String> denialToUse(CatalogEntry entry, List<Privilege> needed, boolean toGrant) {
+  private Optional<String> denialToUse(
+      CatalogEntry entry, List<Privilege> needed, boolean toGrant) {
     return needed.stream()
         .filter(privilege -> !user.has(privilege, entry, toGrant))
         .findFirst()
-        .map(privilege -> "%s %s %s on %s".formatted(user.name(), toGrant ? "may not grant" : "lacks", privilege, entry.name()));
+        .map(
+            privilege ->
+                "%s %s %s on %s"
+                    .formatted(
+                        user.name(), toGrant ? "may not grant" : "lacks", privilege, entry.name()));
   }
 
   private Optional<String> denialToRead(List<Read> reads) {
@@ -116,7 +133,12 @@ public final class Rights {
       if (entry != null && !read.indirect() && !user.admin() && !mayRead(entry, reached)) {
         // What a view reads may itself be a secret.
         return denialToUse(entry, List.of(Privilege.SELECT), false)
-            .or(() -> unless(false, "can't read %s, since a view's owner may not pass on all that it reads".formatted(entry.name())));
+            .or(
+                () ->
+                    unless(
+                        false,
+                        "can't read %s, since a view's owner may not pass on all that it reads"
+                            .formatted(entry.name())));
       }
     }
     // If an entry has gone since the admission, it may be the view that led to the others.
@@ -143,14 +165,15 @@ public final class Rights {
       boolean passedOn = step.passedOn() || !step.reader().actsAs(entry.owner());
       if (opened.add(entry.id() + " " + passedOn)) {
         var owner = new Principal(catalog, entry.owner(), false);
-        named(entry.viewReads()).forEach(inner -> pending.push(new Reading(owner, inner, passedOn)));
+        named(entry.viewReads())
+            .forEach(inner -> pending.push(new Reading(owner, inner, passedOn)));
       }
     }
     return true;
   }
 
-  private List<CatalogEntry> named(List<String> viewReads) {
-    return viewReads.stream().map(catalog::byId).filter(Objects::nonNull).toList();
+  private List<CatalogEntry> named(List<EntryName> viewReads) {
+    return viewReads.stream().map(catalog::byName).filter(Objects::nonNull).toList();
   }
 
   private Optional<String> unless(boolean allowed, String problem) {

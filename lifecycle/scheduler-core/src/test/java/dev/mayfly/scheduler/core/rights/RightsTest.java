@@ -39,8 +39,18 @@ class RightsTest implements Rights.Catalog {
     return entries.get(name.schema() + "." + name.name());
   }
 
-  private CatalogEntry put(EntryName name, EntryKind kind, String owner, List<CatalogEntry> reads, Grant... grants) {
-    var entry = new CatalogEntry(name.schema() + "." + name.name(), name, kind, owner, 1, null, List.of(grants), reads.stream().map(CatalogEntry::id).toList());
+  private CatalogEntry put(
+      EntryName name, EntryKind kind, String owner, List<CatalogEntry> reads, Grant... grants) {
+    var entry =
+        new CatalogEntry(
+            name.schema() + "." + name.name(),
+            name,
+            kind,
+            owner,
+            1,
+            null,
+            List.of(grants),
+            reads.stream().map(CatalogEntry::name).toList());
     entries.put(entry.id(), entry);
     return entry;
   }
@@ -75,7 +85,10 @@ class RightsTest implements Rights.Catalog {
   }
 
   private List<String> readers(CatalogEntry entry, CatalogEntry... through) {
-    return allowed(Transaction.reading(Stream.concat(Stream.of(Read.of(entry)), Stream.of(through).map(Read::throughView)).toList()));
+    return allowed(
+        Transaction.reading(
+            Stream.concat(Stream.of(Read.of(entry)), Stream.of(through).map(Read::throughView))
+                .toList()));
   }
 
   @Test
@@ -85,17 +98,29 @@ class RightsTest implements Rights.Catalog {
     assertThat(readers(orders)).containsExactly("ana", "bo");
     assertThat(allowed(Write.commit(orders, List.of(INSERT)))).containsExactly("ana", "Dee");
     assertThat(allowed(Write.commit(orders, List.of(INSERT, DELETE)))).containsExactly("ana");
-    assertThat(USERS).filteredOn(user -> of(user).sees(byId(orders.id()))).containsExactly("ana", "bo", "Dee");
+    assertThat(USERS)
+        .filteredOn(user -> of(user).sees(byId(orders.id())))
+        .containsExactly("ana", "bo", "Dee");
   }
 
   @Test
   void noGrantGivesAnOwnersRights() {
     schema("sales", "ana", new Grant("public", CREATE, true));
-    orders(new Grant("bo", SELECT, true), new Grant("bo", INSERT, true), new Grant("bo", DELETE, true));
+    orders(
+        new Grant("bo", SELECT, true),
+        new Grant("bo", INSERT, true),
+        new Grant("bo", DELETE, true));
 
-    assertThat(List.of(Write.drop(orders), Write.commit(orders, List.of()), Write.alter(orders, null), Write.setOwner(orders, "bo"),
-            Write.rename(orders, new EntryName("sales", "mine")), Write.revoke(orders, "cy", List.of(SELECT), false),
-            Write.create(orders.name(), EntryKind.TABLE, null, orders), Write.drop(sales)))
+    assertThat(
+            List.of(
+                Write.drop(orders),
+                Write.commit(orders, List.of()),
+                Write.alter(orders, null),
+                Write.setOwner(orders, "bo"),
+                Write.rename(orders, new EntryName("sales", "mine")),
+                Write.revoke(orders, "cy", List.of(SELECT), false),
+                Write.create(orders.name(), EntryKind.TABLE, null, orders),
+                Write.drop(sales)))
         .allSatisfy(write -> assertThat(allowed(write)).containsExactly("ana"));
   }
 
@@ -103,7 +128,8 @@ class RightsTest implements Rights.Catalog {
   void onlyAGrantOptionPassesAPrivilegeOn() {
     orders(new Grant("bo", SELECT, true), new Grant("cy", SELECT, false));
 
-    assertThat(allowed(Write.grant(orders, "dee", List.of(SELECT), false))).containsExactly("ana", "bo");
+    assertThat(allowed(Write.grant(orders, "dee", List.of(SELECT), false)))
+        .containsExactly("ana", "bo");
     assertThat(allowed(Write.grant(orders, "bo", List.of(INSERT), false))).containsExactly("ana");
   }
 
@@ -113,7 +139,8 @@ class RightsTest implements Rights.Catalog {
 
     assertThat(readers(orders)).containsExactly("ana", "bo");
     assertThat(of("cy").denialToName(orders)).contains("cy has no privilege on sales.orders");
-    assertThat(allowed(Write.create(new EntryName("sales", "new"), EntryKind.TABLE, null, null))).containsExactly("ana", "cy");
+    assertThat(allowed(Write.create(new EntryName("sales", "new"), EntryKind.TABLE, null, null)))
+        .containsExactly("ana", "cy");
   }
 
   @Test
@@ -147,7 +174,8 @@ class RightsTest implements Rights.Catalog {
 
   @Test
   void aReadThatNoViewLeadsToNeedsItsOwnRight() {
-    assertThat(allowed(Transaction.reading(List.of(Read.throughView(orders))))).containsExactly("ana");
+    assertThat(allowed(Transaction.reading(List.of(Read.throughView(orders)))))
+        .containsExactly("ana");
   }
 
   @Test
@@ -157,20 +185,27 @@ class RightsTest implements Rights.Catalog {
 
     assertThat(allowed(Write.setOwner(view, "ana"))).isEmpty();
     assertThat(allowed(Write.alter(view, null))).containsExactly("bo");
-    assertThat(allowed(Write.create(view.name(), EntryKind.VIEW, null, view).ownedBy("ana"))).isEmpty();
-    assertThat(allowed(Write.create(view.name(), EntryKind.VIEW, null, view))).containsExactly("cy");
-    assertThat(allowed(Write.create(view.name(), EntryKind.VIEW, null, view).reading(view.viewReads()))).isEmpty();
+    assertThat(allowed(Write.create(view.name(), EntryKind.VIEW, null, view).ownedBy("ana")))
+        .isEmpty();
+    assertThat(allowed(Write.create(view.name(), EntryKind.VIEW, null, view)))
+        .containsExactly("cy");
+    assertThat(
+            allowed(
+                Write.create(view.name(), EntryKind.VIEW, null, view).reading(view.viewReads())))
+        .isEmpty();
   }
 
   @Test
   void aTeamOwnsThroughRolesThatMayFormACycle() {
-    CatalogEntry team = role("team", new Grant("bo", MEMBER, true), new Grant("leads", MEMBER, false));
+    CatalogEntry team =
+        role("team", new Grant("bo", MEMBER, true), new Grant("leads", MEMBER, false));
     role("leads", new Grant("cy", MEMBER, false), new Grant("team", MEMBER, false));
     schema("sales", "team");
 
     assertThat(allowed(Write.drop(orders))).containsExactly("ana", "bo", "cy");
     assertThat(allowed(Write.grant(team, "dee", List.of(MEMBER), false))).containsExactly("bo");
-    assertThat(allowed(Write.create(EntryName.ofRole("ana"), EntryKind.ROLE, null, null))).isEmpty();
+    assertThat(allowed(Write.create(EntryName.ofRole("ana"), EntryKind.ROLE, null, null)))
+        .isEmpty();
   }
 
   @Test

@@ -3,9 +3,14 @@ package dev.mayfly.scheduler.server.http;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal.Reason;
+import dev.mayfly.scheduler.api.catalog.EntryKind;
+import dev.mayfly.scheduler.api.catalog.Transaction;
+import dev.mayfly.scheduler.api.catalog.Write;
 import dev.mayfly.scheduler.core.Event.Caller;
 import dev.mayfly.scheduler.server.loop.RefusedException;
+import java.util.List;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one request may ask and see. A plan is code that runs with the bucket's keys, so a user who
@@ -14,6 +19,12 @@ import java.util.regex.Pattern;
  * @param throughGateway whether the gateways' secret came with the user's token
  */
 record Access(Caller caller, boolean trusted, boolean throughGateway) {
+  /** Of the gateways' secret alone. It deletes any user's expired results. No user has its name. */
+  static final Access GATEWAY = new Access(new Caller("a gateway", true), false, false);
+
+  private static final Pattern HOUSEKEEPING =
+      Pattern.compile("GET /v1/(cluster|vouch)|POST /v1/outputs/prune");
+
   /** A route that is not named here is closed to an untrusted token. */
   private static final Pattern OPEN_TO_ALL =
       Pattern.compile(
@@ -22,10 +33,27 @@ record Access(Caller caller, boolean trusted, boolean throughGateway) {
 
   /** Refuses a request, such as {@code POST /v1/jobs}, unless this user may send it. */
   void require(String request) {
-    if (!trusted && !throughGateway && !OPEN_TO_ALL.matcher(request).matches()) {
+    Pattern open = equals(GATEWAY) ? HOUSEKEEPING : OPEN_TO_ALL;
+    if (!trusted && !throughGateway && !open.matcher(request).matches()) {
       throw new RefusedException(
           Reason.FORBIDDEN,
           caller.analyst() + " is not a trusted user, and so can only run SQL through a gateway");
+    }
+  }
+
+  /**
+   * An external table names a location. A schema's owner can read all that others put there, so
+   * whoever may take any name for one could lie in wait for them.
+   */
+  void require(@Nullable Transaction transaction) {
+    for (Write write : trusted || transaction == null ? List.<Write>of() : transaction.writes()) {
+      boolean names =
+          write.action() == Write.Action.CREATE || write.action() == Write.Action.RENAME;
+      if (names && (write.name().name().isEmpty() || write.kind() == EntryKind.EXTERNAL)) {
+        throw new RefusedException(
+            Reason.FORBIDDEN,
+            "only a trusted user can create or rename a schema, or create an external table");
+      }
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.mayfly.scheduler.server.http.Call.await;
 
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.GatewayKeys;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.OutputSites;
@@ -205,7 +206,8 @@ final class JobRoutes {
               .formatted(output, newest.getOwner()));
     }
     Json.check(
-        body.oldestKept() <= newest.getVersion(), "pruning keeps at least the newest version");
+        body.oldestKept() <= newest.getVersion() || output.startsWith(GatewayKeys.RESULTS),
+        "pruning keeps at least the newest version");
     List<CompletableFuture<JobStatus>> marks =
         read(core -> core.resultsBelow(output, body.oldestKept())).stream()
             .map(job -> driver.request(number -> new Event.Prune(number, job)))
@@ -214,7 +216,9 @@ final class JobRoutes {
   }
 
   JobStatus submit(Call call) {
-    JobSpec spec = SubmittedPlans.encode(call.json(SubmitRequest.class), limits.defaults());
+    SubmitRequest plan = call.json(SubmitRequest.class);
+    JobSpec spec = SubmittedPlans.encode(plan, limits.defaults());
+    call.access().require(plan.transaction());
     if (!call.caller().admin()) {
       limits.requireWithinCeilings(spec);
     }

@@ -1,0 +1,12 @@
+package dev.mayfly.protocol;
+
+/** Where gateways keep what lasts only a while. A statement's random id follows each prefix. */
+public final class GatewayKeys {
+  /** The output paths of queries. Each is published once, so deleting it needs no tombstone. */
+  public static final String RESULTS = Layout.PRINTED + ".gateways/";
+
+  /** Statements that are too long for a URI. */
+  public static final String STATEMENTS = Layout.ROOT + "statements/";
+
+  private GatewayKeys() {}
+}
