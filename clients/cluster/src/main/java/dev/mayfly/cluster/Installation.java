@@ -93,6 +93,7 @@ public record Installation(Path home) {
     List<String> command = new ArrayList<>(jvm);
     AotCache.ensure(jvm, jar, "cache", "--train")
         .ifPresent(cache -> command.add("-XX:AOTCache=" + cache));
+    command.add("-XX:MaxRAM={memory}m");
     command.addAll(
         List.of("-Djava.io.tmpdir={tmp}", "-Dmayfly.ownTmpdir=true", "-jar", jar.toString()));
     return command;

@@ -37,7 +37,9 @@ final class HostCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "WORKER",
-      description = "After --, the worker's command line. {tmp} stands for its own folder.")
+      description =
+          "After --, the worker's command line. {tmp} stands for its own folder, and {memory} for"
+              + " its megabytes.")
   List<String> worker;
 
   @Override

@@ -62,6 +62,16 @@ final class PlatformCommand implements Callable<Integer> {
     overrides.put("memoryMb", value);
   }
 
+  @Option(names = "--function-memory-mb", split = ",", paramLabel = "NAME=MB")
+  void functionMemory(Map<String, Integer> value) {
+    overrides.put("functionMemoryMb", value);
+  }
+
+  @Option(names = "--mb-per-core", paramLabel = "1769")
+  void memoryPerCore(int value) {
+    overrides.put("mbPerCore", value);
+  }
+
   @Option(names = "--disk-mb", paramLabel = "512")
   void disk(int value) {
     overrides.put("diskMb", value);

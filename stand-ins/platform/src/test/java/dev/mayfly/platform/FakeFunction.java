@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -13,6 +15,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.TreeMap;
 
@@ -56,6 +59,7 @@ public final class FakeFunction {
       case "forge" -> String.valueOf(post("someone-else/response", "forged"));
       case "big" -> "x".repeat(number);
       case "work" -> work(number);
+      case "burn" -> burn(Duration.ofMillis(number));
       case "obey" -> obey(number);
       case "dial" -> hang();
       case "fetch" -> {
@@ -92,6 +96,17 @@ public final class FakeFunction {
   /** Returns the id of a program that it has left running. */
   private static String spawn() throws IOException {
     return String.valueOf(new ProcessBuilder("sleep", "120").start().pid());
+  }
+
+  /** Computes for so much of a core's time, and returns how many milliseconds that took. */
+  private static String burn(Duration time) {
+    long start = System.nanoTime();
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    long end = threads.getCurrentThreadCpuTime() + time.toNanos();
+    while (threads.getCurrentThreadCpuTime() < end) {
+      Thread.onSpinWait();
+    }
+    return String.valueOf((System.nanoTime() - start) / 1_000_000);
   }
 
   private static String work(int millis) throws InterruptedException {

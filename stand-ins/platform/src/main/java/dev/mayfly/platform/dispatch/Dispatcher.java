@@ -85,7 +85,8 @@ public final class Dispatcher {
     if (limited && atLimit()) {
       return ThrottleCause.CONCURRENCY;
     }
-    SandboxName sandbox = fleet.takeWarm();
+    int memoryMb = profile.memoryMbOf(request.function());
+    SandboxName sandbox = fleet.takeWarm(memoryMb);
     if (sandbox == null) {
       Host host = fleet.leastLoaded();
       if (host == null) {
@@ -99,7 +100,7 @@ public final class Dispatcher {
     }
     ledger.invocations++;
     String id = UUID.randomUUID().toString();
-    Run run = new Run(id, request, origin, sandbox, specOf(sandbox), caller);
+    Run run = new Run(id, request, origin, sandbox, specOf(sandbox, memoryMb), caller);
     track(run);
     Fault beforeStart = dealer.admitted(run);
     if (beforeStart == null) {
@@ -139,11 +140,12 @@ public final class Dispatcher {
   }
 
   /** Multiples of the golden ratio spread slow downloaders evenly without favouring any host. */
-  private SandboxSpec specOf(SandboxName sandbox) {
+  private SandboxSpec specOf(SandboxName sandbox, int memoryMb) {
     double place = (sandbox.number() + Math.floorMod(profile.seed(), 1000)) * GOLDEN_RATIO % 1;
     boolean slow = place * 100 < profile.slowDownloaders();
     return new SandboxSpec(
-        profile.memoryMb(),
+        memoryMb,
+        profile.mbPerCore() == 0 ? 0 : (double) memoryMb / profile.mbPerCore(),
         profile.diskMb(),
         profile.relaysControl(),
         slow ? profile.slowDownloaderMbit() : profile.bandwidthMbit());
@@ -261,7 +263,7 @@ public final class Dispatcher {
       return;
     }
     if (ending.keepsSandbox()) {
-      fleet.keepWarm(run.sandbox, run.pid);
+      fleet.keepWarm(run.sandbox, run.pid, run.spec.memoryMb());
     }
     end(run, new InvokeRequest.Result(ending, finished.payload()), finished.worked());
   }

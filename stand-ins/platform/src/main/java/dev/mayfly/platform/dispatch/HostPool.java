@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The hosts and their idle sandboxes, and the choice of where an invocation goes. */
 final class HostPool {
-  private record Idle(SandboxName sandbox, long pid, long sinceNanos) {}
+  private record Idle(SandboxName sandbox, long pid, int memoryMb, long sinceNanos) {}
 
   /** Sandboxes outlive a platform, so their names must differ between its starts. */
   private final String namePrefix = UUID.randomUUID().toString().substring(0, 8) + "-";
@@ -42,11 +42,11 @@ final class HostPool {
     return hostsByInstance.remove(host.hello.instance(), host);
   }
 
-  /** Takes the most recently used sandbox. One on a benched host is a last resort. */
-  @Nullable SandboxName takeWarm() {
+  /** Takes the most recently used sandbox of a size. One on a benched host is a last resort. */
+  @Nullable SandboxName takeWarm(int memoryMb) {
     Idle onBenchedHost = null;
     for (Idle idle : warm.reversed().values()) {
-      if (idle.sandbox().host().link.quiet()) {
+      if (idle.memoryMb() != memoryMb || idle.sandbox().host().link.quiet()) {
         continue;
       }
       if (!idle.sandbox().host().benched()) {
@@ -91,8 +91,8 @@ final class HostPool {
     return new SandboxName(id, host, ++sandboxesMade);
   }
 
-  void keepWarm(SandboxName sandbox, long pid) {
-    warm.putLast(sandbox.id(), new Idle(sandbox, pid, System.nanoTime()));
+  void keepWarm(SandboxName sandbox, long pid, int memoryMb) {
+    warm.putLast(sandbox.id(), new Idle(sandbox, pid, memoryMb, System.nanoTime()));
   }
 
   void forget(String sandbox) {

@@ -23,7 +23,7 @@ final class HostAgent implements Sandbox.Owner {
   private static final long LOG_FILE_BYTES = 32L << 20;
   private static final Duration MEMORY_CHECK_PERIOD = Duration.ofMillis(250);
 
-  private record Watched(Sandbox sandbox, WorkerProcess process) {}
+  record Watched(Sandbox sandbox, WorkerProcess process) {}
 
   private final SelectorLoop loop;
   private final Launcher launcher;
@@ -41,6 +41,7 @@ final class HostAgent implements Sandbox.Owner {
     gate = new StartGate(loop, settings.startsAtOnce());
     log = new WorkerLog(settings.folder().resolve("workers.log"), LOG_FILE_BYTES);
     loop.after(MEMORY_CHECK_PERIOD, this::checkMemory);
+    new CpuShares(loop, this::busy).start();
   }
 
   void linked(Consumer<ToPlatform> link) {
@@ -133,18 +134,21 @@ final class HostAgent implements Sandbox.Owner {
     }
   }
 
+  private List<Watched> busy() {
+    return invocations.values().stream()
+        .<Watched>mapMulti(
+            (invocation, keep) -> {
+              WorkerProcess process = invocation.sandbox.liveProcess();
+              if (process != null) {
+                keep.accept(new Watched(invocation.sandbox, process));
+              }
+            })
+        .toList();
+  }
+
   /** Reads /proc off the loop, since a read can wait for a busy process's memory lock. */
   private void checkMemory() {
-    List<Watched> busy =
-        invocations.values().stream()
-            .<Watched>mapMulti(
-                (invocation, keep) -> {
-                  WorkerProcess process = invocation.sandbox.liveProcess();
-                  if (process != null) {
-                    keep.accept(new Watched(invocation.sandbox, process));
-                  }
-                })
-            .toList();
+    List<Watched> busy = busy();
     Thread.startVirtualThread(
         () -> {
           try {

@@ -9,7 +9,8 @@ import java.util.Map;
  *
  * @param slots how many invocations it takes at once
  * @param startsAtOnce how many processes may be starting up, or 0 for no limit
- * @param command the worker's command line, in which {@code {tmp}} stands for its own folder
+ * @param command the worker's command line, in which {@code {tmp}} stands for its own folder, and
+ *     {@code {memory}} for its megabytes
  * @param environment the agent's variables, of which workers get a chosen few
  */
 public record HostSettings(

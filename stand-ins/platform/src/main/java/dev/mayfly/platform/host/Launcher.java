@@ -103,7 +103,10 @@ final class Launcher {
       String folderName, ToHost.Invoke invoke, Map<String, String> addresses) {
     Path folder = folders.resolve(folderName);
     List<String> command = new ArrayList<>(DIE_WITH_PARENT);
-    settings.command().forEach(word -> command.add(word.replace("{tmp}", folder.toString())));
+    String memory = String.valueOf(invoke.spec().memoryMb());
+    for (String word : settings.command()) {
+      command.add(word.replace("{memory}", memory).replace("{tmp}", folder.toString()));
+    }
     ProcessBuilder builder =
         new ProcessBuilder(command)
             .directory(folder.toFile())

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,6 +19,11 @@ final class WorkerProcess {
   private static final long READER_STACK_BYTES = 256 << 10;
   private static final int SIGNAL_STATUS = 128;
   private static final Pattern RESIDENT = Pattern.compile("VmRSS:\\s*([0-9]+) kB");
+
+  /** The fields utime and stime, which follow the program's name and eleven others. */
+  private static final Pattern CPU_TICKS = Pattern.compile("(?s).*\\)(?: \\S+){11} (\\d+) (\\d+)");
+
+  private static final Duration TICK = Duration.ofMillis(10);
 
   private final Process process;
 
@@ -62,6 +69,20 @@ final class WorkerProcess {
       return resident.find() ? Long.parseLong(resident.group(1)) << 10 : 0;
     } catch (IOException ended) {
       return 0;
+    }
+  }
+
+  /** The time for which its threads have run. Any thread may ask. It is 0 once it has ended. */
+  Duration cpuTime() {
+    try {
+      Matcher ticks =
+          CPU_TICKS.matcher(
+              Files.readString(Path.of("/proc/" + pid() + "/stat"), StandardCharsets.ISO_8859_1));
+      return ticks.lookingAt()
+          ? TICK.multipliedBy(Long.parseLong(ticks.group(1)) + Long.parseLong(ticks.group(2)))
+          : Duration.ZERO;
+    } catch (IOException ended) {
+      return Duration.ZERO;
     }
   }
 

@@ -9,7 +9,7 @@ public final class Rehearsal {
   private Rehearsal() {}
 
   public static void run() {
-    var spec = new SandboxSpec(1, 1, false, 1);
+    var spec = new SandboxSpec(1, 1, 1, false, 1);
     convert(
         new ToHost.Invoke("", "", "", new byte[1], Duration.ZERO, "", spec, Duration.ZERO),
         ToHost.class);

@@ -13,6 +13,8 @@ import tools.jackson.databind.node.ObjectNode;
  * The platform's limits and faults. docs/platform.md describes each field.
  *
  * @param workers how many invocations may run at once
+ * @param memoryMb that of every function which {@code functionMemoryMb} does not name
+ * @param mbPerCore the memory for which a worker gets one core's time, or 0 for no cap
  * @param diskMb the most that a sandbox's folder may hold, or 0 for no cap
  * @param startRate new sandboxes for each function in ten seconds, or 0 for no limit
  * @param coldStart a delay before a new sandbox's process is spawned
@@ -29,6 +31,8 @@ public record Profile(
     int workers,
     Duration lifetime,
     int memoryMb,
+    Map<String, Integer> functionMemoryMb,
+    int mbPerCore,
     int diskMb,
     int startRate,
     Range coldStart,
@@ -62,6 +66,8 @@ public record Profile(
           /* workers= */ 1000,
           /* lifetime= */ Duration.ofMinutes(10),
           /* memoryMb= */ 2048,
+          /* functionMemoryMb= */ Map.of(),
+          /* mbPerCore= */ 0,
           /* diskMb= */ 0,
           LAMBDA_START_RATE,
           /* coldStart= */ Range.parse("0ms"),
@@ -85,12 +91,18 @@ public record Profile(
           .with("bandwidthMbit", 625)
           .with("coldStart", "100ms-1s")
           .with("diskMb", 512)
+          .with("mbPerCore", 1769)
           .with("earlyReplies", true);
 
   public Profile {
     require(workers >= 0, "workers can't be negative");
     require(lifetime.isPositive(), "lifetime must be above zero");
     require(memoryMb > 0, "memoryMb must be above zero");
+    require(
+        functionMemoryMb.values().stream().allMatch(size -> size != null && size > 0),
+        "a function's memory must be above zero");
+    functionMemoryMb = Map.copyOf(functionMemoryMb);
+    require(mbPerCore >= 0, "mbPerCore can't be negative");
     require(diskMb >= 0, "diskMb can't be negative");
     require(startRate >= 0, "startRate can't be negative");
     require(retryDelays.size() <= 2, "retryDelays holds at most two delays");
@@ -128,6 +140,10 @@ public record Profile(
     } catch (JacksonException e) {
       throw new IllegalArgumentException(PlatformJson.explain(e), e);
     }
+  }
+
+  public int memoryMbOf(String function) {
+    return functionMemoryMb.getOrDefault(function, memoryMb);
   }
 
   /** Whether workers dial through a relay, without which their connections can't be cut. */
