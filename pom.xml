@@ -30,6 +30,7 @@
     <module>dataflow/formats</module>
     <module>dataflow/operators</module>
     <module>dataflow/sql</module>
+    <module>dataflow/tables</module>
     <module>clients/client</module>
     <module>clients/cli</module>
     <module>clients/cluster</module>

@@ -44,6 +44,19 @@
       <artifactId>mayfly-operators</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>dev.mayfly</groupId>
+      <artifactId>mayfly-tables</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
+    <!-- With no provider, Iceberg's library would print a warning into each job's log. -->
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-nop</artifactId>
+      <scope>runtime</scope>
+      <optional>true</optional>
+    </dependency>
     <!-- AWS's runtime supplies these interfaces, and nothing else loads the handler. -->
     <dependency>
       <groupId>com.amazonaws</groupId>

@@ -54,6 +54,8 @@ public sealed interface Plan extends Serializable {
    *     so the scan may too. The planner finds them.
    * @param jsonPaths by name, the columns that later steps read only at these paths. The planner
    *     finds them.
+   * @param index what names the files of a table in the catalog. The location is then only its
+   *     name.
    */
   record Scan(
       String location,
@@ -61,7 +63,8 @@ public sealed interface Plan extends Serializable {
       Map<String, String> options,
       List<Integer> columns,
       List<Expr> conditions,
-      Map<String, List<String>> jsonPaths)
+      Map<String, List<String>> jsonPaths,
+      @Nullable FileIndex index)
       implements Plan {
     public Scan {
       options = Map.copyOf(options);
@@ -71,7 +74,7 @@ public sealed interface Plan extends Serializable {
     }
 
     public Scan(String location, Schema table, Map<String, String> options, List<Integer> columns) {
-      this(location, table, options, columns, List.of(), Map.of());
+      this(location, table, options, columns, List.of(), Map.of(), null);
     }
 
     public Scan(String location, Schema table, Map<String, String> options) {
@@ -79,15 +82,19 @@ public sealed interface Plan extends Serializable {
     }
 
     public Scan withColumns(List<Integer> chosen) {
-      return new Scan(location, table, options, chosen, conditions, jsonPaths);
+      return new Scan(location, table, options, chosen, conditions, jsonPaths, index);
     }
 
     public Scan withConditions(List<Expr> found) {
-      return new Scan(location, table, options, columns, found, jsonPaths);
+      return new Scan(location, table, options, columns, found, jsonPaths, index);
     }
 
     public Scan withJsonPaths(Map<String, List<String>> found) {
-      return new Scan(location, table, options, columns, conditions, found);
+      return new Scan(location, table, options, columns, conditions, found, index);
+    }
+
+    public Scan withIndex(FileIndex files) {
+      return new Scan(location, table, options, columns, conditions, jsonPaths, files);
     }
 
     @Override

@@ -19,14 +19,24 @@ public record BucketKey(String bucket, String key) {
         : new BucketKey(name.substring(SCHEME.length(), slash), name.substring(slash + 1));
   }
 
-  /** As {@link ObjectStore#read}, for such a name or for a key in the store's own bucket. */
+  /**
+   * As {@link ObjectStore#read}, for such a name or for a key in the store's own bucket. An empty
+   * ETag pins nothing.
+   */
   public static InputStream read(
       ObjectStore store, String name, long offset, long length, @Nullable String etag)
       throws IOException {
     BucketKey other = parse(name);
     return other == null
-        ? store.read(name, offset, length, etag)
-        : store.bucket(other.bucket()).read(other.key(), offset, length, etag);
+        ? store.read(name, offset, length, pin(etag))
+        : store.bucket(other.bucket()).read(other.key(), offset, length, pin(etag));
+  }
+
+  /**
+   * The ETag that a read must match. A table's files have checksums instead, which outlive a copy.
+   */
+  public static @Nullable String pin(@Nullable String etag) {
+    return etag == null || etag.isEmpty() ? null : etag;
   }
 
   @Override

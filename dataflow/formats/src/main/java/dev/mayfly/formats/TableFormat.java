@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *     JSON function looks into it except at the other paths.
  * @param shapes by name, how the nested columns are usually stored, if the job looks into JSON
  * @param filter says which rows a reader may leave out
+ * @param fieldIds those of the declared columns, if files know them by ids and not by names
  */
 public record TableFormat(
     String location,
@@ -35,8 +36,22 @@ public record TableFormat(
     Map<String, List<JsonPath>> jsonPaths,
     Map<String, NestedShape> shapes,
     RowFilter filter,
-    OtherScans others)
+    OtherScans others,
+    int @Nullable [] fieldIds)
     implements Serializable {
+  /** Finds columns by their names. */
+  public TableFormat(
+      String location,
+      Schema declared,
+      int[] needed,
+      TableOptions options,
+      Map<String, List<JsonPath>> jsonPaths,
+      Map<String, NestedShape> shapes,
+      RowFilter filter,
+      OtherScans others) {
+    this(location, declared, needed, options, jsonPaths, shapes, filter, others, null);
+  }
+
   /** Reads every row and whole values. */
   public TableFormat(String location, Schema declared, int[] needed, TableOptions options) {
     this(
@@ -48,6 +63,12 @@ public record TableFormat(
         Map.of(),
         new RowFilter.KeepsAll(),
         OtherScans.NONE);
+  }
+
+  /** The same, with another filter. */
+  public TableFormat withFilter(RowFilter other) {
+    return new TableFormat(
+        location, declared, needed, options, jsonPaths, shapes, other, others, fieldIds);
   }
 
   /** The same, for other columns. */

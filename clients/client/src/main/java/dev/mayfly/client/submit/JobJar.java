@@ -33,7 +33,7 @@ final class JobJar implements AutoCloseable {
 
   /** Mayfly's packages that a stage's code can hold and that every worker has. */
   private static final List<String> WORKER_PACKAGES =
-      List.of(ENGINE + "api.", ENGINE + "formats.", ENGINE + "operators.");
+      List.of(ENGINE + "api.", ENGINE + "formats.", ENGINE + "operators.", ENGINE + "tables.");
 
   private final Path path;
   private final JarFile entries;

@@ -3,11 +3,13 @@ package dev.mayfly.formats.parquet;
 import dev.mayfly.api.data.Decimals;
 import dev.mayfly.api.data.Schema.Column;
 import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
 import io.airlift.compress.snappy.SnappyCompressor;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -34,6 +36,7 @@ import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** Collects one column of a row group as snappy-compressed pages with checksums and statistics. */
 final class ColumnWriter {
@@ -48,24 +51,41 @@ final class ColumnWriter {
   private ByteArrayOutputStream pages = new ByteArrayOutputStream();
   private ByteBuffer values = littleEndian(64);
   private DictionaryEncoder dictionary;
+  private final Extremes ofFile;
   private Extremes extremes;
+  private long storedBytes;
   private int pageRows;
   private int flagsInLastByte;
   private long uncompressedSize;
 
-  ColumnWriter(Column column, SnappyCompressor snappy) {
-    this.element = describe(column).setRepetition_type(FieldRepetitionType.OPTIONAL);
+  /** A table's column has a field. */
+  ColumnWriter(Column column, @Nullable StoredField field, SnappyCompressor snappy) {
+    this.element =
+        describe(column)
+            .setRepetition_type(
+                field != null && field.required()
+                    ? FieldRepetitionType.REQUIRED
+                    : FieldRepetitionType.OPTIONAL);
+    if (field != null) {
+      element.setField_id(field.id());
+      if (element.isSetType_length()) {
+        // Iceberg wants the fewest bytes that hold the precision and a sign.
+        element.setType_length(
+            BigInteger.TEN.pow(element.getPrecision()).bitLength() / Byte.SIZE + 1);
+      }
+    }
     this.snappy = snappy;
-    this.dictionary = newDictionary(element.getType());
-    this.extremes = new Extremes(element.getType());
+    this.dictionary = newDictionary(element);
+    this.extremes = new Extremes(element);
+    this.ofFile = new Extremes(element);
   }
 
-  private static DictionaryEncoder newDictionary(Type physical) {
+  private static DictionaryEncoder newDictionary(SchemaElement element) {
     return new DictionaryEncoder(
-        switch (physical) {
+        switch (element.getType()) {
           case INT32 -> Integer.BYTES;
           case INT64, DOUBLE -> Long.BYTES;
-          case FIXED_LEN_BYTE_ARRAY -> WIDE_DECIMAL_BYTES;
+          case FIXED_LEN_BYTE_ARRAY -> element.getType_length();
           default -> 0;
         });
   }
@@ -152,9 +172,7 @@ final class ColumnWriter {
       case INT32 -> values.putInt(Math.toIntExact(vector.getLong(row)));
       case BYTE_ARRAY -> values.putInt(length).put(vector.bytes(), vector.offsets()[row], length);
       case FIXED_LEN_BYTE_ARRAY ->
-          values
-              .putLong(Long.reverseBytes(vector.getHigh(row)))
-              .putLong(Long.reverseBytes(vector.getLong(row)));
+          putWide(values, vector.getHigh(row), vector.getLong(row), element.getType_length());
       default -> values.putLong(vector.getLong(row));
     }
   }
@@ -171,7 +189,9 @@ final class ColumnWriter {
     ByteBuffer body = indexes == null ? values.flip() : indexes;
     Encoding encoding = indexes == null ? Encoding.PLAIN : Encoding.RLE_DICTIONARY;
     ByteBuffer page = littleEndian(LEVELS_OVERHEAD + pageRows / 8 + 1 + body.remaining());
-    putDefinitionLevels(page);
+    if (element.getRepetition_type() != FieldRepetitionType.REQUIRED) {
+      putDefinitionLevels(page);
+    }
     writePage(
         new PageHeader(PageType.DATA_PAGE, 0, 0)
             .setData_page_header(
@@ -246,10 +266,25 @@ final class ColumnWriter {
       metadata.setDictionary_page_offset(offset);
     }
     pages = new ByteArrayOutputStream();
-    dictionary = newDictionary(element.getType());
-    extremes = new Extremes(element.getType());
+    dictionary = newDictionary(element);
+    storedBytes += metadata.getTotal_compressed_size();
+    ofFile.add(extremes);
+    extremes = new Extremes(element);
     uncompressedSize = 0;
     return new ColumnChunk(0).setMeta_data(metadata);
+  }
+
+  /** Of the chunks that have ended. */
+  ColumnMetrics metrics() {
+    return ofFile.metrics(element.getField_id(), storedBytes);
+  }
+
+  /** Puts the last bytes of a 128-bit integer, the most significant first. */
+  static ByteBuffer putWide(ByteBuffer out, long high, long low, int length) {
+    for (int place = length - 1; place >= 0; place--) {
+      out.put((byte) ((place < Long.BYTES ? low : high) >> (place % Long.BYTES * Byte.SIZE)));
+    }
+    return out;
   }
 
   static ByteBuffer littleEndian(int capacity) {

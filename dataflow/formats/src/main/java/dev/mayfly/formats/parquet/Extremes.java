@@ -1,27 +1,34 @@
 package dev.mayfly.formats.parquet;
 
 import dev.mayfly.api.data.Vector;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 
-/** Gathers the statistics of one column chunk. */
+/** Gathers the statistics of one column chunk, or of all that a file has of a column. */
 final class Extremes {
   /** A longer bound is left out, to keep the footer small. */
   private static final int LONGEST_TEXT = 256;
 
   private final Type physical;
+  private final int fixedLength;
   private long nulls;
+  private long nans;
   private boolean any;
   private long least = Long.MAX_VALUE;
   private long most = Long.MIN_VALUE;
+  private long leastHigh = Long.MAX_VALUE;
+  private long mostHigh = Long.MIN_VALUE;
   private double leastDouble = Double.POSITIVE_INFINITY;
   private double mostDouble = Double.NEGATIVE_INFINITY;
   private byte[] leastText = {};
   private byte[] mostText = {};
 
-  Extremes(Type physical) {
-    this.physical = physical;
+  Extremes(SchemaElement element) {
+    this.physical = element.getType();
+    this.fixedLength = element.getType_length();
   }
 
   void add(Vector vector, int row) {
@@ -32,7 +39,13 @@ final class Extremes {
     if (physical == Type.BYTE_ARRAY) {
       int from = vector.offsets()[row];
       addText(vector.bytes(), from, Math.min(vector.offsets()[row + 1], from + LONGEST_TEXT + 1));
+    } else if (physical == Type.FIXED_LEN_BYTE_ARRAY) {
+      addWide(vector.getHigh(row), vector.getLong(row));
     } else if (physical == Type.DOUBLE) {
+      if (Double.isNaN(vector.getDouble(row))) {
+        nans++;
+        return;
+      }
       leastDouble = Math.min(leastDouble, vector.getDouble(row));
       mostDouble = Math.max(mostDouble, vector.getDouble(row));
     } else {
@@ -40,6 +53,38 @@ final class Extremes {
       most = Math.max(most, vector.getLong(row));
     }
     any = true;
+  }
+
+  /** Takes in another chunk of the same column. */
+  void add(Extremes other) {
+    nulls += other.nulls;
+    nans += other.nans;
+    if (!other.any) {
+      return;
+    }
+    if (physical == Type.FIXED_LEN_BYTE_ARRAY) {
+      addWide(other.leastHigh, other.least);
+      addWide(other.mostHigh, other.most);
+    } else {
+      least = Math.min(least, other.least);
+      most = Math.max(most, other.most);
+    }
+    leastDouble = Math.min(leastDouble, other.leastDouble);
+    mostDouble = Math.max(mostDouble, other.mostDouble);
+    addText(other.leastText, 0, other.leastText.length);
+    any = true;
+    addText(other.mostText, 0, other.mostText.length);
+  }
+
+  private void addWide(long high, long low) {
+    if (high < leastHigh || (high == leastHigh && Long.compareUnsigned(low, least) < 0)) {
+      leastHigh = high;
+      least = low;
+    }
+    if (high > mostHigh || (high == mostHigh && Long.compareUnsigned(low, most) > 0)) {
+      mostHigh = high;
+      most = low;
+    }
   }
 
   private void addText(byte[] bytes, int from, int to) {
@@ -56,22 +101,35 @@ final class Extremes {
     Statistics statistics = new Statistics().setNull_count(nulls);
     if (!any
         || physical == Type.FIXED_LEN_BYTE_ARRAY
-        || Double.isNaN(leastDouble)
+        || nans > 0
         || Math.max(leastText.length, mostText.length) > LONGEST_TEXT) {
       return statistics;
     }
     // The format wants a lower bound of zero to be negative, and an upper one positive.
     return statistics
-        .setMin_value(plain(least, leastDouble == 0 ? -0.0 : leastDouble, leastText))
-        .setMax_value(plain(most, mostDouble + 0.0, mostText));
+        .setMin_value(plain(leastHigh, least, leastDouble == 0 ? -0.0 : leastDouble, leastText))
+        .setMax_value(plain(mostHigh, most, mostDouble + 0.0, mostText));
   }
 
-  private byte[] plain(long whole, double floating, byte[] text) {
+  ColumnMetrics metrics(int fieldId, long bytes) {
+    return new ColumnMetrics(
+        fieldId,
+        bytes,
+        nulls,
+        nans,
+        any ? plain(leastHigh, least, leastDouble, leastText) : null,
+        any ? plain(mostHigh, most, mostDouble, mostText) : null);
+  }
+
+  private byte[] plain(long high, long whole, double floating, byte[] text) {
     return switch (physical) {
       case BOOLEAN -> new byte[] {(byte) whole};
       case INT32 -> Bits.array(ColumnWriter.littleEndian(Integer.BYTES).putInt((int) whole));
       case INT64 -> Bits.array(ColumnWriter.littleEndian(Long.BYTES).putLong(whole));
       case DOUBLE -> Bits.array(ColumnWriter.littleEndian(Long.BYTES).putDouble(floating));
+      case FIXED_LEN_BYTE_ARRAY ->
+          Bits.array(
+              ColumnWriter.putWide(ByteBuffer.allocate(fixedLength), high, whole, fixedLength));
       default -> text;
     };
   }

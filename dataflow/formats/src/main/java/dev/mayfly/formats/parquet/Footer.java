@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.InputFile;
+import dev.mayfly.formats.file.ColumnNames;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -164,6 +166,19 @@ record Footer(
         keys,
         Objects.requireNonNullElse(metadata.getCreated_by(), ""),
         length + TRAILER);
+  }
+
+  /** The place among its fields of each of these ids, or {@link ColumnNames#MISSING}. */
+  int[] withIds(int[] ids) {
+    Map<Integer, Integer> places = new HashMap<>();
+    for (int place = 0; place < fields.size(); place++) {
+      SchemaElement element = fields.get(place).element();
+      if (!element.isSetField_id()) {
+        throw new IllegalArgumentException("column " + element.getName() + " has no field id");
+      }
+      places.put(element.getField_id(), place);
+    }
+    return Arrays.stream(ids).map(id -> places.getOrDefault(id, ColumnNames.MISSING)).toArray();
   }
 
   boolean hasRows() {

@@ -177,10 +177,16 @@ public final class ParquetReader implements RowReader {
   private void plan() throws IOException {
     Footer footer = chunks.footer();
     List<String> names = footer.fields().stream().map(field -> field.element().getName()).toList();
-    int[] fields = ColumnNames.match(names, format, "", this::error);
+    int[] ids = format.fieldIds();
+    int[] fields =
+        ids == null ? ColumnNames.match(names, format, "", this::error) : footer.withIds(ids);
     int[] found = Arrays.stream(format.needed()).map(column -> fields[column]).toArray();
     for (int index = 0; index < found.length; index++) {
       Column column = format.declared().columns().get(format.needed()[index]);
+      if (ids != null && RowIdReader.reads(ids[format.needed()[index]])) {
+        columns.add(new RowIdReader(ids[format.needed()[index]], range.file().key(), this::cursor));
+        continue;
+      }
       // A file with no rows has whatever types its writer fell back on.
       boolean missing = found[index] == ColumnNames.MISSING || !footer.hasRows();
       FieldReader reader =

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.formats.BatchWriter;
 import io.airlift.compress.snappy.SnappyCompressor;
@@ -20,6 +21,7 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 
 /** Writes Parquet, holding one row group in memory. */
 public final class ParquetWriter implements BatchWriter {
@@ -36,12 +38,16 @@ public final class ParquetWriter implements BatchWriter {
   private long rows;
   private long groupRows;
 
-  private ParquetWriter(Schema schema, OutputStream out, long groupBytes) {
+  private ParquetWriter(
+      Schema schema, @Nullable List<StoredField> fields, OutputStream out, long groupBytes)
+      throws IOException {
+    out.write(Footer.MAGIC.getBytes(US_ASCII));
     this.out = out;
     this.groupBytes = groupBytes;
     SnappyCompressor snappy = new SnappyCompressor();
     for (Schema.Column column : schema.columns()) {
-      columns.add(new ColumnWriter(column, snappy));
+      columns.add(
+          new ColumnWriter(column, fields == null ? null : fields.get(columns.size()), snappy));
     }
   }
 
@@ -52,8 +58,24 @@ public final class ParquetWriter implements BatchWriter {
   /** With about this much memory for a row group. */
   public static BatchWriter open(Schema schema, OutputStream out, long groupBytes)
       throws IOException {
-    out.write(Footer.MAGIC.getBytes(US_ASCII));
-    return new ParquetWriter(schema, out, groupBytes);
+    return new ParquetWriter(schema, null, out, groupBytes);
+  }
+
+  /** Starts a file as Iceberg wants it. The caller must keep nulls out of required fields. */
+  public static ParquetWriter openForTable(
+      Schema schema, List<StoredField> fields, OutputStream out, long groupBytes)
+      throws IOException {
+    return new ParquetWriter(schema, fields, out, groupBytes);
+  }
+
+  /** Once it is finished, what its columns hold. */
+  public List<ColumnMetrics> metrics() {
+    return columns.stream().map(ColumnWriter::metrics).toList();
+  }
+
+  /** Where each row group starts. */
+  public List<Long> groupOffsets() {
+    return groups.stream().map(RowGroup::getFile_offset).toList();
   }
 
   @Override

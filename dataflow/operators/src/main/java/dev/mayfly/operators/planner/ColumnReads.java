@@ -43,7 +43,7 @@ final class ColumnReads {
     return true;
   }
 
-  private static List<Plan.Scan> scans(Plan plan) {
+  static List<Plan.Scan> scans(Plan plan) {
     return Plans.steps(plan).stream()
         .filter(Plan.Scan.class::isInstance)
         .map(Plan.Scan.class::cast)
@@ -52,7 +52,7 @@ final class ColumnReads {
   }
 
   private List<Folder> folders(Plan.Scan scan) {
-    Plan.Scan table = new Plan.Scan(scan.location(), scan.table(), scan.options(), List.of());
+    Plan.Scan table = scan.withColumns(List.of()).withConditions(List.of()).withJsonPaths(Map.of());
     return folders.computeIfAbsent(
         table.withConditions(scan.conditions()),
         _ ->

@@ -3,7 +3,9 @@ package dev.mayfly.operators.planner;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.exchange.Buckets;
 import dev.mayfly.operators.exchange.ExchangeSource;
+import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.join.JoinSpec;
 import dev.mayfly.operators.pipeline.Operator;
@@ -11,6 +13,8 @@ import dev.mayfly.operators.pipeline.PipelineTask;
 import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.pipeline.Source;
 import dev.mayfly.operators.row.Project;
+import dev.mayfly.operators.table.ChosenFiles;
+import dev.mayfly.operators.table.TableSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +39,7 @@ final class Flow {
   private record Fork(
       int operators, int inputs, int steps, long reservedBytes, IntFunction<Flow> rest) {}
 
-  private final Source.Spec source;
+  private Source.Spec source;
   private final int width;
   private final Supplier<List<TaskGraph.Task>> tasks;
   private final List<Operator.Spec> operators = new ArrayList<>();
@@ -45,6 +49,8 @@ final class Flow {
   private List<Type> types;
   private long minSplit;
   private double leastPart;
+  private int spreadTasks;
+  private long leastSpreadWeight;
   private @Nullable Fork fork;
   private Scans.@Nullable Reading table;
 
@@ -76,7 +82,7 @@ final class Flow {
 
   /** The most tasks that its stage can start with, once hot ones are cut. */
   long mostTasks() {
-    return readsAnExchange() ? width + (long) (width / HOT_SHARES) : width;
+    return readsAnExchange() ? width + (long) (Math.max(width, spreadTasks) / HOT_SHARES) : width;
   }
 
   /** The stages whose rows it takes. */
@@ -100,6 +106,12 @@ final class Flow {
   Flow scanning(Scans.Reading reading) {
     table = reading;
     return this;
+  }
+
+  /** Has its scan read only the files whose paths an exchange holds. */
+  void chooseFiles(String pathColumn, Inlet paths) {
+    source = new ChosenFiles((TableSource.Spec) source, pathColumn, paths);
+    table = null;
   }
 
   /** The table that streams through it, unless some of those rows have left it. */
@@ -190,6 +202,16 @@ final class Flow {
     return this;
   }
 
+  /**
+   * Has hot keys cut so as to keep this many tasks busy, though not in pieces of less than a
+   * weight.
+   */
+  Flow spreadOver(int slots, long leastWeight) {
+    spreadTasks = Math.min(slots, Buckets.MOST);
+    leastSpreadWeight = leastWeight;
+    return this;
+  }
+
   Flow then(Operator.Spec operator, List<Type> result) {
     operators.add(operator);
     types = result;
@@ -239,6 +261,11 @@ final class Flow {
 
   private List<TaskGraph.Task> cutHot(List<TaskGraph.Task> whole) {
     double even = whole.stream().mapToLong(TaskGraph.Task::weight).average().orElseThrow();
+    if (spreadTasks > 0) {
+      even =
+          Math.max(
+              (double) leastSpreadWeight, even * Math.min(1, (double) whole.size() / spreadTasks));
+    }
     List<TaskGraph.Task> cut = new ArrayList<>();
     for (TaskGraph.Task task : whole) {
       long span = task.end() - task.start();

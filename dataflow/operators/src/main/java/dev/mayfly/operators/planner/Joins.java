@@ -4,6 +4,7 @@ import dev.mayfly.api.data.Type;
 import dev.mayfly.api.plan.Expr;
 import dev.mayfly.api.plan.Exprs;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.operators.exchange.Inlet;
 import dev.mayfly.operators.expression.Evaluator;
 import dev.mayfly.operators.join.JoinSpec;
@@ -11,6 +12,7 @@ import dev.mayfly.operators.pipeline.PipelineTask;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
@@ -219,9 +221,26 @@ final class Joins {
       List<Integer> rightKeys,
       Choice choice) {
     Inlet inlet = exchanges.inlet(sent, flow, choice.broadcast());
+    if (choice.broadcast()) {
+      choosesFilesBy(join).ifPresent(column -> flow.chooseFiles(column, inlet));
+    }
     flow.named(choice.broadcast() ? "broadcast join" : "partitioned join");
     JoinSpec.Side right = new JoinSpec.Side(sent.types(), Plans.toArray(rightKeys));
     return addJoin(join, flow, leftKeys, right, inlet, reserved(choice));
+  }
+
+  /** The column of a scan's paths, if the join only keeps the rows of the files on its right. */
+  private static Optional<String> choosesFilesBy(Plan.Join join) {
+    if (join.kind() == Plan.JoinKind.SEMI
+        && join.keys().size() == 1
+        && join.right().schema().size() == 1
+        && join.keys().getFirst() instanceof Plan.JoinKey(Expr.Column key, Expr.Column _, _)
+        && join.left() instanceof Plan.Scan scan
+        && scan.index() != null
+        && scan.index().fields().get(scan.columns().get(key.index())).equals(StoredField.PATH)) {
+      return Optional.of(scan.schema().name(key.index()));
+    }
+    return Optional.empty();
   }
 
   private long reserved(Choice choice) {

@@ -1,5 +1,6 @@
 package dev.mayfly.operators.planner;
 
+import dev.mayfly.api.plan.FileIndex;
 import dev.mayfly.api.plan.Plan;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.InputFile;
@@ -45,7 +46,8 @@ final class Listings implements AutoCloseable {
   /** Starts on every table. A failure is reported when its files are asked for. */
   Plan start(Plan plan) {
     previews.note(plan);
-    if (plan instanceof Plan.Scan scan) {
+    // An index is asked only once the conditions are known, since they spare most of its reads.
+    if (plan instanceof Plan.Scan scan && scan.index() == null) {
       var _ = listing(scan);
     }
     return Plans.mapInputs(plan, this::start);
@@ -68,6 +70,12 @@ final class Listings implements AutoCloseable {
   }
 
   private Future<List<InputFile>> listing(Plan.Scan scan) {
+    FileIndex index = scan.index();
+    if (index != null) {
+      return listings.computeIfAbsent(
+          List.of(index, scan.conditions()),
+          _ -> threads.submit(() -> index.files(scan.conditions())));
+    }
     Catalog.HiddenFiles hidden = TableOptions.parse(scan.options()).hiddenFiles();
     return listings.computeIfAbsent(
         List.of(scan.location(), hidden),

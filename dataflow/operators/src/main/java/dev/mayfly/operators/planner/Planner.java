@@ -7,7 +7,6 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.formats.OutputFormat;
-import dev.mayfly.operators.pipeline.Sink;
 import dev.mayfly.operators.table.TableSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -41,8 +40,17 @@ public final class Planner {
    */
   public static TaskGraph planFirstThatFits(Stream<Output> ways, Catalog catalog, Costs costs)
       throws IOException {
+    return planDelivery(ways.map(way -> new Delivery(way, filesOf(way))), catalog, costs);
+  }
+
+  /** What to compute, and where its rows go. */
+  public record Delivery(Output output, Destination destination) {}
+
+  /** The same, for rows that go elsewhere than to an output's files. */
+  public static TaskGraph planDelivery(Stream<Delivery> ways, Catalog catalog, Costs costs)
+      throws IOException {
     try (Listings listings = new Listings(catalog)) {
-      Iterator<Output> rest = ways.iterator();
+      Iterator<Delivery> rest = ways.iterator();
       while (true) {
         try {
           Planned planned = plan(rest.next(), listings, catalog.slots(), costs);
@@ -66,21 +74,37 @@ public final class Planner {
 
   private record Planned(Plan written, Plan rewritten, TaskGraph graph) {}
 
-  private static Planned plan(Output output, Listings listings, int slots, Costs costs)
+  private static Planned plan(Delivery delivery, Listings listings, int slots, Costs costs)
       throws IOException {
+    Output output = delivery.output();
     Schema schema = output.plan().schema();
     OutputFormat format = OutputFormat.parse(output.format());
-    format.check(schema, output.options());
     Scans scans = new Scans(listings, slots, output.tuning());
     Sizes sizes = new Sizes(scans, output.tuning());
-    Sink.Spec sink = new TableSink.Spec(schema, format, output.options());
     Plan plan = new Rewrites(sizes, costs, listings).apply(output.plan());
     List<TaskGraph.Stage> stages =
-        Round.first(new Round.Job(plan, sink, output.tuning(), costs, scans));
+        Round.first(new Round.Job(plan, delivery.destination(), output.tuning(), costs, scans));
     List<TaskGraph.OutputColumn> columns =
         schema.columns().stream()
             .map(column -> new TaskGraph.OutputColumn(column.name(), column.type().toString()))
             .toList();
     return new Planned(output.plan(), plan, new TaskGraph(stages, format.extension(), columns));
+  }
+
+  private static Destination filesOf(Output output) {
+    Schema schema = output.plan().schema();
+    OutputFormat format = OutputFormat.parse(output.format());
+    format.check(schema, output.options());
+    return new Destination.Files(new TableSink.Spec(schema, format, output.options()));
+  }
+
+  /** A plan's scans. No row that fails the conditions of each can change its result. */
+  public static List<Plan.Scan> scansOf(Plan plan) {
+    return ColumnReads.scans(Rewrites.withFiltersOnScans(Repeats.apply(plan)));
+  }
+
+  /** The same rows, which are computed once however many steps read them. */
+  public static Plan computedOnce(Plan plan) {
+    return new Plan.Shared(Repeats.apply(plan));
   }
 }

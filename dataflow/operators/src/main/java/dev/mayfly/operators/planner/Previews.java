@@ -83,7 +83,7 @@ final class Previews {
     TableOptions options = TableOptions.parse(scan.options());
     List<InputFile> read = only(Syntax.PARQUET, scanned, options);
     List<InputFile> all = only(Syntax.PARQUET, table, options);
-    if (!looksIntoJson || read.isEmpty() || all.size() < 2) {
+    if (!looksIntoJson || scan.index() != null || read.isEmpty() || all.size() < 2) {
       return Map::of;
     }
     TableFormat format = new TableFormat(scan.location(), scan.table(), new int[0], options);

@@ -20,11 +20,15 @@ final class Rewrites {
 
   Plan apply(Plan written) {
     Plan typed = JsonTyping.apply(Plans.byPieces(Repeats.apply(written), listings::start));
-    return finish(new Sharing(this::cost).apply(typed));
+    return finish(new Sharing(this::cost).apply(Plans.byPieces(typed, KnownCounts::apply)));
+  }
+
+  static Plan withFiltersOnScans(Plan plan) {
+    return Plans.byPieces(plan, piece -> FolderFilters.apply(FilterPushdown.apply(piece)));
   }
 
   private Plan finish(Plan given) {
-    Plan plan = Plans.byPieces(given, piece -> FolderFilters.apply(FilterPushdown.apply(piece)));
+    Plan plan = withFiltersOnScans(given);
     plan = ColumnPruning.apply(Plans.byPieces(plan, new JoinOrder(sizes)::apply));
     plan = ColumnPruning.apply(Plans.byPieces(plan, new JoinRewrites(sizes)::apply));
     return Plans.byPieces(

@@ -8,7 +8,6 @@ import dev.mayfly.api.task.Speeds;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.operators.exchange.Contents;
-import dev.mayfly.operators.pipeline.Sink;
 import java.io.Serializable;
 import java.util.HashMap;
 import java.util.List;
@@ -32,10 +31,10 @@ final class Round implements PlanningTask {
    *
    * @param steps those of the plan, inputs first, or serializing a long plan would overflow a stack
    */
-  record Job(List<Plan> steps, Sink.Spec sink, Tuning tuning, Costs costs, Scans scans)
+  record Job(List<Plan> steps, Destination destination, Tuning tuning, Costs costs, Scans scans)
       implements Serializable {
-    Job(Plan plan, Sink.Spec sink, Tuning tuning, Costs costs, Scans scans) {
-      this(Plans.steps(plan), sink, tuning, costs, scans);
+    Job(Plan plan, Destination destination, Tuning tuning, Costs costs, Scans scans) {
+      this(Plans.steps(plan), destination, tuning, costs, scans);
     }
 
     Plan plan() {
@@ -113,7 +112,7 @@ final class Round implements PlanningTask {
       if (flow.isForked()) {
         throw new IllegalStateException("The last stage lacks the rows that left its flow");
       }
-      stages.close(flow.named("write"), job.sink());
+      new Writers(stages, exchanges, sizes).close(flow, job.plan(), job.destination());
     } catch (Stages.Pause pause) {
       stages.handOver(unread -> new Round(job, history, unread, expectedWidth, plainStages));
     }

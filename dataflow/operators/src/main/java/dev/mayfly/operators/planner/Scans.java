@@ -1,7 +1,9 @@
 package dev.mayfly.operators.planner;
 
 import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.FileIndex;
 import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.StoredField;
 import dev.mayfly.api.plan.Tuning;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.PlanningTask;
@@ -17,6 +19,7 @@ import dev.mayfly.operators.table.Head;
 import dev.mayfly.operators.table.TableSource;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +29,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pins a job's inputs on the client and divides them into tasks. It travels to later rounds of
@@ -178,7 +182,8 @@ final class Scans implements Serializable {
           jsonPaths(scan),
           use.shapes,
           new BoundsFilter(scan.table(), scan.conditions()),
-          beside);
+          beside,
+          fieldIds(scan));
     }
 
     private Flow flow(
@@ -248,6 +253,11 @@ final class Scans implements Serializable {
     };
   }
 
+  private static int @Nullable [] fieldIds(Plan.Scan scan) {
+    FileIndex index = scan.index();
+    return index == null ? null : index.fields().stream().mapToInt(StoredField::id).toArray();
+  }
+
   private static Map<String, List<JsonPath>> jsonPaths(Plan.Scan scan) {
     Map<String, List<JsonPath>> parsed = new HashMap<>();
     scan.jsonPaths()
@@ -299,7 +309,8 @@ final class Scans implements Serializable {
 
   private TableFiles files(Plan.Scan scan) {
     return tables.computeIfAbsent(
-        List.of(scan.location(), scan.options(), scan.table(), scan.conditions()),
+        Arrays.asList(
+            scan.location(), scan.options(), scan.table(), scan.conditions(), scan.index()),
         _ -> {
           TableOptions options = TableOptions.parse(scan.options());
           List<InputFile> all = listings.files(scan);

@@ -93,7 +93,8 @@ public record BoundsFilter(Schema table, List<Expr> conditions) implements RowFi
     }
   }
 
-  private static boolean keepsOrder(Type from, Type to) {
+  /** Whether a conversion never turns a greater value into a lesser one. */
+  public static boolean keepsOrder(Type from, Type to) {
     List<Type> times = List.of(Type.DATE, Type.TIMESTAMP);
     return (from.isExact() && to.isNumeric()) || (times.contains(from) && times.contains(to));
   }

@@ -51,7 +51,7 @@ final class Reads {
 
     InputStream readFrom(ObjectStore store) throws IOException {
       return hasBlockChecksums && BucketKey.parse(key) == null
-          ? store.readUnchecked(key, offset, length, etag)
+          ? store.readUnchecked(key, offset, length, BucketKey.pin(etag))
           : BucketKey.read(store, key, offset, length, etag);
     }
   }

@@ -24,6 +24,7 @@ final class Modules {
           module("formats", "api"),
           module("operators", "api", "formats"),
           module("sql", "api", "formats", "operators"),
+          module("tables", "api", "formats", "operators"),
           module("worker", "api", "protocol", "storage", "formats", "operators"),
           module("scheduler-core", "protocol", "scheduler-api"),
           module(

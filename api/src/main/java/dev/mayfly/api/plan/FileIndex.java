@@ -1,0 +1,26 @@
+package dev.mayfly.api.plan;
+
+import dev.mayfly.api.task.InputFile;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.List;
+import java.util.OptionalLong;
+
+/**
+ * One state of a table whose metadata names its Parquet files, so that a scan lists nothing. Equal
+ * indexes have the same files.
+ */
+public interface FileIndex extends Serializable {
+  /** One for each of the table's columns. A file that lacks a field has only nulls in it. */
+  List<StoredField> fields();
+
+  /** How many rows the files hold, if that is known without a read. */
+  OptionalLong rows();
+
+  /**
+   * Finds the files that may hold a row that meets all the conditions, always in the same order.
+   *
+   * @param conditions over the table's columns
+   */
+  List<InputFile> files(List<Expr> conditions) throws IOException;
+}

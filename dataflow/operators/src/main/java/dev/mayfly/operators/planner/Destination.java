@@ -1,0 +1,42 @@
+package dev.mayfly.operators.planner;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.SortKey;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.pipeline.Operator;
+import dev.mayfly.operators.pipeline.Sink;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Optional;
+
+/** Where a plan's rows go. It travels to every round of planning. */
+public interface Destination extends Serializable {
+  /** Takes the plan's columns, and after them any that the {@link #arrangement} adds. */
+  Sink.Spec sink();
+
+  /** How rows must reach the sink, if that matters. */
+  default Optional<Arrangement> arrangement() {
+    return Optional.empty();
+  }
+
+  /**
+   * The job's last stage, of one task, if the sink's is not.
+   *
+   * @param writers the number of the sink's stage
+   */
+  default Optional<TaskGraph.Stage> after(int writers) {
+    return Optional.empty();
+  }
+
+  /**
+   * Rows with equal keys go to few tasks, and each task gets its rows in order.
+   *
+   * @param keying adds columns, so that rows have these {@code types}
+   * @param keys none if any task may get any row
+   */
+  record Arrangement(
+      Operator.Spec keying, List<Type> types, List<Integer> keys, List<SortKey> order) {}
+
+  /** The files of an output. */
+  record Files(Sink.Spec sink) implements Destination {}
+}

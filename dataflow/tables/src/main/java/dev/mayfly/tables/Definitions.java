@@ -1,0 +1,174 @@
+package dev.mayfly.tables;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.tables.metadata.Draft;
+import dev.mayfly.tables.metadata.IcebergTypes;
+import dev.mayfly.tables.metadata.MetadataFiles;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.PartitionField;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.UpdatePartitionSpec;
+import org.apache.iceberg.UpdateSchema;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** Makes and changes a table's metadata. It throws what the library does if it can't. */
+final class Definitions {
+  /** The property that holds a table's comment, as in Trino and Spark. */
+  static final String COMMENT = "comment";
+
+  private Definitions() {}
+
+  static TableMetadata create(TableDefinition definition, String bucket) {
+    AtomicInteger ids = new AtomicInteger();
+    List<NestedField> fields = new ArrayList<>();
+    for (TableColumn column : definition.columns()) {
+      requireFree(fields, column.name());
+      fields.add(
+          NestedField.builder()
+              .withId(ids.incrementAndGet())
+              .withName(column.name())
+              .isOptional(!column.required())
+              .ofType(IcebergTypes.toIceberg(column.type(), ids))
+              .withDoc(column.comment())
+              .build());
+    }
+    require(!fields.isEmpty(), "a table needs a column");
+    Schema schema = new Schema(fields);
+    Map<String, String> properties = new HashMap<>();
+    properties.put(TableProperties.FORMAT_VERSION, "2");
+    properties.put(TableProperties.PARQUET_COMPRESSION, "snappy");
+    if (definition.comment() != null) {
+      properties.put(COMMENT, definition.comment());
+    }
+    // Nothing is stored there, so another engine's clean-up of the table's folder finds nothing.
+    String location = MetadataFiles.location(bucket, "_mayfly/tables/" + UUID.randomUUID());
+    return TableMetadata.newTableMetadata(
+        schema,
+        Layouts.parsePartitioning(definition.partitioning(), schema),
+        Layouts.parseOrder(definition.sortedBy(), schema),
+        location,
+        properties);
+  }
+
+  static TableMetadata alter(TableMetadata table, TableChange change, FileIO storage) {
+    Draft draft = new Draft(table, storage);
+    Schema schema = table.schema();
+    UpdateSchema columns = draft.table().updateSchema();
+    switch (change) {
+      case TableChange.AddColumn(TableColumn column) -> {
+        requireFree(schema.columns(), column.name());
+        require(
+            !column.required(),
+            "a new column can't be NOT NULL, since earlier rows have no value in it");
+        columns
+            .addColumn(
+                null,
+                column.name(),
+                IcebergTypes.toIceberg(column.type(), new AtomicInteger()),
+                column.comment())
+            .commit();
+      }
+      case TableChange.DropColumn(String name) ->
+          columns.deleteColumn(droppable(table, name)).commit();
+      case TableChange.RenameColumn(String from, String to) -> {
+        requireFree(schema.columns(), to);
+        columns.renameColumn(column(schema, from).name(), to).commit();
+      }
+      case TableChange.SetType(String name, Type type) -> {
+        require(!type.isNested(), "the type of a column can't be changed to " + type);
+        columns
+            .updateColumn(
+                column(schema, name).name(),
+                IcebergTypes.toIceberg(type, new AtomicInteger()).asPrimitiveType())
+            .commit();
+      }
+      case TableChange.DropNotNull(String name) ->
+          columns.makeColumnOptional(column(schema, name).name()).commit();
+      case TableChange.CommentOnColumn(String name, String text) ->
+          columns.updateColumnDoc(column(schema, name).name(), text).commit();
+      case TableChange.Comment(String text) -> {
+        var properties = draft.table().updateProperties();
+        (text == null ? properties.remove(COMMENT) : properties.set(COMMENT, text)).commit();
+      }
+      case TableChange.SetPartitioning(List<String> fields) ->
+          repartition(draft, Layouts.parsePartitioning(fields, schema));
+      case TableChange.SetSortedBy(List<String> fields) ->
+          draft.commit(table, table.replaceSortOrder(Layouts.parseOrder(fields, schema)));
+      case TableChange.RollBack(long snapshot) ->
+          draft.table().manageSnapshots().rollbackTo(snapshot).commit();
+    }
+    return draft.current();
+  }
+
+  private static void repartition(Draft draft, PartitionSpec wanted) {
+    List<PartitionField> old = draft.current().spec().fields();
+    UpdatePartitionSpec update = draft.table().updateSpec();
+    old.stream()
+        .filter(field -> lacks(wanted.fields(), field))
+        .forEach(field -> update.removeField(field.name()));
+    for (PartitionField field : wanted.fields()) {
+      if (lacks(old, field)) {
+        update.addField(
+            Expressions.transform(
+                wanted.schema().findColumnName(field.sourceId()), field.transform()));
+      }
+    }
+    update.commit();
+  }
+
+  private static boolean lacks(List<PartitionField> fields, PartitionField field) {
+    return fields.stream()
+        .noneMatch(
+            each ->
+                each.sourceId() == field.sourceId()
+                    && each.transform().toString().equals(field.transform().toString()));
+  }
+
+  /** Other engines can't read the manifests of a partitioning whose column has gone. */
+  private static String droppable(TableMetadata table, String name) {
+    NestedField column = column(table.schema(), name);
+    int id = column.fieldId();
+    require(table.schema().columns().size() > 1, "a table needs a column");
+    require(
+        table.specs().stream()
+            .flatMap(spec -> spec.fields().stream())
+            .noneMatch(field -> field.sourceId() == id),
+        "it is or was partitioned by " + name);
+    require(
+        table.sortOrder().fields().stream().noneMatch(field -> field.sourceId() == id),
+        "it is sorted by " + name);
+    return column.name();
+  }
+
+  static NestedField column(Schema schema, String name) {
+    return find(schema.columns(), name)
+        .orElseThrow(() -> new IllegalArgumentException("it has no column " + name));
+  }
+
+  private static Optional<NestedField> find(List<NestedField> columns, String name) {
+    return columns.stream().filter(each -> each.name().equalsIgnoreCase(name)).findFirst();
+  }
+
+  private static void requireFree(List<NestedField> columns, String name) {
+    require(
+        !name.isEmpty() && Table.ROW_ID.find(name) < 0, "a column can't be named '" + name + "'");
+    require(find(columns, name).isEmpty(), "it would have two columns named " + name);
+  }
+
+  private static void require(boolean holds, String problem) {
+    if (!holds) {
+      throw new IllegalArgumentException(problem);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package dev.mayfly.tables;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.tables.metadata.Draft;
+import dev.mayfly.tables.metadata.IcebergTypes;
+import dev.mayfly.tables.scan.Wanted;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Partitioning;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.DateTimeUtil;
+import org.apache.iceberg.util.PartitionUtil;
+import org.jspecify.annotations.Nullable;
+
+/** The tables that describe a table, with the columns that Trino gives them. Times are in UTC. */
+final class MetadataTables {
+  /** The rows are made while the statement is planned, and travel in its plan. */
+  private static final long MOST_ROWS = 100_000;
+
+  private static final Type COUNTS = Type.map(Type.INTEGER, Type.BIGINT);
+  private static final Type BOUNDS = Type.map(Type.INTEGER, Type.VARCHAR);
+
+  private record Column<T>(String name, Type type, Value<T> value) {}
+
+  private interface Value<T> {
+    @Nullable Object of(T subject);
+  }
+
+  private record Totals(Row partition, long rows, long files, long bytes) {
+    Totals plus(Totals other) {
+      return new Totals(partition, rows + other.rows, files + other.files, bytes + other.bytes);
+    }
+  }
+
+  private final Table table;
+  private final TableMetadata metadata;
+
+  /** Has the fields of every partitioning that the table has had. */
+  private final Types.StructType partitionType;
+
+  MetadataTables(Table table) {
+    this.table = table;
+    this.metadata = table.metadata;
+    this.partitionType = Partitioning.partitionType(new Draft(metadata, table.storage).table());
+  }
+
+  Optional<Plan> named(String kind) {
+    return switch (kind) {
+      case "snapshots" -> Optional.of(snapshots());
+      case "files" -> Optional.of(files());
+      case "partitions" -> Optional.of(partitions());
+      default -> Optional.empty();
+    };
+  }
+
+  private Plan snapshots() {
+    return values(
+        metadata.snapshots(),
+        List.of(
+            new Column<>(
+                "committed_at",
+                Type.TIMESTAMP,
+                each -> DateTimeUtil.timestampFromMicros(each.timestampMillis() * 1000)),
+            new Column<>("snapshot_id", Type.BIGINT, Snapshot::snapshotId),
+            new Column<>("parent_id", Type.BIGINT, Snapshot::parentId),
+            new Column<>("operation", Type.VARCHAR, Snapshot::operation),
+            new Column<>("manifest_list", Type.VARCHAR, Snapshot::manifestListLocation),
+            new Column<>("summary", Type.map(Type.VARCHAR, Type.VARCHAR), Snapshot::summary)));
+  }
+
+  private Plan files() {
+    Snapshot current = metadata.currentSnapshot();
+    refuseOver(
+        current == null
+            ? 0
+            : Long.parseLong(
+                current.summary().getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, "0")));
+    List<Column<DataFile>> columns = new ArrayList<>();
+    columns.add(new Column<>("content", Type.INTEGER, file -> file.content().id()));
+    columns.add(new Column<>("file_path", Type.VARCHAR, DataFile::location));
+    columns.add(new Column<>("file_format", Type.VARCHAR, file -> file.format().name()));
+    columns.add(new Column<>("spec_id", Type.INTEGER, DataFile::specId));
+    columns.addAll(partitionColumn(this::partitionOf));
+    columns.add(new Column<>("record_count", Type.BIGINT, DataFile::recordCount));
+    columns.add(new Column<>("file_size_in_bytes", Type.BIGINT, DataFile::fileSizeInBytes));
+    columns.add(new Column<>("column_sizes", COUNTS, file -> sorted(file.columnSizes())));
+    columns.add(new Column<>("value_counts", COUNTS, file -> sorted(file.valueCounts())));
+    columns.add(new Column<>("null_value_counts", COUNTS, file -> sorted(file.nullValueCounts())));
+    columns.add(new Column<>("nan_value_counts", COUNTS, file -> sorted(file.nanValueCounts())));
+    columns.add(new Column<>("lower_bounds", BOUNDS, file -> spelled(file.lowerBounds())));
+    columns.add(new Column<>("upper_bounds", BOUNDS, file -> spelled(file.upperBounds())));
+    columns.add(
+        new Column<>(
+            "split_offsets", Type.array(Type.BIGINT), file -> List.copyOf(file.splitOffsets())));
+    return values(all(DataFile::copy), columns);
+  }
+
+  private Plan partitions() {
+    Map<Row, Totals> totals = new LinkedHashMap<>();
+    all(file -> new Totals(partitionOf(file), file.recordCount(), 1, file.fileSizeInBytes()))
+        .forEach(file -> totals.merge(file.partition(), file, Totals::plus));
+    List<Column<Totals>> columns = new ArrayList<>(partitionColumn(Totals::partition));
+    columns.add(new Column<>("record_count", Type.BIGINT, Totals::rows));
+    columns.add(new Column<>("file_count", Type.BIGINT, Totals::files));
+    columns.add(new Column<>("total_size", Type.BIGINT, Totals::bytes));
+    return values(totals.values(), columns);
+  }
+
+  private <T> List<T> all(Function<DataFile, T> wanted) {
+    return table.holding(List.of(Wanted.EVERYTHING)).in(metadata.currentSnapshot(), wanted);
+  }
+
+  private <T> List<Column<T>> partitionColumn(Value<T> value) {
+    return partitionType.fields().isEmpty()
+        ? List.of()
+        : List.of(new Column<>("partition", IcebergTypes.toMayfly(partitionType), value));
+  }
+
+  private Row partitionOf(DataFile file) {
+    StructLike stored =
+        PartitionUtil.coercePartition(
+            partitionType, metadata.spec(file.specId()), file.partition());
+    @Nullable Object[] values = new Object[stored.size()];
+    for (int index = 0; index < values.length; index++) {
+      Object value = stored.get(index, Object.class);
+      values[index] = value == null ? null : boxed(partitionType.fields().get(index).type(), value);
+    }
+    return Row.of(values);
+  }
+
+  /** One of the library's values, as a {@link Row} holds it. */
+  private static Object boxed(org.apache.iceberg.types.Type type, Object value) {
+    return switch (type.typeId()) {
+      case DATE -> DateTimeUtil.dateFromDays((Integer) value);
+      case TIMESTAMP -> DateTimeUtil.timestampFromMicros((Long) value);
+      case STRING -> value.toString();
+      default -> value;
+    };
+  }
+
+  private static <T> Map<Integer, T> sorted(@Nullable Map<Integer, T> byField) {
+    return byField == null ? Map.of() : new TreeMap<>(byField);
+  }
+
+  private Map<Integer, String> spelled(@Nullable Map<Integer, ByteBuffer> bounds) {
+    Map<Integer, String> texts = new TreeMap<>();
+    sorted(bounds)
+        .forEach(
+            (id, bound) -> {
+              var type = metadata.schema().findType(id);
+              if (type != null) {
+                texts.put(id, boxed(type, Conversions.fromByteBuffer(type, bound)).toString());
+              }
+            });
+    return texts;
+  }
+
+  private void refuseOver(long rows) {
+    if (rows > MOST_ROWS) {
+      throw new BadInputException(
+          "That table about %s would have %d rows, and may have %d."
+              .formatted(table.name, rows, MOST_ROWS));
+    }
+  }
+
+  private <T> Plan values(Collection<T> subjects, List<Column<T>> columns) {
+    refuseOver(subjects.size());
+    Schema schema =
+        new Schema(
+            columns.stream().map(each -> new Schema.Column(each.name(), each.type())).toList());
+    return new Plan.Values(
+        schema,
+        subjects.stream()
+            .map(
+                subject -> Row.of(columns.stream().map(each -> each.value().of(subject)).toArray()))
+            .toList());
+  }
+}

@@ -1,0 +1,228 @@
+package dev.mayfly.tables;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.StoredField;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.tables.commit.Commit;
+import dev.mayfly.tables.metadata.Draft;
+import dev.mayfly.tables.metadata.FileEntries;
+import dev.mayfly.tables.metadata.IcebergTypes;
+import dev.mayfly.tables.metadata.MetadataFiles;
+import dev.mayfly.tables.scan.FileChoice;
+import dev.mayfly.tables.scan.Filters;
+import dev.mayfly.tables.scan.SnapshotIndex;
+import dev.mayfly.tables.scan.Wanted;
+import dev.mayfly.tables.write.FileLayout;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.exceptions.ValidationException;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.types.Types.NestedField;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of a table, as one statement sees it. A user's mistake, or damaged metadata, is a
+ * {@link BadInputException}.
+ */
+public final class Table {
+  /** The columns that tell one row of a table from all others. */
+  public static final Schema ROW_ID =
+      Schema.of(new Schema.Column("$path", Type.VARCHAR), new Schema.Column("$pos", Type.BIGINT));
+
+  final String name;
+  final String bucket;
+  final TableMetadata metadata;
+  final FileIO storage;
+
+  /** Whether a plan may depend on all its files, without a scan that says so. */
+  volatile boolean isDescribedInAPlan;
+
+  private Table(String name, String bucket, TableMetadata metadata, FileIO storage) {
+    this.name = name;
+    this.bucket = bucket;
+    this.metadata = metadata;
+    this.storage = storage;
+  }
+
+  /**
+   * A new, empty table, which is not stored yet.
+   *
+   * @param name for messages
+   * @param bucket the cluster's, for the locations that other engines read
+   */
+  public static Table define(String name, TableDefinition definition, String bucket) {
+    FileIO nothing =
+        MetadataFiles.readFrom(
+            (file, _, _) -> {
+              throw new IOException("a new table has no file " + file.key());
+            });
+    return new Table(
+        name,
+        bucket,
+        refusing("create", name, () -> Definitions.create(definition, bucket)),
+        nothing);
+  }
+
+  /** Reads a table's head. */
+  public static Table open(String name, StoredObject head, String bucket, Catalog storage)
+      throws IOException {
+    MetadataFiles files = MetadataFiles.readFrom(storage::read);
+    try {
+      return new Table(name, bucket, files.readHead(head, bucket), files);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** The table as it would be after a change. */
+  public Table alter(TableChange change) {
+    return new Table(
+        name,
+        bucket,
+        refusing("alter", name, () -> Definitions.alter(metadata, change, storage)),
+        storage);
+  }
+
+  /**
+   * The library checks some things only as it parses, and a head that it refuses must never be
+   * stored.
+   */
+  private static TableMetadata refusing(String verb, String name, Supplier<TableMetadata> work) {
+    try {
+      TableMetadata result = work.get();
+      var _ = TableMetadataParser.fromJson(TableMetadataParser.toJson(result));
+      return result;
+    } catch (IllegalArgumentException | ValidationException e) {
+      throw new BadInputException(
+          "Can't %s the table %s: %s.".formatted(verb, name, e.getMessage()), e);
+    }
+  }
+
+  /** The bytes of its head, whose key must end in {@code .metadata.json}. */
+  public byte[] metadata() {
+    return Draft.json(metadata);
+  }
+
+  public Schema schema() {
+    return IcebergTypes.schemaOf(metadata.schema().columns());
+  }
+
+  public TableDefinition definition() {
+    FileLayout layout = layout();
+    return new TableDefinition(
+        metadata.schema().columns().stream()
+            .map(
+                each ->
+                    new TableColumn(
+                        each.name(),
+                        IcebergTypes.toMayfly(each.type()),
+                        each.isRequired(),
+                        each.doc()))
+            .toList(),
+        layout.partitioning().stream().map(each -> Layouts.spell(each, layout.columns())).toList(),
+        layout.order().stream().map(each -> Layouts.spell(each, layout.columns())).toList(),
+        metadata.properties().get(Definitions.COMMENT));
+  }
+
+  FileLayout layout() {
+    return new FileLayout(
+        name,
+        schema(),
+        IcebergTypes.fieldsOf(metadata.schema().columns()),
+        Layouts.transforms(metadata),
+        Layouts.order(metadata));
+  }
+
+  /** Its rows. */
+  public Plan.Scan scan() {
+    return scan(metadata.currentSnapshot(), metadata.schema().columns(), false);
+  }
+
+  /** Its rows, each followed by its {@link #ROW_ID}. */
+  public Plan.Scan scanWithRowIds() {
+    return scan(metadata.currentSnapshot(), metadata.schema().columns(), true);
+  }
+
+  /** The rows of a snapshot, with the columns that the table had when that was made. */
+  public Plan.Scan scanVersion(long snapshotId) {
+    Snapshot snapshot = snapshot(snapshotId);
+    return scan(
+        snapshot,
+        Objects.requireNonNull(metadata.schemasById().get(snapshot.schemaId())).columns(),
+        false);
+  }
+
+  /** The same for the snapshot that was the current one at a time, by its committer's clock. */
+  public Plan.Scan scanAsOf(Instant time) {
+    return metadata.snapshotLog().reversed().stream()
+        .filter(entry -> !Instant.ofEpochMilli(entry.timestampMillis()).isAfter(time))
+        .findFirst()
+        .map(entry -> scanVersion(entry.snapshotId()))
+        .orElseThrow(
+            () ->
+                new BadInputException(
+                    "The table %s has no snapshot from %s or before.".formatted(name, time)));
+  }
+
+  /** The catalog's version of the table whose commit made a snapshot. */
+  public long versionOf(long snapshotId) {
+    return Long.parseLong(
+        Objects.requireNonNull(snapshot(snapshotId).summary().get(Commit.VERSION)));
+  }
+
+  private Snapshot snapshot(long id) {
+    Snapshot snapshot = metadata.snapshot(id);
+    if (snapshot == null) {
+      throw new BadInputException("The table %s has no snapshot %d.".formatted(name, id));
+    }
+    return snapshot;
+  }
+
+  private Plan.Scan scan(
+      @Nullable Snapshot snapshot, List<NestedField> columns, boolean withRowIds) {
+    Schema schema = IcebergTypes.schemaOf(columns);
+    List<StoredField> fields = new ArrayList<>(IcebergTypes.fieldsOf(columns));
+    if (withRowIds) {
+      schema = schema.concat(ROW_ID);
+      fields.addAll(List.of(StoredField.PATH, StoredField.POSITION));
+    }
+    String rows =
+        snapshot == null ? "0" : snapshot.summary().get(SnapshotSummary.TOTAL_RECORDS_PROP);
+    SnapshotIndex index =
+        new SnapshotIndex(
+            new SnapshotIndex.Identity(
+                metadata.uuid(), snapshot == null ? null : snapshot.snapshotId(), fields, ""),
+            rows == null ? null : Long.valueOf(rows),
+            wanted -> holding(List.of(wanted)).in(snapshot, FileEntries::inputOf));
+    return new Plan.Scan(name, schema, Map.of()).withIndex(index);
+  }
+
+  /** The files that may hold some of these rows. */
+  FileChoice holding(List<Wanted> rows) {
+    return new FileChoice(metadata, storage, Filters.anyOf(rows, metadata));
+  }
+
+  /**
+   * The rows of {@code TABLE$snapshots}, {@code $files} or {@code $partitions}, by what follows the
+   * sign.
+   */
+  public Optional<Plan> metadataTable(String kind) {
+    isDescribedInAPlan = true;
+    return new MetadataTables(this).named(kind);
+  }
+}

@@ -1,0 +1,33 @@
+package dev.mayfly.tables;
+
+import dev.mayfly.api.data.Type;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A change of a table that rewrites no data. */
+public sealed interface TableChange {
+  /** The column is null in the rows that are already there, so it can't be required. */
+  record AddColumn(TableColumn column) implements TableChange {}
+
+  record DropColumn(String name) implements TableChange {}
+
+  record RenameColumn(String from, String to) implements TableChange {}
+
+  /** Widens an INTEGER to a BIGINT, or a DECIMAL to more digits before the point. */
+  record SetType(String name, Type type) implements TableChange {}
+
+  record DropNotNull(String name) implements TableChange {}
+
+  record CommentOnColumn(String name, @Nullable String text) implements TableChange {}
+
+  record Comment(@Nullable String text) implements TableChange {}
+
+  /** For the files that are written from now on. */
+  record SetPartitioning(List<String> fields) implements TableChange {}
+
+  /** For the files that are written from now on. */
+  record SetSortedBy(List<String> fields) implements TableChange {}
+
+  /** Makes an ancestor of the current snapshot the current one. The columns stay as they are. */
+  record RollBack(long snapshotId) implements TableChange {}
+}

@@ -1,0 +1,155 @@
+package dev.mayfly.tables;
+
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.plan.Exprs;
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.Destination;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.tables.commit.Commit;
+import dev.mayfly.tables.commit.Removals;
+import dev.mayfly.tables.scan.SnapshotIndex;
+import dev.mayfly.tables.scan.Wanted;
+import dev.mayfly.tables.write.DataFileSink;
+import dev.mayfly.tables.write.WrittenFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+
+/** A way to change a table's rows. It plans a job that ends in the commit stage. */
+public final class TableWrite {
+  private enum Input {
+    ROWS,
+    ROW_IDS,
+    CHANGES
+  }
+
+  private final Table table;
+  private final Input input;
+  private final Commit.Removal replaced;
+
+  private TableWrite(Table table, Input input, Commit.Removal replaced) {
+    this.table = table;
+    this.input = input;
+    this.replaced = replaced;
+  }
+
+  /** Adds rows that have exactly the table's types. */
+  public static TableWrite append(Table table) {
+    return new TableWrite(table, Input.ROWS, new Commit.Nothing());
+  }
+
+  /** Such rows replace the partitions that they fall in, or all of a table that has none. */
+  public static TableWrite overwritePartitions(Table table) {
+    return table.metadata.spec().isPartitioned()
+        ? new TableWrite(table, Input.ROWS, new Commit.WrittenPartitions())
+        : overwriteWhere(table, Exprs.TRUE);
+  }
+
+  /**
+   * Such rows replace the whole partitions that a condition on the table's columns names, and must
+   * meet it.
+   */
+  public static TableWrite overwriteWhere(Table table, Expr condition) {
+    return new TableWrite(
+        table, Input.ROWS, new Commit.Replaced(new Wanted(table.layout().fields(), condition)));
+  }
+
+  /** Takes the {@link Table#ROW_ID} of each row to delete. */
+  public static TableWrite delete(Table table) {
+    return new TableWrite(table, Input.ROW_IDS, new Commit.Nothing());
+  }
+
+  /**
+   * Takes changes. Each has the {@link Table#ROW_ID} of an old row, or nulls to insert; then
+   * whether there is a new row; and then that row.
+   */
+  public static TableWrite merge(Table table) {
+    return new TableWrite(table, Input.CHANGES, new Commit.Nothing());
+  }
+
+  public TaskGraph plan(Plan rows, Catalog catalog) throws IOException {
+    return plan(Stream.of(rows), Tuning.AUTOMATIC, catalog);
+  }
+
+  /** Plans the first of several ways to compute the same rows that fits a job. */
+  public TaskGraph plan(Stream<Plan> ways, Tuning tuning, Catalog catalog) throws IOException {
+    return plan(ways, tuning, catalog, Costs.of(catalog.speeds()));
+  }
+
+  /** The same, for workers and a store with other costs. */
+  public TaskGraph plan(Stream<Plan> ways, Tuning tuning, Catalog catalog, Costs costs)
+      throws IOException {
+    return Planner.planDelivery(ways.map(rows -> delivery(rows, tuning)), catalog, costs);
+  }
+
+  private Planner.Delivery delivery(Plan given, Tuning tuning) {
+    requireTypes(given);
+    List<Wanted> reads = readsOf(given);
+    Commit.Removal removal = input == Input.ROW_IDS ? RowChanges.wholeFilesOf(given) : replaced;
+    List<DataFile> unread =
+        new Removals(table.name, table.metadata, table.storage, removal).files(List.of());
+    Plan rows =
+        switch (input) {
+          case ROWS -> given;
+          case ROW_IDS -> new RowChanges(table, reads, unread).deleting(given);
+          case CHANGES -> new RowChanges(table, reads, unread).merging(given);
+        };
+    DataFileSink.Spec files = new DataFileSink.Spec(table.layout(), rows.schema().types());
+    Destination destination = new IntoTable(files, input != Input.ROWS, commit(reads, removal));
+    return new Planner.Delivery(new Output(rows, WrittenFile.EXTENSION).tuned(tuning), destination);
+  }
+
+  private void requireTypes(Plan given) {
+    List<Type> types = new ArrayList<>(input == Input.ROWS ? List.of() : Table.ROW_ID.types());
+    types.addAll(input == Input.CHANGES ? List.of(Type.BOOLEAN) : List.of());
+    types.addAll(input == Input.ROW_IDS ? List.of() : table.schema().types());
+    if (!types.equals(given.schema().types())) {
+      throw new BadInputException(
+          "Rows for %s must have the types %s, and not %s."
+              .formatted(table.name, types, given.schema().types()));
+    }
+  }
+
+  /** Taken from the plan as it is written, since planning may answer a scan from the metadata. */
+  private List<Wanted> readsOf(Plan plan) {
+    if (table.isDescribedInAPlan) {
+      return List.of(Wanted.EVERYTHING);
+    }
+    List<Wanted> reads = new ArrayList<>();
+    for (Plan.Scan scan : Planner.scansOf(plan)) {
+      if (scan.index() instanceof SnapshotIndex index
+          && index.identity().table().equals(table.metadata.uuid())) {
+        reads.add(new Wanted(index.fields(), Exprs.and(scan.conditions())));
+      }
+    }
+    return reads;
+  }
+
+  private Commit commit(List<Wanted> reads, Commit.Removal removal) {
+    TableMetadata now = table.metadata;
+    Snapshot snapshot = now.currentSnapshot();
+    return new Commit(
+        table.name,
+        table.bucket,
+        new Commit.Planned(
+            now.uuid(),
+            now.currentSchemaId(),
+            now.defaultSpecId(),
+            snapshot == null ? null : snapshot.snapshotId()),
+        now.metadataFileLocation() == null ? TableMetadataParser.toJson(now) : null,
+        reads,
+        removal);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.mayfly.tables.commit;
+
+import dev.mayfly.api.task.TableCommit;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.tables.scan.Wanted;
+import java.io.IOException;
+import java.io.Serializable;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a statement decided about one table. Planning workers pass it on, so it names no class
+ * of Iceberg's library.
+ *
+ * @param table its name, for messages
+ * @param created the metadata of a table that has no head yet, as JSON
+ * @param reads what the statement read of the table
+ */
+public record Commit(
+    String table,
+    String bucket,
+    Planned planned,
+    @Nullable String created,
+    List<Wanted> reads,
+    Removal removal)
+    implements TableCommit {
+  /**
+   * In a snapshot's summary, the catalog's version of the table that it first was the current one
+   * of.
+   */
+  public static final String VERSION = "mayfly.version";
+
+  /** The table as the statement saw it. */
+  public record Planned(String uuid, int schema, int partitioning, @Nullable Long snapshot)
+      implements Serializable {}
+
+  /** The files that go without being read. Files that a tally names go too. */
+  public sealed interface Removal extends Serializable {}
+
+  /** No file. */
+  public record Nothing() implements Removal {}
+
+  /** Those of every partition that gets a new file. */
+  public record WrittenPartitions() implements Removal {}
+
+  /** Those that hold these rows. Every file, old or new, must hold only such rows or none. */
+  public record Replaced(Wanted rows) implements Removal {}
+
+  /** Those that are known to hold only these rows, which count as changed. */
+  public record Deleted(Wanted rows) implements Removal {}
+
+  @Override
+  public Result commit(TaskContext context, List<Base> bases) throws IOException {
+    try {
+      return new Committer(this, context, bases.getFirst()).run();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.mayfly.tables.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.LocationProvider;
+
+/**
+ * A table in memory, to which the library "commits". Only the scheduler's seal changes the real
+ * one, so the library never meets a rival or an unknown outcome, and never tries again.
+ */
+public final class Draft implements TableOperations {
+  private final FileIO files;
+  private TableMetadata current;
+
+  public Draft(TableMetadata start, FileIO files) {
+    this.current = start;
+    this.files = files;
+  }
+
+  /** What makes the library's updates. */
+  public BaseTable table() {
+    return new BaseTable(this, "draft", _ -> {});
+  }
+
+  /** The bytes of a head. */
+  public static byte[] json(TableMetadata metadata) {
+    return TableMetadataParser.toJson(metadata).getBytes(UTF_8);
+  }
+
+  @Override
+  public TableMetadata current() {
+    return current;
+  }
+
+  @Override
+  public TableMetadata refresh() {
+    return current;
+  }
+
+  @Override
+  public void commit(TableMetadata base, TableMetadata changed) {
+    current = changed;
+  }
+
+  @Override
+  public FileIO io() {
+    return files;
+  }
+
+  @Override
+  public String metadataFileLocation(String name) {
+    return name;
+  }
+
+  @Override
+  public LocationProvider locationProvider() {
+    throw new UnsupportedOperationException("Mayfly's own writers name the data files");
+  }
+}

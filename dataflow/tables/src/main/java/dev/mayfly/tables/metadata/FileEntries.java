@@ -1,0 +1,110 @@
+package dev.mayfly.tables.metadata;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.InputFile;
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.formats.parquet.ColumnMetrics;
+import dev.mayfly.tables.write.WrittenFile;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionData;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Types;
+
+/** Makes a data file's entry in a manifest, and reads from one what a scan needs. */
+public final class FileEntries {
+  /**
+   * A file's checksums are the lower bound of this field, the last that Iceberg allows and one that
+   * no table has. Other engines pass over it, as they must for a dropped column. The value is one
+   * byte, the base-2 logarithm of the block size, and then each block's CRC-32C, big-endian.
+   */
+  public static final int CHECKSUMS_FIELD = Integer.MAX_VALUE - 200;
+
+  private static final byte BLOCK_BITS =
+      (byte) Integer.numberOfTrailingZeros(InputFile.BLOCK_BYTES);
+
+  private FileEntries() {}
+
+  public static DataFile entryOf(
+      StoredObject object, WrittenFile written, PartitionSpec spec, String bucket) {
+    DataFiles.Builder entry =
+        DataFiles.builder(spec)
+            .withPath(MetadataFiles.location(bucket, object.key()))
+            .withFormat(FileFormat.PARQUET)
+            .withFileSizeInBytes(object.size())
+            .withMetrics(metrics(object.rows(), written, spec))
+            .withSplitOffsets(written.groupOffsets());
+    if (!spec.fields().isEmpty()) {
+      entry.withPartition(partition(written, spec.partitionType()));
+    }
+    return entry.build();
+  }
+
+  private static PartitionData partition(WrittenFile written, Types.StructType type) {
+    PartitionData values = new PartitionData(type);
+    for (int index = 0; index < values.size(); index++) {
+      byte[] bytes = written.partition().get(index);
+      if (bytes != null) {
+        Object value = Conversions.fromByteBuffer(values.getType(index), ByteBuffer.wrap(bytes));
+        values.set(index, value instanceof CharSequence text ? text.toString() : value);
+      }
+    }
+    return values;
+  }
+
+  private static Metrics metrics(long rows, WrittenFile written, PartitionSpec spec) {
+    Map<Integer, Long> sizes = new HashMap<>();
+    Map<Integer, Long> values = new HashMap<>();
+    Map<Integer, Long> nulls = new HashMap<>();
+    Map<Integer, Long> nans = new HashMap<>();
+    Map<Integer, ByteBuffer> lower = new HashMap<>();
+    Map<Integer, ByteBuffer> upper = new HashMap<>();
+    for (ColumnMetrics column : written.columns()) {
+      int id = column.fieldId();
+      sizes.put(id, column.bytes());
+      values.put(id, rows);
+      nulls.put(id, column.nulls());
+      if (spec.schema().findType(id) instanceof Types.DoubleType) {
+        nans.put(id, column.nans());
+      }
+      if (column.least() != null) {
+        lower.put(id, ByteBuffer.wrap(column.least()));
+      }
+      if (column.most() != null) {
+        upper.put(id, ByteBuffer.wrap(column.most()));
+      }
+    }
+    ByteBuffer checksums =
+        ByteBuffer.allocate(1 + Integer.BYTES * written.checksums().size()).put(BLOCK_BITS);
+    written.checksums().forEach(checksums::putInt);
+    lower.put(CHECKSUMS_FIELD, checksums.flip());
+    return new Metrics(rows, sizes, values, nulls, nans, lower, upper);
+  }
+
+  /** The file as a scan reads it. Its checksums pin it, so it has no ETag. */
+  public static InputFile inputOf(DataFile entry) {
+    String key = MetadataFiles.keyOf(entry.location());
+    long blocks = Math.ceilDiv(entry.fileSizeInBytes(), InputFile.BLOCK_BYTES);
+    ByteBuffer stored =
+        entry.lowerBounds() == null ? null : entry.lowerBounds().get(CHECKSUMS_FIELD);
+    if (stored == null
+        || stored.remaining() != 1 + Integer.BYTES * blocks
+        || stored.get(stored.position()) != BLOCK_BITS) {
+      throw new BadInputException(
+          "The table's manifest lacks a checksum for each MiB of " + key + ".");
+    }
+    List<Integer> checksums = new ArrayList<>();
+    for (ByteBuffer rest = stored.slice().position(1); rest.hasRemaining(); ) {
+      checksums.add(rest.getInt());
+    }
+    return new InputFile(key, entry.fileSizeInBytes(), "", checksums, "");
+  }
+}

@@ -1,0 +1,65 @@
+package dev.mayfly.tables.metadata;
+
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.plan.StoredField;
+import dev.mayfly.api.task.BadInputException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.types.Types.NestedField;
+
+/** Converts between Mayfly's types and Iceberg's. */
+public final class IcebergTypes {
+  private IcebergTypes() {}
+
+  /** Nested fields take their ids from a counter. */
+  public static org.apache.iceberg.types.Type toIceberg(Type type, AtomicInteger ids) {
+    return switch (type.kind()) {
+      case BOOLEAN -> Types.BooleanType.get();
+      case INTEGER -> Types.IntegerType.get();
+      case BIGINT -> Types.LongType.get();
+      case DOUBLE -> Types.DoubleType.get();
+      case DECIMAL -> Types.DecimalType.of(type.precision(), type.scale());
+      case VARCHAR -> Types.StringType.get();
+      case DATE -> Types.DateType.get();
+      case TIMESTAMP -> Types.TimestampType.withoutZone();
+      case ARRAY, MAP, ROW ->
+          throw new BadInputException("A table can't have a column of type " + type + " yet.");
+    };
+  }
+
+  public static Type toMayfly(org.apache.iceberg.types.Type type) {
+    return switch (type) {
+      case Types.BooleanType _ -> Type.BOOLEAN;
+      case Types.IntegerType _ -> Type.INTEGER;
+      case Types.LongType _ -> Type.BIGINT;
+      case Types.DoubleType _ -> Type.DOUBLE;
+      case Types.DecimalType decimal -> Type.decimal(decimal.precision(), decimal.scale());
+      case Types.StringType _ -> Type.VARCHAR;
+      case Types.DateType _ -> Type.DATE;
+      case Types.TimestampType time when !time.shouldAdjustToUTC() -> Type.TIMESTAMP;
+      case Types.ListType list -> Type.array(toMayfly(list.elementType()));
+      case Types.MapType map -> Type.map(toMayfly(map.keyType()), toMayfly(map.valueType()));
+      case Types.StructType row -> Type.row(schemaOf(row.fields()).columns());
+      default -> throw new BadInputException("Mayfly can't read Iceberg's type " + type + ".");
+    };
+  }
+
+  public static Schema schemaOf(List<NestedField> columns) {
+    return new Schema(
+        columns.stream()
+            .map(each -> new Schema.Column(each.name(), toMayfly(each.type())))
+            .toList());
+  }
+
+  public static List<StoredField> fieldsOf(List<NestedField> columns) {
+    return columns.stream().map(IcebergTypes::fieldOf).toList();
+  }
+
+  private static StoredField fieldOf(NestedField field) {
+    List<NestedField> parts =
+        field.type().isNestedType() ? field.type().asNestedType().fields() : List.of();
+    return new StoredField(field.fieldId(), field.isRequired(), fieldsOf(parts));
+  }
+}

@@ -1,0 +1,200 @@
+package dev.mayfly.tables.metadata;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.ObjectWriter;
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.api.task.TaskContext;
+import dev.mayfly.formats.FileSource;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableMetadataParser;
+import org.apache.iceberg.inmemory.InMemoryInputFile;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.io.InputFile;
+import org.apache.iceberg.io.OutputFile;
+import org.apache.iceberg.io.PositionOutputStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Storage as Iceberg's library sees it. A manifest or a list of them has its size and checksum in
+ * its name, so a table's head vouches for all its metadata. Thread-safe.
+ */
+public final class MetadataFiles implements FileIO {
+  private static final long serialVersionUID = 1;
+  private static final Pattern NAME = Pattern.compile(".*\\.(\\d{1,10})\\.(\\p{XDigit}{8})\\.avro");
+
+  /** The damage may have been done on the way. */
+  private static final int MOST_READS = 4;
+
+  private final transient FileSource source;
+  private final transient @Nullable TaskContext task;
+  private final String bucket;
+  private final transient Map<String, byte[]> written = new ConcurrentHashMap<>();
+
+  private MetadataFiles(FileSource source, @Nullable TaskContext task, String bucket) {
+    this.source = source;
+    this.task = task;
+    this.bucket = bucket;
+  }
+
+  /** One that can't write. */
+  public static MetadataFiles readFrom(FileSource source) {
+    return new MetadataFiles(source, null, "");
+  }
+
+  /** One that writes segments of a task. */
+  public static MetadataFiles writtenBy(TaskContext task, String bucket) {
+    return new MetadataFiles(task::read, task, bucket);
+  }
+
+  /** The name by which other engines find an object. */
+  public static String location(String bucket, String key) {
+    return "s3://" + bucket + "/" + key;
+  }
+
+  /**
+   * A table's files are in the cluster's bucket, whatever that was called when they were written.
+   */
+  public static String keyOf(String location) {
+    return location.substring(location.indexOf('/', "s3://".length()) + 1);
+  }
+
+  public TableMetadata readHead(StoredObject head, String ownBucket) {
+    String json = new String(read(head.key(), head.size(), head.crc32c()), UTF_8);
+    try {
+      return TableMetadataParser.fromJson(location(ownBucket, head.key()), json);
+    } catch (RuntimeException e) {
+      throw new BadInputException(
+          head.key() + " is not the metadata of a table: " + e.getMessage(), e);
+    }
+  }
+
+  private byte[] read(String key, long size, int checksum) {
+    var file = new dev.mayfly.api.task.InputFile(key, size, "");
+    for (int reads = 0; reads < MOST_READS; reads++) {
+      try (InputStream in = source.read(file, 0, size)) {
+        byte[] bytes = in.readAllBytes();
+        if (bytes.length == size && checksumOf(bytes) == checksum) {
+          return bytes;
+        }
+      } catch (BadInputException e) {
+        throw new BadInputException(
+            "The table's metadata file " + key + " is missing or damaged.", e);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    throw new BadInputException(
+        "The table's metadata file " + key + " is damaged: it fails its checksum.");
+  }
+
+  private static int checksumOf(byte[] bytes) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    return (int) crc.getValue();
+  }
+
+  public boolean hasWritten(String location) {
+    return written.containsKey(location);
+  }
+
+  @Override
+  public InputFile newInputFile(String location) {
+    byte[] own = written.get(location);
+    if (own != null) {
+      return new InMemoryInputFile(location, own);
+    }
+    Matcher name = NAME.matcher(location);
+    if (!name.matches()) {
+      throw new BadInputException("The table names " + location + ", which Mayfly did not write.");
+    }
+    return new InMemoryInputFile(
+        location,
+        read(
+            keyOf(location),
+            Long.parseLong(name.group(1)),
+            HexFormat.fromHexDigits(name.group(2))));
+  }
+
+  @Override
+  public OutputFile newOutputFile(String provisional) {
+    return new NewFile(provisional, Objects.requireNonNull(task, "only a commit writes metadata"));
+  }
+
+  /** Does nothing. What the library gives up is a segment that no table names, and so is swept. */
+  @Override
+  public void deleteFile(String location) {}
+
+  /** Has the name that the library proposed until it is closed. The library asks again then. */
+  private final class NewFile extends PositionOutputStream implements OutputFile {
+    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    private final TaskContext writer;
+    private String location;
+
+    NewFile(String provisional, TaskContext writer) {
+      this.location = provisional;
+      this.writer = writer;
+    }
+
+    @Override
+    public PositionOutputStream create() {
+      return this;
+    }
+
+    @Override
+    public PositionOutputStream createOrOverwrite() {
+      return this;
+    }
+
+    @Override
+    public String location() {
+      return location;
+    }
+
+    @Override
+    public InputFile toInputFile() {
+      return newInputFile(location);
+    }
+
+    @Override
+    public long getPos() {
+      return buffer.size();
+    }
+
+    @Override
+    public void write(int value) {
+      buffer.write(value);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      buffer.write(bytes, offset, length);
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (hasWritten(location)) {
+        return;
+      }
+      byte[] bytes = buffer.toByteArray();
+      ObjectWriter object =
+          writer.createSegment(
+              bytes.length + "." + HexFormat.of().toHexDigits(checksumOf(bytes)) + ".avro");
+      object.write(bytes);
+      location = MetadataFiles.location(bucket, object.finish(0).key());
+      written.put(location, bytes);
+    }
+  }
+}

@@ -1,0 +1,181 @@
+package dev.mayfly.tables.scan;
+
+import dev.mayfly.api.data.Batch;
+import dev.mayfly.api.data.Decimals;
+import dev.mayfly.api.data.Type;
+import dev.mayfly.api.data.Vector;
+import dev.mayfly.api.plan.Expr;
+import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.formats.value.Times;
+import dev.mayfly.operators.expression.Comparing;
+import dev.mayfly.operators.expression.Evaluator;
+import dev.mayfly.operators.planner.Plans;
+import dev.mayfly.operators.table.BoundsFilter;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.util.Optional;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+
+/**
+ * A column, or a function of one that never falls as the column rises and is null only where it is.
+ * Comparing it with a constant picks ranges of the column, whose ends it finds by bisection. So
+ * {@code year(time) = 2027} prunes, and no rule of rounding is written a second time.
+ *
+ * @param name the column's, for Iceberg
+ * @param truncated whether some partitions hold the column's values rounded down
+ */
+record OrderedTerm(Expr expr, String name, boolean truncated) {
+  /** The library would overflow in truncating a number that is this near its type's least. */
+  private static final long WIDEST_TRUNCATION = 1 << 30;
+
+  private static final long FIRST_DAY = LocalDate.of(1, 1, 1).toEpochDay();
+  private static final long LAST_DAY = LocalDate.of(10_000, 1, 1).toEpochDay();
+
+  /** Which values are wanted, by where they lie from a constant. */
+  record Sides(boolean below, boolean equal, boolean above) {}
+
+  /** The column of an expression that is such a term. */
+  static Optional<Expr.Column> columnOf(Expr expr) {
+    return switch (expr) {
+      case Expr.Column column when !column.type().isNested() -> Optional.of(column);
+      case Expr.Cast cast when BoundsFilter.keepsOrder(cast.operand().type(), cast.type()) ->
+          columnOf(cast.operand());
+      case Expr.Call call
+          when call.arguments().size() == 1
+              && (call.name().equals("year") || call.name().startsWith("date_trunc ")) ->
+          columnOf(call.arguments().getFirst());
+      default -> Optional.empty();
+    };
+  }
+
+  Expression isNull() {
+    return Expressions.isNull(name);
+  }
+
+  Expression notNull() {
+    return Expressions.notNull(name);
+  }
+
+  /** Passes every row in which the term is on one of these sides of a constant that is not null. */
+  Expression comparedWith(Vector constant, Sides sides) {
+    try {
+      return switch (columnType().kind()) {
+        case VARCHAR -> around(constant.getString(0), sides);
+        case BOOLEAN -> around(constant.getLong(0) != 0, sides);
+        case DOUBLE -> aroundDouble(constant.getDouble(0), sides);
+        default -> aroundCounted(constant, sides);
+      };
+    } catch (ArithmeticException | BadInputException e) {
+      // Some values of the column can't be converted.
+      return notNull();
+    }
+  }
+
+  private Type columnType() {
+    return columnOf(expr).orElseThrow().type();
+  }
+
+  private Expression around(Object value, Sides sides) {
+    return any(
+        sides,
+        Expressions.lessThan(name, value),
+        Expressions.equal(name, value),
+        Expressions.greaterThan(name, value));
+  }
+
+  private static Expression any(Sides sides, Expression below, Expression equal, Expression above) {
+    Expression none = Expressions.alwaysFalse();
+    return Expressions.or(
+        sides.equal() ? equal : none,
+        Expressions.or(sides.below() ? below : none, sides.above() ? above : none));
+  }
+
+  /** In Mayfly the two zeros are equal, and NaN exceeds all else. Bounds know neither. */
+  private Expression aroundDouble(double value, Sides sides) {
+    if (Double.isNaN(value)) {
+      return sides.below() ? notNull() : Expressions.isNaN(name);
+    }
+    Expression numbers =
+        value == 0 ? Expressions.or(around(0.0, sides), around(-0.0, sides)) : around(value, sides);
+    return sides.above() ? Expressions.or(numbers, Expressions.isNaN(name)) : numbers;
+  }
+
+  /**
+   * For a column that is held as integers. What lies beyond the searched range may be on any side.
+   */
+  private Expression aroundCounted(Vector constant, Sides sides) {
+    long value = constant.getLong(0);
+    if (expr instanceof Expr.Column
+        && constant.type().equals(expr.type())
+        && constant.highs() == null
+        && value > least()
+        && value < most()) {
+      return around(literal(value), sides);
+    }
+    long firstEqual = first(constant, 0);
+    long firstAbove = first(constant, 1);
+    Expression equal =
+        firstAbove == firstEqual + 1 && firstEqual > least() && firstAbove <= most()
+            ? Expressions.equal(name, literal(firstEqual))
+            : Expressions.and(from(firstEqual), before(firstAbove));
+    return any(sides, before(firstEqual), equal, from(firstAbove));
+  }
+
+  private Expression from(long start) {
+    return start == least() ? notNull() : Expressions.greaterThanOrEqual(name, literal(start));
+  }
+
+  private Expression before(long end) {
+    return end > most() ? notNull() : Expressions.lessThan(name, literal(end));
+  }
+
+  /**
+   * The least value at which the term's order from the constant reaches this, or one past the most.
+   */
+  private long first(Vector constant, int order) {
+    Evaluator term = Evaluator.of(Plans.renumber(expr, _ -> 0));
+    Vector probe = new Vector(columnType());
+    long low = least();
+    long high = most() + 1;
+    while (low < high) {
+      long middle = low + ((high - low) >>> 1);
+      probe.clear();
+      probe.appendLong(middle);
+      Vector result = term.evaluate(new Batch(new Vector[] {probe}, 1));
+      if (Comparing.compare(result, 0, constant, 0) >= order) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  private long least() {
+    return switch (columnType().kind()) {
+      case DATE -> FIRST_DAY;
+      case TIMESTAMP -> FIRST_DAY * Times.MICROS_PER_DAY;
+      case DECIMAL -> -most();
+      default -> -most() + (truncated ? WIDEST_TRUNCATION : 0);
+    };
+  }
+
+  private long most() {
+    Type type = columnType();
+    return switch (type.kind()) {
+      case DATE -> LAST_DAY;
+      case TIMESTAMP -> LAST_DAY * Times.MICROS_PER_DAY;
+      case DECIMAL -> Decimals.powerOfTen(Math.min(type.precision(), Decimals.LONG_DIGITS)) - 2;
+      case INTEGER -> Integer.MAX_VALUE - 1;
+      default -> Long.MAX_VALUE - 1;
+    };
+  }
+
+  private Object literal(long value) {
+    Type type = columnType();
+    return type.kind() == Type.Kind.DECIMAL
+        ? BigDecimal.valueOf(value, type.scale())
+        : Long.valueOf(value);
+  }
+}
