@@ -65,12 +65,18 @@ public final class FolderColumns {
     return text.isEmpty() || text.equals(HIVE_NULL) || text.equals(DUCKDB_NULL);
   }
 
-  /** Hive and Spark write {@code %3A} for a colon, but leave a plus sign as it is. */
+  /**
+   * Hive and Spark write {@code %3A} for a colon, but leave a plus sign as it is. Text that no
+   * encoder could have written, such as {@code 5%back}, was not encoded.
+   */
   private static String unescape(String text) {
-    return text.indexOf('%') < 0
-        ? text
-        : URLDecoder.decode(
-            text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8);
+    if (text.indexOf('%') < 0 || text.matches("(?s).*%(?!\\p{XDigit}{2}).*")) {
+      return text;
+    }
+    String decoded = URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+    // A replacement character that the name does not spell stands for bytes that are no UTF-8.
+    String others = text.replaceAll("(?i)%EF%BF%BD|\ufffd", "?");
+    return URLDecoder.decode(others, UTF_8).contains("\ufffd") ? text : decoded;
   }
 
   /** Whether a folder gives this declared column. */

@@ -1,5 +1,6 @@
 package dev.mayfly.formats;
 
+import java.util.Set;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog.HiddenFiles;
 import dev.mayfly.api.task.Finding.Allowance;
@@ -43,7 +44,7 @@ final class OptionParser {
   }
 
   TableOptions parse() {
-    boolean trustsQuotes = unread.containsKey("quote");
+    Set<String> given = Set.copyOf(unread.keySet());
     TableOptions options =
         new TableOptions(
             choice("format", Syntax.values()).orElse(null),
@@ -52,8 +53,9 @@ final class OptionParser {
             !differs("header", "true", "false"),
             character("separator", null),
             character("quote", '"'),
-            trustsQuotes,
+            given.contains("quote"),
             character("escape", null),
+            character("comment", null),
             number("skip_rows", 0, 1_000_000),
             take("null_text"),
             encoding(),
@@ -83,6 +85,18 @@ final class OptionParser {
     Character escape = options.escape();
     if (escape != null && (escape.equals(options.separator()) || escape == ',' || escape <= ' ')) {
       throw refusal("escape", escape.toString(), "neither a separator nor a space");
+    }
+    for (String name : List.of("escape", "max_quoted_size")) {
+      if (quote == null && given.contains(name)) {
+        throw new BadInputException(
+            "The table option %s has no effect with quote = 'none', since it applies only inside quotes."
+                .formatted(name));
+      }
+    }
+    Character comment = options.comment();
+    if (comment != null
+        && (comment.equals(options.separator()) || comment.equals(quote) || comment == ',' || comment <= ' ')) {
+      throw refusal("comment", comment.toString(), "no separator, quote or space");
     }
     Character thousands = options.thousandsSeparator();
     if (thousands != null && thousands == options.decimalSeparator()) {

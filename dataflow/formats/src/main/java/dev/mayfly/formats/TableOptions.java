@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param separator null to take it from each file's extension
  * @param quote null if quotes are ordinary characters
  * @param trustsQuotes whether the user named the quote, so that no value is too odd to be quoted
+ * @param comment what starts a line that is no record
  * @param nullText what an unquoted field says to mean null, besides nothing at all
  * @param encoding the canonical name of a charset
  * @param zones the offset or region that each name of a time zone means, by the name in upper case
@@ -33,6 +34,7 @@ public record TableOptions(
     @Nullable Character quote,
     boolean trustsQuotes,
     @Nullable Character escape,
+    @Nullable Character comment,
     int skipRows,
     @Nullable String nullText,
     String encoding,

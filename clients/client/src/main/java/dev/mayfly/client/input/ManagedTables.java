@@ -30,9 +30,9 @@ final class ManagedTables {
       Pattern.compile(
           "(?<![^/])(_delta_log/|\\.hoodie/|_spark_metadata/|metadata/(?=[^/]*\\.metadata\\.json))");
 
-  /** A Spark stream names its files so in every format. The other tables are of Parquet. */
-  private static final Pattern MAY_HAVE_A_LOG =
-      Pattern.compile("(?i)\\.parquet$|(?<![^/])part-[^/]*$");
+  /** Only a Spark stream keeps a log of text files, and it names them {@code part-}. */
+  private static final Pattern UNLOGGED =
+      Pattern.compile("(?i)(?<![^/])(?!part-)[^/]*\\.(csv|tsv|tab|jsonl|ndjson|json)(\\.(gz|zst))?$");
 
   /** Hive pads the number of a write to seven digits, which tells it from a date. */
   private static final Pattern LAYOUT =
@@ -57,8 +57,8 @@ final class ManagedTables {
       throws IOException {
     List<ObjectInfo> nearby = new ArrayList<>(listed);
     taken.forEach(file -> refuseByName(file.key()));
-    // Looking above the location costs requests, so the files must be such as those tools write.
-    if (taken.stream().anyMatch(file -> MAY_HAVE_A_LOG.matcher(file.key()).find())) {
+    // Looking above the location costs requests, which files that those tools never write are spared.
+    if (!taken.stream().allMatch(file -> UNLOGGED.matcher(file.key()).find())) {
       Parallel.map(
               logFoldersAbove(spelled, taken), Parallel.TRANSFERS, log -> listIfAllowed(store, log))
           .forEach(nearby::addAll);

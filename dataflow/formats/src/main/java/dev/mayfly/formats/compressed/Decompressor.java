@@ -26,14 +26,14 @@ public abstract class Decompressor extends InputStream {
   /** Starts on a stream that is at {@link Mark#stored}. */
   public static Decompressor open(Compression compression, InputStream stored, Mark from) {
     return switch (compression) {
-      case GZIP -> new Gunzip(stored, from);
+      case GZIP -> new GzipLayers(stored, from);
       case ZSTD -> Unzstd.open(stored, from);
       case NONE -> throw new IllegalArgumentException("there is nothing to decompress");
     };
   }
 
   /** Returns the last mark at or before an offset in the text. Offsets must not go back. */
-  public final Mark markBefore(long offset) {
+  public Mark markBefore(long offset) {
     while (!ahead.isEmpty() && ahead.getFirst().text() <= offset) {
       passed = ahead.removeFirst();
     }

@@ -12,32 +12,37 @@ import dev.mayfly.formats.file.FileKind.Syntax;
  *
  * @param quote {@link #NO_QUOTE} if quotes are ordinary characters
  * @param escape what may precede a quote, a separator, a line break or itself inside quotes
+ * @param comment what starts a line that is no record, or {@link #NO_COMMENT}
  * @param spaced whether spaces before a value are layout, as in {@code a, b, c}
  */
-record CsvDialect(byte separator, int quote, int escape, int maxQuotedSize, boolean spaced) {
+record CsvDialect(byte separator, int quote, int escape, int comment, int maxQuotedSize, boolean spaced) {
   /** Equal to no byte. */
   static final int NO_QUOTE = 256;
 
+  static final int NO_COMMENT = NO_QUOTE;
+
   /** That of {@link CsvWriter}. */
   static final CsvDialect WRITTEN =
-      new CsvDialect((byte) ',', '"', '"', TableOptions.MAX_RECORD_SIZE, false);
+      new CsvDialect((byte) ',', '"', '"', NO_COMMENT, TableOptions.MAX_RECORD_SIZE, false);
 
   static CsvDialect of(InputFile file, TableOptions options) {
     Character separator = options.separator();
     Character quote = options.quote();
     Character escape = options.escape();
+    Character comment = options.comment();
     char usual = FileKind.of(file, options).syntax() == Syntax.TSV ? '\t' : ',';
     int quoteByte = quote == null ? NO_QUOTE : quote.charValue();
     return new CsvDialect(
         (byte) (separator == null ? usual : separator.charValue()),
         quoteByte,
         escape == null ? quoteByte : escape.charValue(),
+        comment == null || file.isPublished() ? NO_COMMENT : comment.charValue(),
         file.isPublished() ? TableOptions.MAX_RECORD_SIZE : options.maxQuotedSize(),
         false);
   }
 
   CsvDialect withSpaces() {
-    return new CsvDialect(separator, quote, escape, maxQuotedSize, true);
+    return new CsvDialect(separator, quote, escape, comment, maxQuotedSize, true);
   }
 
   /** Returns where the value starts in a field that starts at an index. */

@@ -44,6 +44,8 @@ record CsvHeader(CsvDialect dialect, List<String> names, int[] fields) {
         }
       } else if (count == CsvTokenizer.MALFORMED) {
         throw file.error(window.offsetOf(start), tokenizer.problem());
+      } else if (count == CsvTokenizer.COMMENT) {
+        continue;
       } else if (count > MOST_COLUMNS) {
         throw file.error(window.offsetOf(start), "has more than " + MOST_COLUMNS + " columns.");
       } else if (count >= cuts.length) {
@@ -57,7 +59,7 @@ record CsvHeader(CsvDialect dialect, List<String> names, int[] fields) {
         String advice =
             Utf8.isValid(window.bytes(), start, cuts[count]) && !names.getFirst().contains("\0")
                 ? separatorAdvice(window, start, dialect)
-                    + " If this line is a title, set the table option skip_rows. If it is data, set"
+                    + " If this line is a title, set the table option skip_rows or comment. If it is data, set"
                     + " header = 'false'."
                 : " The line is not UTF-8. Set the table option encoding.";
         long offset = window.offsetOf(start);

@@ -236,6 +236,9 @@ public final class CsvReader extends TextReader {
 
   /** Decides about any record that is out of the ordinary. */
   private boolean isRow(int start, int at, int count) {
+    if (count == CsvTokenizer.COMMENT) {
+      return false;
+    }
     if (count == CsvTokenizer.MALFORMED) {
       return reject(start, tokenizer.problem());
     }

@@ -18,6 +18,9 @@ final class CsvTokenizer {
   /** What {@link #pass} returns for a record that is over the limit. */
   static final int TOO_LONG = -2;
 
+  /** What {@link #read} returns for a comment, in which quotes mean nothing. */
+  static final int COMMENT = -3;
+
   static final String QUOTING_ADVICE =
       " If quotes are ordinary characters in this file, set the table option quote = 'none'.";
 
@@ -46,7 +49,7 @@ final class CsvTokenizer {
    * strictly between {@code cuts[at + f]} and {@code cuts[at + f + 1]}, quotes included. Only the
    * first {@code room} fields are noted. A byte order mark is no part of the first.
    *
-   * @return the number of fields, {@link #MALFORMED}, or zero if the record is not all in the
+   * @return the number of fields, {@link #MALFORMED}, {@link #COMMENT}, or zero if the record is not all in the
    *     window
    */
   int read(TextWindow window, int[] cuts, int at, int room) {
@@ -75,6 +78,9 @@ final class CsvTokenizer {
     boolean spaced = dialect.spaced();
     cuts[at] = end;
     spansLines = false;
+    if (!inQuotes && bytes[end + 1] == dialect.comment()) {
+      return finish(window, window.lineEnd(start), COMMENT);
+    }
     do {
       end = spaced ? dialect.valueStart(bytes, end + 1) : end + 1;
       if (inQuotes && fields == 0) {

@@ -23,6 +23,7 @@ final class PlainRecords {
   private final byte separator;
   private final long separators;
   private final long quotes;
+  private final int comment;
   private final int width;
   private final FalseRows falseRows;
 
@@ -41,6 +42,7 @@ final class PlainRecords {
     this.separators = Words.ONES * separator;
     this.quotes =
         dialect.quote() == CsvDialect.NO_QUOTE ? separators : Words.ONES * dialect.quote();
+    this.comment = dialect.comment();
     this.width = width;
     this.falseRows = falseRows;
   }
@@ -93,7 +95,7 @@ final class PlainRecords {
         int after = CsvDialect.isLineBreak(bytes[mark]) ? window.afterLineBreak(mark) : -1;
         cuts[at] = start - 1;
         cuts[at + width] = mark;
-        if (after < 0 || field < width - 1 || falseRows.doubts(bytes, cuts, at, width)) {
+        if (after < 0 || field < width - 1 || bytes[start] == comment || falseRows.doubts(bytes, cuts, at, width)) {
           break;
         }
         start = after;

@@ -105,7 +105,7 @@ public abstract class TextReader implements RowReader {
     if (resuming ? cursor >= end : range.from() > 0 && !file.seekable()) {
       return false;
     }
-    skipByteOrderMark();
+    enterText();
     readHead();
     firstRecord = window.offset();
     phase = Phase.ROWS;
@@ -124,20 +124,16 @@ public abstract class TextReader implements RowReader {
     return true;
   }
 
-  private void skipByteOrderMark() {
-    if (!window.buffer(ByteOrderMark.LENGTH)) {
-      return;
+  /** Refuses a file that is not text, and passes any byte order mark. */
+  private void enterText() {
+    window.buffer(ForeignBytes.HEAD);
+    int length = Math.min(ForeignBytes.HEAD, window.limit());
+    String problem = ForeignBytes.problem(window.bytes(), length, file.isTranscoded());
+    if (problem != null && !range.file().isPublished()) {
+      throw file.error(0, problem);
     }
-    byte[] bytes = window.bytes();
-    int first = (bytes[0] & 0xff) << 8 | (bytes[1] & 0xff);
-    if (ByteOrderMark.past(bytes, 0) > 0) {
-      window.moveTo(ByteOrderMark.LENGTH);
-    } else if (first == 0xfffe || first == 0xfeff) {
-      throw file.error(0, "the file is UTF-16. Set the table option encoding = 'UTF-16'.");
-    } else if (first == 0x28b5) {
-      throw file.error(0, "the text is zstd data. Set the table option compression = 'zstd'.");
-    } else if (first == 0x1f8b) {
-      throw file.error(0, "the text is gzip data. Set the table option compression = 'gzip'.");
+    if (length >= ByteOrderMark.LENGTH) {
+      window.moveTo(ByteOrderMark.past(window.bytes(), 0));
     }
   }
 

@@ -191,7 +191,7 @@ final class NumberParser extends ValueParser {
 
   private double special(String text) {
     return switch (floating ? text.toLowerCase(Locale.ROOT) : "") {
-      case "nan" -> Double.NaN;
+      case "nan", "+nan", "-nan" -> Double.NaN;
       case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
       case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
       default ->
