@@ -5,6 +5,7 @@ from __future__ import annotations
 import datetime
 import os
 import tempfile
+import warnings
 from collections.abc import Mapping, Sequence
 from decimal import Decimal
 from enum import Enum
@@ -108,7 +109,10 @@ class Cluster:
         from mayfly._tables import read_outputs
 
         with tempfile.TemporaryDirectory(prefix="mayfly-") as scratch:
-            return read_outputs(path, self._call("get", [path, f"{scratch}/result"])["outputs"])
+            report = self._call("get", [path, f"{scratch}/result"])
+            if count := report["badRecords"]:
+                warnings.warn(f"{path}: bad records were set aside ({count})", stacklevel=2)
+            return read_outputs(path, report["outputs"])
 
     def _start(
         self,

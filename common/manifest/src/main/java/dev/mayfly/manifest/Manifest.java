@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.Nulls;
 import dev.mayfly.protocol.ManifestKey;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -137,6 +138,15 @@ public record Manifest(
   /** Every object that it names, all of which live as long as it does. */
   public List<DataFile> objects() {
     return Stream.concat(files.stream(), badRecordFiles.stream()).toList();
+  }
+
+  /** What whoever gets these rows must be told, if its job set any records aside. */
+  public Optional<String> badRecordNotice() {
+    return badRecordCount == 0
+        ? Optional.empty()
+        : Optional.of(
+            "job %s set aside %d bad record%s"
+                .formatted(job, badRecordCount, badRecordCount == 1 ? "" : "s"));
   }
 
   /** The list of bad records, as if that were the output. */

@@ -11,10 +11,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Refuses a table's options that can't apply to any of its files, since its author expects more. */
+/**
+ * Refuses a table's options that can't apply to any of its files, since its author expects more.
+ */
 public final class IdleOptions {
   private static final Set<String> FOR_CSV =
-      Set.of("header", "separator", "quote", "escape", "comment", "skip_rows", "blank_lines", "empty_rows", "repeated_headers", "max_quoted_size");
+      Set.of(
+          "header",
+          "separator",
+          "quote",
+          "escape",
+          "comment",
+          "skip_rows",
+          "blank_lines",
+          "empty_rows",
+          "repeated_headers",
+          "max_quoted_size");
   private static final Set<String> FOR_TEXT = Set.of("compression", "encoding", "max_bad_records");
 
   private IdleOptions() {}
@@ -36,7 +48,11 @@ public final class IdleOptions {
   private static boolean areAll(List<InputFile> files, TableOptions options, Syntax... syntaxes) {
     return !files.isEmpty()
         && files.stream()
-            .allMatch(file -> !file.isPublished() && Arrays.stream(syntaxes).anyMatch(syntax -> FileKind.isNamedAs(syntax, file, options)));
+            .allMatch(
+                file ->
+                    !file.isPublished()
+                        && Arrays.stream(syntaxes)
+                            .anyMatch(syntax -> FileKind.isNamedAs(syntax, file, options)));
   }
 
   private static BadInputException refusal(String name, String formats, List<InputFile> files) {

@@ -1,6 +1,5 @@
 package dev.mayfly.formats;
 
-import java.util.Set;
 import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog.HiddenFiles;
 import dev.mayfly.api.task.Finding.Allowance;
@@ -21,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +95,10 @@ final class OptionParser {
     }
     Character comment = options.comment();
     if (comment != null
-        && (comment.equals(options.separator()) || comment.equals(quote) || comment == ',' || comment <= ' ')) {
+        && (comment.equals(options.separator())
+            || comment.equals(quote)
+            || comment == ','
+            || comment <= ' ')) {
       throw refusal("comment", comment.toString(), "no separator, quote or space");
     }
     Character thousands = options.thousandsSeparator();

@@ -3,6 +3,7 @@ package dev.mayfly.formats;
 import dev.mayfly.api.data.Batch;
 import dev.mayfly.api.data.Schema;
 import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.TableReader;
 import dev.mayfly.api.task.TaskContext;
 import dev.mayfly.api.task.TaskGraph;
@@ -22,17 +23,20 @@ public final class TaskJobReaders implements TableReader.Factory {
     int[] all = IntStream.range(0, columns.size()).toArray();
     TableFormat format = new TableFormat(location, columns, all, TableOptions.parse(options));
     return new Reader(
-        format, List.of(location, columns.columns(), new TreeMap<>(options)).toString());
+        format,
+        Map.copyOf(options),
+        List.of(location, columns.columns(), new TreeMap<>(options)).toString());
   }
 
   /** A stage's code may hold several readers, and {@code name} tells their scans apart. */
-  private record Reader(TableFormat format, String name) implements TableReader {
+  private record Reader(TableFormat format, Map<String, String> given, String name)
+      implements TableReader {
     @Override
     public List<TaskGraph.Task> tasks(Catalog catalog, long bytesPerTask) throws IOException {
       TableOptions options = format.options();
-      return TableFiles.of(catalog.resolve(format.location(), options.hiddenFiles()), options)
-          .readBy(catalog.slots())
-          .tasks(bytesPerTask);
+      List<InputFile> files = catalog.resolve(format.location(), options.hiddenFiles());
+      IdleOptions.refuse(given, files);
+      return TableFiles.of(files, options).readBy(catalog.slots()).tasks(bytesPerTask);
     }
 
     @Override

@@ -19,13 +19,26 @@ class DeclaredOptionsTest {
   @ValueSource(strings = {"\n", "\r\n", "\r"})
   void commentsAreSkippedWhereverAFileIsCut(String end) throws IOException {
     String text =
-        "#Version: 1\n#Fields: \"a\nname,n\na,1\n#x,9\n\"b\n#kept\",2\n#open,\"\nc#,3\n\"#d\",4\n#last";
+        """
+        #Version: 1
+        #Fields: "a
+        name,n
+        a,1
+        #x,9
+        "b
+        #kept",2
+        #open,"
+        c#,3
+        "#d",4
+        #last\
+        """;
     var table = new MemoryTable("name VARCHAR, n INTEGER", "comment", "#");
     table.with("a.csv", text.replace("\n", end));
 
     for (long cut = 0; cut <= table.size(); cut++) {
       assertThat(table.rowsCutAt(cut))
-          .containsExactly(Row.of("a", 1), Row.of("b" + end + "#kept", 2), Row.of("c#", 3), Row.of("#d", 4));
+          .containsExactly(
+              Row.of("a", 1), Row.of("b" + end + "#kept", 2), Row.of("c#", 3), Row.of("#d", 4));
     }
   }
 
@@ -46,11 +59,18 @@ class DeclaredOptionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5%back, 5%back", "10%cashback, 10%cashback", "5%-%20, 5%-%20", "a%3A%C3%A9+, a:é+", "%EF%BF%BD, \ufffd"})
+  @CsvSource({
+    "5%back, 5%back",
+    "10%cashback, 10%cashback",
+    "5%-%20, 5%-%20",
+    "a%3A%C3%A9+, a:é+",
+    "%EF%BF%BD, \ufffd"
+  })
   void aFolderIsDecodedOnlyIfItWasEncoded(String folder, String value) throws IOException {
     var table = new MemoryTable("offer VARCHAR, n INTEGER");
 
-    assertThat(table.with("offer=" + folder + "/a.csv", "n\n1\n").rows()).containsExactly(Row.of(value, 1));
+    assertThat(table.with("offer=" + folder + "/a.csv", "n\n1\n").rows())
+        .containsExactly(Row.of(value, 1));
   }
 
   @Test

@@ -34,7 +34,8 @@ class WrappedFilesTest {
     byte[] start = HexFormat.of().parseHex(signature);
     System.arraycopy(start, 0, bytes, offset, start.length);
 
-    assertThatThrownBy(new MemoryTable("id INTEGER", "max_bad_records", "9").with("a.jsonl", bytes)::rows)
+    assertThatThrownBy(
+            new MemoryTable("id INTEGER", "max_bad_records", "9").with("a.jsonl", bytes)::rows)
         .hasMessageContainingAll("a.jsonl", name);
   }
 
@@ -68,7 +69,9 @@ class WrappedFilesTest {
       for (int line = 0; line < 100; line++) {
         byte[] noise = new byte[500];
         random.nextBytes(noise);
-        text.append("{\"id\":%d,\"x\":\"%s\"}\n".formatted(expected.size(), HexFormat.of().formatHex(noise)));
+        text.append(
+            "{\"id\":%d,\"x\":\"%s\"}\n"
+                .formatted(expected.size(), HexFormat.of().formatHex(noise)));
         expected.add(Row.of(expected.size()));
       }
       records.writeBytes(gzip(text.toString().getBytes(UTF_8)));

@@ -15,6 +15,7 @@ import java.util.OptionalLong;
  * _mayfly/receipts/MARKER-JOB             a result's key and sources: see {@link ReceiptKey}
  * _mayfly/given-up/NUMBER-NONCE           the jobs whose results this disk has lost
  * _mayfly/witnesses/NONCE                 tells the disk on which a loss is being accepted
+ * _mayfly/file-folders/FOLDER/_mark       an output was published among this folder's files
  * </pre>
  */
 public final class Layout {
@@ -28,6 +29,9 @@ public final class Layout {
 
   /** The last object in here lists the jobs that accepted losses have given up on this disk. */
   public static final String GIVEN_UP = ROOT + "given-up/";
+
+  /** Under here, a folder's own name marks it as a table of files, whatever outputs it holds. */
+  public static final String FILE_FOLDERS = ROOT + "file-folders/";
 
   /** How the names of segment lists begin, in a job's folder. */
   public static final String LISTS = "lists/";

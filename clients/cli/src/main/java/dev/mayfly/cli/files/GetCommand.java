@@ -39,6 +39,7 @@ public final class GetCommand extends ReadingCommand {
       List<String> manifests,
       long rows,
       long bytes,
+      long badRecords,
       List<String> files,
       List<Output> outputs) {}
 
@@ -53,6 +54,7 @@ public final class GetCommand extends ReadingCommand {
       List<Manifest> manifests = new ArrayList<>();
       for (Manifest manifest : read(client, () -> Downloads.select(client.store(), output))) {
         manifests.add(badRecords ? manifest.ofBadRecords() : manifest);
+        manifests.getLast().badRecordNotice().ifPresent(terminal()::note);
       }
       List<Path> files =
           OrderlyExit.around(() -> Downloads.download(client.store(), output, manifests, local));
@@ -64,6 +66,7 @@ public final class GetCommand extends ReadingCommand {
               manifests.stream().map(manifest -> manifest.key().toString()).toList(),
               manifests.stream().mapToLong(Manifest::rows).sum(),
               manifests.stream().mapToLong(Manifest::bytes).sum(),
+              manifests.stream().mapToLong(Manifest::badRecordCount).sum(),
               files.stream().map(Path::toString).toList(),
               outputs(manifests, files));
       String line =

@@ -65,6 +65,7 @@ public final class PrintedResult {
               Amounts.bytes(MOST_BYTES),
               path));
     }
+    manifest.badRecordNotice().ifPresent(terminal::note);
     var text = new ByteArrayOutputStream();
     if (style == Style.CSV) {
       CsvWriter.open(columns, true, text).finish();

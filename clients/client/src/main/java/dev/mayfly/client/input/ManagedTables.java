@@ -32,7 +32,8 @@ final class ManagedTables {
 
   /** Only a Spark stream keeps a log of text files, and it names them {@code part-}. */
   private static final Pattern UNLOGGED =
-      Pattern.compile("(?i)(?<![^/])(?!part-)[^/]*\\.(csv|tsv|tab|jsonl|ndjson|json)(\\.(gz|zst))?$");
+      Pattern.compile(
+          "(?i)(?<![^/])(?!part-)[^/]*\\.(csv|tsv|tab|jsonl|ndjson|json)(\\.(gz|zst))?$");
 
   /** Hive pads the number of a write to seven digits, which tells it from a date. */
   private static final Pattern LAYOUT =
@@ -57,7 +58,8 @@ final class ManagedTables {
       throws IOException {
     List<ObjectInfo> nearby = new ArrayList<>(listed);
     taken.forEach(file -> refuseByName(file.key()));
-    // Looking above the location costs requests, which files that those tools never write are spared.
+    // Looking above the location costs requests, which files that those tools never write are
+    // spared.
     if (!taken.stream().allMatch(file -> UNLOGGED.matcher(file.key()).find())) {
       Parallel.map(
               logFoldersAbove(spelled, taken), Parallel.TRANSFERS, log -> listIfAllowed(store, log))

@@ -29,7 +29,9 @@ import java.util.function.Consumer;
  *
  * <p>One name is a table of files or a table of outputs, never both, and an output never includes
  * those inside it. So a result that is published among someone's files, or under someone's output,
- * does not become part of their table. Nor does it through a wildcard that matched nothing before.
+ * does not become part of their table. Which kind a name is does not depend on the files that are
+ * left: a glob is of files unless it asks for manifests, and a folder that an output has joined
+ * among files stays one of files.
  *
  * @param output the path at which the job will publish
  * @param onMissingOutput is told that the location names that path, which has no version yet
@@ -180,7 +182,6 @@ record Resolver(
     Set<Manifest> versions =
         new TreeSet<>(Comparator.comparing(Manifest::path).thenComparingLong(Manifest::version));
     boolean hasFiles = parts.stream().anyMatch(Part::hasFiles);
-    boolean guessesFiles = parts.stream().anyMatch(part -> part.hasFiles() && part.guesses());
     Set<String> passedOver = new TreeSet<>();
     Set<String> doubtful = new TreeSet<>();
     for (Part part : parts) {
@@ -190,10 +191,14 @@ record Resolver(
               : part.found().stream().filter(committed::contains).toList();
       List<ObjectInfo> plain = data.stream().filter(object -> !isManifest(object)).toList();
       plain.forEach(file -> files.put(file.key(), file));
-      for (ManifestKey matched : outputsAmong(data)) {
+      List<ManifestKey> outputs = outputsAmong(data);
+      if (plain.isEmpty()) {
+        requireNoFolderOfFiles(part, outputs);
+      }
+      for (ManifestKey matched : outputs) {
         if (!plain.isEmpty() || (hasFiles && part.takesForJson(matched))) {
           passedOver.add(matched.path());
-        } else if (guessesFiles && part.guesses()) {
+        } else if (part.guesses()) {
           doubtful.add(matched.path());
         } else {
           versions.add(read(part, matched));
@@ -207,6 +212,18 @@ record Resolver(
     parts.forEach(part -> requireOneKind(part, passedOver));
     tellOf(name, passedOver, doubtful);
     return new TableMembers(List.copyOf(files.values()), List.copyOf(versions));
+  }
+
+  /** A folder does not become a table of its outputs because its files have gone. */
+  private void requireNoFolderOfFiles(Part part, List<ManifestKey> outputs) throws IOException {
+    String folder = part.name().replaceFirst("/*$", "/");
+    if (outputs.stream().anyMatch(output -> output.path().startsWith(folder))
+        && !store.list(Layout.FILE_FOLDERS + folder).isEmpty()) {
+      throw new BadInputException(
+          "'%s' is a folder of files, and has none left; to read the outputs that were published in it, such as '%s', write '%1$s**/manifest-*'"
+              .formatted(folder, outputs.getFirst().path()),
+          new NoSuchFileException(folder));
+    }
   }
 
   /** The last manifest of each outermost output. */
@@ -242,14 +259,15 @@ record Resolver(
   /**
    * Says which outputs a location does not read.
    *
-   * @param doubtful those that a wildcard found where another finds files. They may be meant, or
-   *     anyone may have published them there.
+   * @param doubtful those that a wildcard found where it finds no files. They may be meant, or its
+   *     files may have gone.
    */
   private void tellOf(String name, Set<String> passedOver, Set<String> doubtful) {
     if (!doubtful.isEmpty()) {
       throw new BadInputException(
-          "'%s' matches both files and published outputs, such as '%s'; to read such outputs, name them without a wildcard or end their glob with /manifest-*, and otherwise end the files' glob with their extension, as in /*.csv"
-              .formatted(name, doubtful.iterator().next()));
+          "a wildcard stands for files, but one in '%s' matches only published outputs, such as '%s'; to read such outputs, name them without a wildcard or end their glob with /manifest-*, and otherwise end the files' glob with their extension, as in /*.csv"
+              .formatted(name, doubtful.iterator().next()),
+          new NoSuchFileException(name));
     }
     if (!passedOver.isEmpty()) {
       notices.accept(

@@ -83,7 +83,7 @@ class FilesTest {
     Manifest old = publish(1, "old");
     List<String> newest = keys(publish(2, "b", "a"));
     assertThat(resolve("results/daily")).isEqualTo(newest);
-    assertThat(resolve("results/*")).isEqualTo(newest);
+    assertThat(resolve("results/**/manifest-*")).isEqualTo(newest);
     assertThat(resolve(old.key().toString())).isEqualTo(keys(old));
     publish(3);
     assertThat(resolve("results/daily")).isEmpty();
@@ -109,7 +109,9 @@ class FilesTest {
     publishAt("logs/d1/clean", 4, "clean");
     publishAt("logs/d1/a.csv/clean", 5, "clean");
 
-    for (String location : List.of("results/daily", "results", "results/*", "results/daily/*")) {
+    for (String location :
+        List.of(
+            "results/daily", "results", "results/**/manifest-*", "results/daily/**/manifest-*")) {
       assertThat(resolve(location)).as(location).isEqualTo(daily);
     }
     for (String location : List.of("logs", "logs/*", "logs/d1", "logs/{d1,d2*}", "logs/d1/a.csv")) {

@@ -82,7 +82,7 @@ class BucketStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{logs,archive/day}", "{logs,archive}", "{logs,archive/new*}"})
+  @ValueSource(strings = {"{logs,archive/day}", "{logs,archive}", "{logs,archive/new*/manifest-*}"})
   void aResultIsSeenBeforeALaterPutAmongManyOtherFiles(String location) throws IOException {
     for (int i = 0; i < 300; i++) {
       store.put("other/" + i, new byte[1]);

@@ -16,7 +16,6 @@ import dev.mayfly.storage.ForwardingStore;
 import dev.mayfly.storage.MemoryStore;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.NoSuchFileException;
@@ -77,7 +76,8 @@ class LocationsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"by_shop", "by_shop/*", "by_shop/{berlin,_unknown}", "**"})
+  @ValueSource(
+      strings = {"by_shop", "by_shop/*/manifest-*", "by_shop/{berlin,_unknown}", "**/manifest-*"})
   void anOutputIsNotHiddenByItsName(String location) throws IOException {
     String odd = dataOf(publish("by_shop/_unknown", 1));
     String berlin = dataOf(publish("by_shop/berlin", 1));
@@ -130,7 +130,6 @@ class LocationsTest {
         "{logs/2027-*,daily/2027-*/manifest-*}",
         "{logs/2027-*,daily}",
         "{logs/*/*.csv,daily/2027-02}",
-        "{logs,daily/*/*}",
         "{logs,daily/*/manifest-*.json}"
       })
   void outputsElsewhereAreReadWithFiles(String location) throws IOException {
@@ -138,7 +137,8 @@ class LocationsTest {
     String published = dataOf(publish("daily/2027-02", 1));
 
     assertThat(resolve(location)).containsExactly("logs/2027-01/a.csv", published);
-    assertThat(resolve("daily/*/*.json")).containsExactly(published);
+    assertThatThrownBy(() -> resolve("daily/*/*.json")).hasMessageContaining("/manifest-*");
+    assertThatThrownBy(() -> resolve("{logs,daily/*/*}")).hasMessageContaining("/manifest-*");
   }
 
   /** That cause is what lets a retried task return its earlier job. */
@@ -243,10 +243,19 @@ class LocationsTest {
     assertThat(resolve("orders/2027-*")).containsExactly("orders/2027-01/a.csv");
     store.delete(List.of("orders/2027-01/a.csv"));
 
-    KnownBug.shows(
-        "empty-export-turns-a-glob-into-an-output",
-        "Expecting code to raise",
-        () -> assertThatThrownBy(() -> resolve("orders/2027-*")).hasMessageContaining("orders"));
+    assertThatThrownBy(() -> resolve("orders/2027-*")).hasMessageContaining("orders");
+  }
+
+  @Test
+  void soDoesAFolderWhoseFilesAnotherToolHasDeleted() throws IOException {
+    put("_mayfly/file-folders/shop/orders/_mark");
+    publish("shop/orders/forecast", 1);
+
+    assertThatThrownBy(() -> resolve("shop/orders")).hasMessageContaining("has none left");
+    assertThatThrownBy(() -> resolve("shop/")).hasMessageContaining("'shop/**/manifest-*'");
+    assertThat(resolve("shop/**/manifest-*"))
+        .isNotEmpty()
+        .isEqualTo(resolve("shop/orders/forecast"));
   }
 
   @Test

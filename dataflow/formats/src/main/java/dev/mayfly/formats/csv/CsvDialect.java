@@ -15,7 +15,8 @@ import dev.mayfly.formats.file.FileKind.Syntax;
  * @param comment what starts a line that is no record, or {@link #NO_COMMENT}
  * @param spaced whether spaces before a value are layout, as in {@code a, b, c}
  */
-record CsvDialect(byte separator, int quote, int escape, int comment, int maxQuotedSize, boolean spaced) {
+record CsvDialect(
+    byte separator, int quote, int escape, int comment, int maxQuotedSize, boolean spaced) {
   /** Equal to no byte. */
   static final int NO_QUOTE = 256;
 

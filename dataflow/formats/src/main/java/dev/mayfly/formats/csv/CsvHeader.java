@@ -44,23 +44,26 @@ record CsvHeader(CsvDialect dialect, List<String> names, int[] fields) {
         }
       } else if (count == CsvTokenizer.MALFORMED) {
         throw file.error(window.offsetOf(start), tokenizer.problem());
-      } else if (count == CsvTokenizer.COMMENT) {
-        continue;
       } else if (count > MOST_COLUMNS) {
         throw file.error(window.offsetOf(start), "has more than " + MOST_COLUMNS + " columns.");
       } else if (count >= cuts.length) {
         cuts = new int[count + 1];
         window.moveTo(start);
-      } else if (!dialect.spaced() && dialect.separator() != ' ' && isSpaced(window, cuts, count)) {
+      } else if (count > 1
+          && !dialect.spaced()
+          && dialect.separator() != ' '
+          && isSpaced(window, cuts, count)) {
         window.moveTo(start);
         return read(file, window, dialect.withSpaces(), format);
-      } else if (cuts[count] - cuts[0] > count && !window.isBlank(cuts[0] + 1, cuts[count])) {
+      } else if (count != CsvTokenizer.COMMENT
+          && cuts[count] - cuts[0] > count
+          && !window.isBlank(cuts[0] + 1, cuts[count])) {
         List<String> names = names(window.bytes(), cuts, count, dialect);
         String advice =
             Utf8.isValid(window.bytes(), start, cuts[count]) && !names.getFirst().contains("\0")
                 ? separatorAdvice(window, start, dialect)
-                    + " If this line is a title, set the table option skip_rows or comment. If it is data, set"
-                    + " header = 'false'."
+                    + " If this line is a title, set the table option skip_rows or comment. If it"
+                    + " is data, set header = 'false'."
                 : " The line is not UTF-8. Set the table option encoding.";
         long offset = window.offsetOf(start);
         return new CsvHeader(
@@ -78,7 +81,7 @@ record CsvHeader(CsvDialect dialect, List<String> names, int[] fields) {
         return false;
       }
     }
-    return count > 1;
+    return true;
   }
 
   static List<String> names(byte[] bytes, int[] cuts, int count, CsvDialect dialect) {

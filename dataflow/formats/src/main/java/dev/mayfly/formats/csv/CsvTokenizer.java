@@ -49,8 +49,8 @@ final class CsvTokenizer {
    * strictly between {@code cuts[at + f]} and {@code cuts[at + f + 1]}, quotes included. Only the
    * first {@code room} fields are noted. A byte order mark is no part of the first.
    *
-   * @return the number of fields, {@link #MALFORMED}, {@link #COMMENT}, or zero if the record is not all in the
-   *     window
+   * @return the number of fields, {@link #MALFORMED}, {@link #COMMENT}, or zero if the record is
+   *     not all in the window
    */
   int read(TextWindow window, int[] cuts, int at, int room) {
     int start = window.position();

@@ -95,7 +95,10 @@ final class PlainRecords {
         int after = CsvDialect.isLineBreak(bytes[mark]) ? window.afterLineBreak(mark) : -1;
         cuts[at] = start - 1;
         cuts[at + width] = mark;
-        if (after < 0 || field < width - 1 || bytes[start] == comment || falseRows.doubts(bytes, cuts, at, width)) {
+        if (after < 0
+            || field < width - 1
+            || bytes[start] == comment
+            || falseRows.doubts(bytes, cuts, at, width)) {
           break;
         }
         start = after;

@@ -139,7 +139,8 @@ final class RecordFinder {
     boolean blank =
         count == 1
             && window.isBlank(ByteOrderMark.past(window.bytes(), start), window.lineEnd(start));
-    behind.bad += blank || count == CsvTokenizer.COMMENT || (count > 0 && isWidth.test(count)) ? 0 : 1;
+    behind.bad +=
+        blank || count == CsvTokenizer.COMMENT || (count > 0 && isWidth.test(count)) ? 0 : 1;
     if (ahead.next == RULED_OUT) {
       if (count == 0 || count == CsvTokenizer.TOO_LONG) {
         throw window.tooLong(start);

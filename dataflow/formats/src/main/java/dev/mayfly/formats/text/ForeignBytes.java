@@ -25,7 +25,8 @@ final class ForeignBytes {
     new Signature(0, "\377\376", "the file is UTF-16. Set the table option encoding = 'UTF-16'."),
     new Signature(0, "\376\377", "the file is UTF-16. Set the table option encoding = 'UTF-16'."),
     new Signature(0, "(\265", "the text is zstd data. Set the table option compression = 'zstd'."),
-    new Signature(0, "\037\213", "the text is gzip data. Set the table option compression = 'gzip'."),
+    new Signature(
+        0, "\037\213", "the text is gzip data. Set the table option compression = 'gzip'."),
     new Signature(0, "PK\3\4", "the file is a ZIP archive." + UNPACK),
     new Signature(257, "ustar\0", "the file is a tar archive." + UNPACK),
     new Signature(257, "ustar  \0", "the file is a tar archive." + UNPACK),

@@ -41,6 +41,14 @@ class InputsTest {
                   .assertSucceeded())
           .contains("2 bad records");
       assertThat(listed.resolve("part-00000.jsonl.gz")).isNotEmptyFile();
+
+      assertThat(Command.run(cluster.folder(), "get", "out", folder.resolve("rows")).err())
+          .contains("set aside 2 bad records");
+      String printed =
+          "CREATE EXTERNAL TABLE t (id INT, rare INT) LOCATION 'in' OPTIONS (max_bad_records 2);"
+              + " SELECT count(id) FROM t";
+      assertThat(Command.run(cluster.folder(), "sql", printed).err())
+          .contains("set aside 2 bad records");
     }
   }
 

@@ -117,7 +117,8 @@ public final class StoredOutputs {
    * As {@link #look}, and finds an obstacle in a path at which the store denies writes. Once a job
    * is sealed it can only wait for a denial to be lifted.
    *
-   * @param surely whether to fail if that can't be told, rather than go on after a moment
+   * @param surely whether this is the look before a seal, which fails if that can't be told, rather
+   *     than go on after a moment
    */
   public PublishedVersion lookToWrite(String path, String analyst, boolean removes, boolean surely)
       throws IOException {
@@ -125,6 +126,9 @@ public final class StoredOutputs {
     PublishedVersion seen = look(path, analyst, removes);
     if (!seen.getObstacle().isEmpty()) {
       return seen;
+    }
+    if (surely) {
+      markIfAmongFiles(seen);
     }
     return (surely ? Lookups.await(denial) : briefly(denial))
         .map(
@@ -134,6 +138,18 @@ public final class StoredOutputs {
                         "storage does not permit writes at '%s': %s".formatted(path, answer))
                     .build())
         .orElse(seen);
+  }
+
+  /** Once the files have gone, nothing else would tell their folder from a table of outputs. */
+  private void markIfAmongFiles(PublishedVersion seen) throws IOException {
+    String folder = seen.getFolder();
+    String mark = Layout.FILE_FOLDERS + folder + "_mark";
+    if (!folder.isEmpty()
+        && !seen.hasFolderOwner()
+        && !sharedFolders.contains(folder.substring(0, folder.length() - 1))
+        && !store.has(mark)) {
+      store.put(mark, new byte[0]);
+    }
   }
 
   private static Optional<String> briefly(Future<Optional<String>> denial) {

@@ -7,6 +7,7 @@ import dev.mayfly.manifest.Manifests;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.ObjectInfo;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -98,5 +99,16 @@ class StoredOutputsTest {
   @Test
   void aNameThatMinioWouldNeverListIsRefused() throws IOException {
     assertThat(outputs.look("a__XLDIR__/b", "ana", false).getObstacle()).contains("never lists");
+  }
+
+  @Test
+  void onlyAFolderOfFilesIsMarkedAsOne() throws IOException {
+    for (String path : List.of("bill/x", "team/x", "gone/x", "top", "demo/other/x")) {
+      assertThat(outputs.lookToWrite(path, "ana", false, true).getObstacle()).isEmpty();
+    }
+
+    assertThat(store.list("_mayfly/"))
+        .map(ObjectInfo::key)
+        .containsExactly("_mayfly/file-folders/demo/_mark");
   }
 }
