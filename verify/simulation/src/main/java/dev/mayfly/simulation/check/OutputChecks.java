@@ -114,6 +114,12 @@ public final class OutputChecks implements Bucket.Watcher {
     if (key.startsWith(MarkerKey.PREFIX)) {
       return;
     }
+    if (key.startsWith("_mayfly/keys/outputs/")) {
+      JobState state = accounts.job(key.substring(key.lastIndexOf('-') + 1)).state;
+      Invariant.ALL_OR_NOTHING.require(
+          state == JobState.SUCCEEDED, () -> key + " appeared while its job was " + state);
+      return;
+    }
     if (key.startsWith(ReceiptKey.PREFIX)) {
       JobState state = accounts.job(ReceiptKey.parse(key).orElseThrow().job()).state;
       Invariant.ALL_OR_NOTHING.require(
