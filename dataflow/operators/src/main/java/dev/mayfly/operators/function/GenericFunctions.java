@@ -3,6 +3,7 @@ package dev.mayfly.operators.function;
 import dev.mayfly.api.data.Type;
 import dev.mayfly.api.data.Vector;
 import dev.mayfly.api.plan.Expr;
+import dev.mayfly.operators.expression.Assignments;
 import dev.mayfly.operators.expression.Attempts;
 import dev.mayfly.operators.expression.Casts;
 import dev.mayfly.operators.expression.Comparing;
@@ -40,6 +41,7 @@ public final class GenericFunctions {
       case "least" -> extreme(-1);
       case "concat_ws" -> TextFunctions::joinTexts;
       case Attempts.RESULT -> Attempts::takeResults;
+      case Assignments.NAME -> Assignments.bind(call);
       case "high bits" -> GenericFunctions::highBits;
       case "only value" -> GenericFunctions::onlyValue;
       case "interpolate" -> ScalarFunction.strict(GenericFunctions::interpolate);

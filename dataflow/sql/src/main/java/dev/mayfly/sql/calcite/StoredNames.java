@@ -1,6 +1,5 @@
 package dev.mayfly.sql.calcite;
 
-import dev.mayfly.sql.script.AsOf;
 import dev.mayfly.sql.script.Place;
 import dev.mayfly.sql.script.QueryText;
 import dev.mayfly.sql.script.SqlException;
@@ -28,6 +27,7 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -132,24 +132,20 @@ final class StoredNames {
     if (known != null) {
       return known.name();
     }
-    Place place = placeOf(table);
+    SqlParserPos position = table.getParserPosition();
+    Place place = (code, problem) -> Refusals.at(code, position, problem);
     if (table.isSimple() && settings.schema() == null) {
       throw place.error(
           SqlException.Code.TABLE_NOT_FOUND,
           "Object '%s' not found; declare it, or name a stored table with its schema"
               .formatted(table.getSimple()));
     }
-    List<String> parts = table.names;
-    AsOf asOf = parts.size() == 1 ? null : AsOf.ofPart(parts.getLast(), settings.timeZone(), place);
-    TableName name =
-        TableName.complete(
-            parts.subList(0, parts.size() - (asOf == null ? 0 : 1)), settings.schema(), place);
+    TableReference use = TableReference.of(table.names, settings, place);
     String unique = TableNames.MARK + found.size();
-    found.put(
-        unique,
-        new TableReference(name, asOf, (code, problem) -> text.inFile(place.error(code, problem))));
-    table.setNames(List.of(unique), List.of(table.getParserPosition()));
-    return name;
+    Place inFile = (code, problem) -> text.inFile(place.error(code, problem));
+    found.put(unique, new TableReference(use.name(), use.asOf(), use.withRowIds(), inFile));
+    table.setNames(List.of(unique), List.of(position));
+    return use.name();
   }
 
   /** Shortens {@code schema.table.column}, if the table's own name can mean nothing else. */
@@ -168,9 +164,5 @@ final class StoredNames {
               + "', so give this one an alias");
     }
     column.setNames(parts.subList(first, parts.size()), null);
-  }
-
-  private static Place placeOf(SqlNode node) {
-    return (code, problem) -> Refusals.at(code, node.getParserPosition(), problem);
   }
 }

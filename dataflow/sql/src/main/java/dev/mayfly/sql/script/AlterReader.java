@@ -19,6 +19,10 @@ final class AlterReader {
 
   Statement drop() {
     tokens.expect("DROP");
+    if (tokens.skip("ROLE")) {
+      boolean ifExists = tokens.skip("IF", "EXISTS");
+      return new Statement.Drop(names.role(), ifExists, false);
+    }
     Target.Kind kind = names.kind("DROP");
     boolean ifExists = tokens.skip("IF", "EXISTS");
     Target target = names.target(kind);

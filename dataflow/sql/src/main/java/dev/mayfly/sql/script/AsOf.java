@@ -35,7 +35,7 @@ public record AsOf(boolean isVersion, long value) {
   }
 
   /** What a part of a name stands for, or null if it is just a name. */
-  public static @Nullable AsOf ofPart(String part, ZoneId zone, Place place) {
+  static @Nullable AsOf ofPart(String part, ZoneId zone, Place place) {
     Matcher clause = PART.matcher(part);
     if (!clause.matches()) {
       return null;

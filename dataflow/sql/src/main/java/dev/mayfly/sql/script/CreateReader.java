@@ -18,6 +18,9 @@ final class CreateReader {
 
   Statement create() {
     tokens.expect("CREATE");
+    if (tokens.skip("ROLE")) {
+      return new Statement.CreateRole(names.role());
+    }
     boolean replaces = tokens.skip("OR", "REPLACE");
     if (replaces && tokens.peek().is("SCHEMA")) {
       throw tokens.unsupported("CREATE OR REPLACE SCHEMA");
@@ -35,6 +38,7 @@ final class CreateReader {
     return switch (kind) {
       case SCHEMA -> schema(target, ifExists);
       case VIEW -> view(target, ifExists);
+      case ROLE -> new Statement.CreateRole(target);
       case TABLE ->
           external
               ? new Statement.CreateExternalTable(target, ifExists, ExternalTable.read(tokens))

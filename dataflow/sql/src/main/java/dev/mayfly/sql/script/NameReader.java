@@ -18,7 +18,7 @@ final class NameReader {
   /** Reads SCHEMA, TABLE or VIEW, and refuses by name whatever else a verb is applied to. */
   Target.Kind kind(String verb) {
     for (Target.Kind kind : Target.Kind.values()) {
-      if (tokens.skip(kind.name())) {
+      if (kind != Target.Kind.ROLE && tokens.skip(kind.name())) {
         return kind;
       }
     }
@@ -27,6 +27,11 @@ final class NameReader {
     throw tokens.peek().isName()
         ? tokens.unsupported(verb + " " + word + (second.matches("TABLE|VIEW") ? " " + second : ""))
         : tokens.expected("SCHEMA, TABLE or VIEW");
+  }
+
+  Target role() {
+    Identifier role = identifier("a role's name");
+    return new Target(Target.Kind.ROLE, TableName.of("", role.name()), role.place());
   }
 
   Target table() {
@@ -90,10 +95,10 @@ final class NameReader {
     return columns;
   }
 
-  /** Reads {@code [USER] name}. Users' names keep their letter case. */
+  /** Reads {@code [USER | ROLE] name}. Users' names keep their letter case. */
   String user() {
-    if (tokens.peek().is("ROLE") && tokens.peek(1).isName()) {
-      throw tokens.unsupported("ROLE");
+    if (tokens.peek(1).isName() && tokens.skip("ROLE")) {
+      return role().name().table();
     } else if (tokens.peek(1).isName()) {
       tokens.skip("USER");
     }

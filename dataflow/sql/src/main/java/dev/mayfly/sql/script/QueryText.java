@@ -56,7 +56,7 @@ public final class QueryText {
   }
 
   /** A query that stands for a whole statement, and is in no file. */
-  static QueryText of(String sql) {
+  public static QueryText of(String sql) {
     return rest(new Tokens(sql, Map.of()));
   }
 

@@ -18,6 +18,14 @@ final class RightsReader {
 
   Statement read() {
     boolean revokes = tokens.take().is("REVOKE");
+    boolean onlyAdmin = revokes && tokens.skip("ADMIN", "OPTION", "FOR");
+    if (onlyAdmin || tokens.peek(1).is(revokes ? "FROM" : "TO")) {
+      Target role = names.role();
+      tokens.expect(revokes ? "FROM" : "TO");
+      String member = names.user();
+      boolean admin = revokes ? onlyAdmin : tokens.skip("WITH", "ADMIN", "OPTION");
+      return new Statement.Rights(role, revokes, Set.of("MEMBER"), member, admin);
+    }
     boolean onlyOption = revokes && tokens.skip("GRANT", "OPTION", "FOR");
     boolean all = tokens.skip("ALL", "PRIVILEGES") || tokens.skip("ALL");
     Set<String> privileges = all ? Set.of() : Set.copyOf(tokens.list(this::privilege));
@@ -36,8 +44,6 @@ final class RightsReader {
         return privilege;
       }
     }
-    throw tokens.peek(1).text().matches("(?i)TO|FROM")
-        ? tokens.unsupported("ROLE")
-        : tokens.expected(String.join(", ", PRIVILEGES) + " or ALL PRIVILEGES");
+    throw tokens.expected(String.join(", ", PRIVILEGES) + " or ALL PRIVILEGES");
   }
 }

@@ -85,12 +85,7 @@ final class RowChangeReader {
       return new Statement.MergeCase(true, condition, List.of(), List.of());
     }
     tokens.expect("UPDATE", "SET");
-    List<Statement.Assignment> set = assignments(",|WHEN");
-    return new Statement.MergeCase(
-        true,
-        condition,
-        set.stream().map(Statement.Assignment::column).toList(),
-        set.stream().map(Statement.Assignment::value).toList());
+    return Statement.MergeCase.setting(condition, assignments(",|WHEN"));
   }
 
   /** A word is an alias only before the next clause, so a mistyped WHERE deletes nothing. */

@@ -46,6 +46,14 @@ public sealed interface Statement {
     }
   }
 
+  /** CREATE ROLE. */
+  record CreateRole(Target target) implements Change {
+    @Override
+    public String type() {
+      return "CREATE ROLE";
+    }
+  }
+
   /** A column of CREATE TABLE or ADD COLUMN. */
   record Column(Identifier name, Type type, boolean required, @Nullable String comment) {}
 
@@ -153,7 +161,7 @@ public sealed interface Statement {
   /**
    * GRANT or REVOKE.
    *
-   * @param privileges in upper case; empty for ALL PRIVILEGES
+   * @param privileges in upper case; empty for ALL PRIVILEGES, and MEMBER for a role
    * @param grantee null for PUBLIC
    * @param grantOption whether it also gives the right to grant, or takes only that away
    */
@@ -237,5 +245,14 @@ public sealed interface Statement {
       boolean matched,
       @Nullable QueryText condition,
       List<Identifier> columns,
-      List<QueryText> values) {}
+      List<QueryText> values) {
+    /** The case that updates these columns. */
+    public static MergeCase setting(@Nullable QueryText condition, List<Assignment> set) {
+      return new MergeCase(
+          true,
+          condition,
+          set.stream().map(Assignment::column).toList(),
+          set.stream().map(Assignment::value).toList());
+    }
+  }
 }

@@ -5,8 +5,8 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The whole name of a table or a view, or of a schema if {@code table} is empty. Names ignore
- * letter case, so they are kept in lower case.
+ * The whole name of a table or a view, or of a schema if {@code table} is empty, or of a role if
+ * {@code schema} is. Names ignore letter case, so they are kept in lower case.
  */
 public record TableName(String catalog, String schema, String table) {
   /** The one catalog that holds tables. */
@@ -61,6 +61,6 @@ public record TableName(String catalog, String schema, String table) {
 
   @Override
   public String toString() {
-    return catalog + "." + schema + (isSchema() ? "" : "." + table);
+    return schema.isEmpty() ? table : catalog + "." + schema + (isSchema() ? "" : "." + table);
   }
 }

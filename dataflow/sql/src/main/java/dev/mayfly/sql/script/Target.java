@@ -6,6 +6,7 @@ public record Target(Kind kind, TableName name, Place place) {
   public enum Kind {
     SCHEMA,
     TABLE,
-    VIEW
+    VIEW,
+    ROLE
   }
 }

@@ -1,0 +1,81 @@
+package dev.mayfly.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.sql.script.Statement;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** How statements about stored tables are read. */
+class StatementsTest {
+  private static final SqlSettings IN_SCHEMA = SqlSettings.DEFAULT.inSchema("S");
+
+  private static ParsedQuery parse(String sql) {
+    return new ParsedQuery(
+        ((Statement.Query) Script.read(sql, IN_SCHEMA).statement()).query(),
+        Set.of("own"),
+        IN_SCHEMA);
+  }
+
+  static Stream<String> refusals() {
+    return """
+    DELETE FROM t ^WHRE a = 1 => Expected ;
+    DELETE FROM t ^old => Expected ;
+    DELETE FROM t WHERE^ => a condition
+    DELETE FROM t WHERE a^) OR (TRUE => Expected ;
+    UPDATE t SET a = 1, ^A = 2 => named twice
+    MERGE INTO t USING u ON a = b WHEN NOT MATCHED THEN ^DELETE => Expected INSERT
+    CREATE OR REPLACE TABLE ^IF NOT EXISTS t (a INT) => not both
+    CREATE TABLE t (a INT ^PRIMARY KEY) => PRIMARY KEY
+    CREATE TABLE ^a.b.c.d (a INT) => one to three parts
+    CREATE TABLE s.^"" (a INT) => the table's name
+    CREATE ^TEMPORARY TABLE t (a INT) => CREATE TEMPORARY TABLE is not supported
+    CREATE VIEW v SECURITY ^INVOKER AS SELECT 1 => INVOKER is not supported
+    DROP TABLE t; ^DROP TABLE u => one query or other statement
+    ^BEGIN; DROP TABLE t; COMMIT => BEGIN is not supported
+    SHOW ^STATS FOR t => SHOW STATS is not supported
+    SELECT * FROM t FOR TIMESTAMP AS OF ^now() => anything but a constant
+    """
+        .lines();
+  }
+
+  /** The caret marks the place that the error must name. */
+  @ParameterizedTest
+  @MethodSource("refusals")
+  void aWrongStatementIsRefusedAtItsPlace(String line) {
+    String[] parts = line.split(" => ", 2);
+    assertThatThrownBy(() -> Script.read(parts[0].replace("^", ""), IN_SCHEMA))
+        .hasMessageStartingWith("line 1, column " + (parts[0].indexOf('^') + 1) + ":")
+        .hasMessageContaining(parts[1]);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT * FROM own, A, r.b x, c.d.e | mayfly.s.a mayfly.r.b c.d.e
+          WITH a AS (SELECT * FROM a), b AS (SELECT * FROM a) SELECT * FROM A, b, s.b | mayfly.s.a mayfly.s.b
+          SELECT * FROM (WITH a AS (SELECT 1) SELECT * FROM a), a | mayfly.s.a
+          SELECT CASE (SELECT x FROM a) WHEN 1 THEN 2 WHEN 3 THEN 4 END ORDER BY (SELECT 1 FROM b) | mayfly.s.a mayfly.s.b
+          """)
+  void onlyNamesThatNothingNearerHasAreTheCatalogs(String sql, String tables) {
+    assertThat(parse(sql).tables())
+        .map(table -> table.name().toString())
+        .containsExactlyInAnyOrder(tables.split(" "));
+  }
+
+  @Test
+  void aColumnIsNeverTakenFromATableOfTheSameNameInAnotherSchema() {
+    assertThatThrownBy(
+            () -> parse("SELECT 1 FROM a.t WHERE EXISTS (SELECT 1 FROM b.t WHERE a.t.x = b.t.x)"))
+        .hasMessageContaining("give this one an alias");
+  }
+}
