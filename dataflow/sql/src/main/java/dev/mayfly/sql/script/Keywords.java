@@ -55,9 +55,13 @@ final class Keywords {
       case "ROWS", "RANGE" -> !countsRows() && !startsAFrame();
       case "ISNULL", "NOTNULL" -> is(-1, "AS");
       // Calcite knows only the grammar with FROM.
-      case "TRIM" -> is(1, "\\(") && is(seek(2, ","), ",");
+      case "TRIM" -> isCalledWithCommas();
       default -> false;
     };
+  }
+
+  boolean isCalledWithCommas() {
+    return is(1, "\\(") && is(seek(2, ","), ",");
   }
 
   /** Whether something like {@code -t.n DAY} follows. */

@@ -127,6 +127,9 @@ public final class QueryText {
       boolean isCount = previous.matches("(?i)limit|offset") && token.value().matches("[0-9]+");
       // A letter right before the quote would make it another kind of constant.
       return " " + (isCount ? token.value() : token.text()) + " ";
+    } else if (token.is("substring") && new Keywords(tokens).isCalledWithCommas()) {
+      // Calcite takes this for the standard form with FROM, which does not count from the end.
+      return "substr";
     }
     return new Keywords(tokens).needsQuotes() ? '"' + token.text() + '"' : token.text();
   }
