@@ -8,7 +8,8 @@ import java.util.List;
  * What an operator can tune. Only the leader reads these, so members may differ.
  *
  * @param slots the most workers to run at once
- * @param functions copies of the worker function, since Lambda's start rate is for each function
+ * @param functions as {@link FunctionSpec#parse} reads them. A size may have several, since
+ *     Lambda's start rate is for each function
  * @param workerLifetime the platform's cap, after which no zombie can still write
  * @param idleTimeout how long a worker with nothing to do is kept, and billed
  * @param dialTimeout how long an invocation has to dial in before it is replaced; tickets last this
@@ -65,13 +66,21 @@ public record Settings(
 
   public Settings {
     functions = List.copyOf(functions);
-    if (functions.isEmpty() || functions.stream().anyMatch(String::isBlank)) {
+    List<FunctionSpec> specs = functions.stream().map(FunctionSpec::parse).distinct().toList();
+    if (specs.isEmpty() || specs.stream().anyMatch(spec -> spec.name().isBlank())) {
       throw new IllegalArgumentException("--function needs one or more names, between commas");
+    }
+    if (specs.stream().map(FunctionSpec::name).distinct().count() < specs.size()) {
+      throw new IllegalArgumentException("--function gives one function two sizes");
     }
     if (slots < 1 || !heartbeat.isPositive() || lease.compareTo(heartbeat.multipliedBy(3)) < 0) {
       throw new IllegalArgumentException(
           "a scheduler needs at least one slot, and a lease of at least three heartbeats");
     }
+  }
+
+  public List<FunctionSpec> functionSpecs() {
+    return functions.stream().map(FunctionSpec::parse).toList();
   }
 
   public Settings withSlots(int count) {

@@ -16,7 +16,7 @@ final class SettingsOptions {
   @Option(
       names = "--function",
       split = ",",
-      description = "The worker function, or several copies of it to invoke in turn.")
+      description = "The worker functions, as NAME or NAME=8GB. Those of one size take turns.")
   List<String> functions = DEFAULTS.functions();
 
   @Option(names = "--heartbeat", description = "How often a worker reports.")

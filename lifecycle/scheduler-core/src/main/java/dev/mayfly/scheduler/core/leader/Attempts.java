@@ -81,6 +81,7 @@ final class Attempts {
     writes.tick();
     int capacity = workforce.capacity();
     recalls.reclaim(Shares.rebalance(queue, capacity), queue.urgent(), capacity);
+    placement.mix.review();
   }
 
   /** Helps the stages that are held up, and merges what they have passed on. */

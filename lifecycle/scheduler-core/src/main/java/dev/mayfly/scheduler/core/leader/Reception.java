@@ -12,6 +12,7 @@ import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
 import dev.mayfly.scheduler.core.leader.executors.Executors;
@@ -48,7 +49,12 @@ record Reception(
       return;
     }
     context.count(Metric.DIAL_BACKS, known ? "redial" : "first");
-    ExecutorProxy proxy = executors.obtain(dial.worker(), hello.getHost(), hello.getMemoryMb());
+    WorkerClass workerClass =
+        fleet
+            .classOf(dial.invocation())
+            .orElseGet(() -> context.classes.ofWorker(hello.getMemoryMb()));
+    ExecutorProxy proxy =
+        executors.obtain(dial.worker(), hello.getHost(), workerClass, hello.getMemoryMb());
     // It is dialling, so a reported end was that of another run of its invocation.
     proxy.reportEnd(null);
     expiry.endIfOverdue(proxy);

@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader;
 
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.leader.executors.ExecutorProxy;
@@ -13,8 +14,10 @@ import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -31,7 +34,7 @@ final class Workforce {
   private final Fleet fleet;
 
   /** Workers that are about to hand off, until their tasks are back in the queue. */
-  private final Set<ExecutorProxy> retiringSoon = new HashSet<>();
+  private final Map<WorkerClass, Set<ExecutorProxy>> retiringSoon = new HashMap<>();
 
   Workforce(
       LeaderContext context,
@@ -58,7 +61,7 @@ final class Workforce {
     }
     placement.update(proxy);
     if (proxy.attempt() == null) {
-      retiringSoon.remove(proxy);
+      retiringSoon(proxy.workerClass()).remove(proxy);
     }
     boolean gone = proxy.state() == ExecutorProxy.State.GONE;
     if (!proxy.engaged() && (gone || !proxy.connected())) {
@@ -73,12 +76,21 @@ final class Workforce {
   /** Call after each event or entry: grants what can be granted, and invokes for the rest. */
   void dispatch() {
     placement.place();
+    fleet.await(queue.awaited());
     int vacant = capacity() - alive();
+    int wanted = context.classes.all().stream().mapToInt(placement.mix::mayStart).sum();
     dismiss(
-        placement.inTheWay(queue.waiting() - vacant),
-        "it has run a job's own code, and may run no other job");
-    // An executor that is still idle can take none of the tasks that still wait.
-    fleet.supply(queue.waiting() + Math.max(0, retiringSoon.size() - placement.idle()), alive());
+        placement.inTheWay(wanted - vacant),
+        "it has run a job's own code, or has another size than the waiting tasks need");
+    for (WorkerClass each : context.classes.all()) {
+      // An executor that is still idle can take none of the tasks that still wait.
+      int successors = Math.max(0, retiringSoon(each).size() - placement.idle(each));
+      fleet.supply(each, placement.mix.mayStart(each) + successors, alive());
+    }
+  }
+
+  private Set<ExecutorProxy> retiringSoon(WorkerClass workerClass) {
+    return retiringSoon.computeIfAbsent(workerClass, _ -> new HashSet<>());
   }
 
   /** A platform may have queued hundreds like it, which would each idle in turn and be billed. */
@@ -141,6 +153,7 @@ final class Workforce {
   /** Ends overdue leases, and lets go of the workers that nothing needs. */
   void tick() {
     fleet.tick();
+    queue.setAvailable(fleet::gives);
     expiry.startTick();
     retiringSoon.clear();
     Duration leadTime = fleet.leadTime();
@@ -148,12 +161,13 @@ final class Workforce {
     for (ExecutorProxy proxy : executors.all()) {
       expiry.check(proxy);
       if (proxy.handsOffWithin(leadTime)) {
-        retiringSoon.add(proxy);
+        retiringSoon(proxy.workerClass()).add(proxy);
       } else if (!proxy.engaged() && !proxy.hasTimeForTask()) {
         spent.add(proxy);
       }
     }
     spent.forEach(this::update);
-    dismiss(placement.surplus(retiringSoon.size(), wantedByNextStages()), "there is no work");
+    int retiring = retiringSoon.values().stream().mapToInt(Set::size).sum();
+    dismiss(placement.surplus(retiring, wantedByNextStages()), "there is no work");
   }
 }

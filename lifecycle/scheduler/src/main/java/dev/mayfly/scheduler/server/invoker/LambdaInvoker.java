@@ -94,7 +94,7 @@ public final class LambdaInvoker implements AutoCloseable {
     longestEvent = settings.dialTimeout();
     longestLife = settings.workerLifetime().plus(settings.dialTimeout()).plusSeconds(30);
     // A dry run loads the call's path, and shows a wrong address or key early.
-    settings.functions().forEach(this::dryRun);
+    settings.functionSpecs().forEach(function -> dryRun(function.name()));
   }
 
   private void dryRun(String function) {

@@ -26,6 +26,7 @@ public final class LeaderContext {
 
   public final State state;
   public final Settings settings;
+  public final WorkerClasses classes;
   public final RandomGenerator random;
 
   private final Consumer<Effect> effects;
@@ -45,6 +46,7 @@ public final class LeaderContext {
     this.setAside = setAside;
     this.state = state;
     this.settings = settings;
+    classes = new WorkerClasses(settings.functionSpecs());
     this.random = random;
     this.effects = effects;
     wallMs = now.toEpochMilli();

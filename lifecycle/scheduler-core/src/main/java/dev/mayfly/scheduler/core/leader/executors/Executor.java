@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.executors;
 
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Task;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,8 @@ public interface Executor {
   String id();
 
   String host();
+
+  WorkerClass workerClass();
 
   /** The id of the only job that it may run, once it has been granted that job's own code. */
   @Nullable String dedicatedTo();

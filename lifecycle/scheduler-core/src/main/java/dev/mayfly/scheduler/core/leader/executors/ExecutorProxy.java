@@ -18,6 +18,7 @@ import dev.mayfly.proto.WriteNow;
 import dev.mayfly.proto.Yield;
 import dev.mayfly.protocol.OwnCode;
 import dev.mayfly.scheduler.api.WorkerStatus;
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Lease;
@@ -49,6 +50,9 @@ public final class ExecutorProxy implements Executor {
   private final LeaderContext context;
   private final String id;
   private final String host;
+  private final WorkerClass workerClass;
+
+  /** What the worker says that it has, and so is billed for. */
   private final int memoryMb;
 
   private State state = State.SERVING;
@@ -82,7 +86,9 @@ public final class ExecutorProxy implements Executor {
 
   private boolean keepsSandbox;
 
-  ExecutorProxy(LeaderContext context, String id, String host, int memoryMb) {
+  ExecutorProxy(
+      LeaderContext context, String id, String host, WorkerClass workerClass, int memoryMb) {
+    this.workerClass = workerClass;
     this.context = context;
     this.id = id;
     this.host = host;
@@ -98,6 +104,11 @@ public final class ExecutorProxy implements Executor {
   @Override
   public String host() {
     return host;
+  }
+
+  @Override
+  public WorkerClass workerClass() {
+    return workerClass;
   }
 
   public long invocation() {

@@ -1,6 +1,7 @@
 package dev.mayfly.scheduler.core.leader.executors;
 
 import dev.mayfly.scheduler.core.Effect;
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.Lease;
 import java.util.ArrayList;
@@ -55,14 +56,21 @@ public final class Executors {
     return byWorker.containsKey(worker) || missing.containsKey(worker);
   }
 
-  public ExecutorProxy obtain(String worker, String host, int memoryMb) {
+  public ExecutorProxy obtain(String worker, String host, WorkerClass workerClass, int memoryMb) {
     missing.remove(worker);
     return byWorker.computeIfAbsent(
-        worker, _ -> new ExecutorProxy(context, worker, host, memoryMb));
+        worker, _ -> new ExecutorProxy(context, worker, host, workerClass, memoryMb));
   }
 
   public ExecutorProxy holder(Lease lease) {
-    return obtain(lease.worker(), lease.host(), lease.memoryMb());
+    ExecutorProxy known = byWorker.get(lease.worker());
+    return known != null
+        ? known
+        : obtain(
+            lease.worker(),
+            lease.host(),
+            context.classes.ofWorker(lease.memoryMb()),
+            lease.memoryMb());
   }
 
   /** Binds a connection, and closes the one that it replaces. */

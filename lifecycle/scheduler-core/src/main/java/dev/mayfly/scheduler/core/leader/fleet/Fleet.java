@@ -5,15 +5,19 @@ import dev.mayfly.scheduler.api.FunctionStatus;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +43,7 @@ public final class Fleet {
   private record Call(WorkerFunction function, long sentAtMs, boolean probe) {}
 
   private final LeaderContext context;
-  private final Functions functions;
+  private final Map<WorkerClass, Functions> byClass = new TreeMap<>();
   private final BooleanSupplier watchEnds;
 
   // Invocations, in the order in which they entered each set.
@@ -54,6 +58,7 @@ public final class Fleet {
   private long slowDialMs;
 
   private long newestDialledSentAtMs = LeaderContext.NEVER;
+  private List<Functions> awaited;
   private int expected;
   private long invoked;
   private long throttled;
@@ -63,7 +68,24 @@ public final class Fleet {
   public Fleet(LeaderContext context, BooleanSupplier watchEnds) {
     this.context = context;
     this.watchEnds = watchEnds;
-    functions = new Functions(context);
+    context.classes.all().forEach(each -> byClass.put(each, new Functions(context, each)));
+    awaited = List.of(functionsOf(context.classes.usual()));
+  }
+
+  private Functions functionsOf(WorkerClass workerClass) {
+    return Objects.requireNonNull(byClass.get(workerClass));
+  }
+
+  /** Whether the platform gives more workers of a class, as far as is known. */
+  public boolean gives(WorkerClass workerClass) {
+    Functions functions = byClass.get(workerClass);
+    return functions != null && !functions.allBroken() && !functions.saturated();
+  }
+
+  /** Says which classes tasks wait for. Only their functions limit the fleet, or explain a wait. */
+  public void await(Collection<WorkerClass> classes) {
+    List<Functions> asked = classes.stream().map(byClass::get).filter(Objects::nonNull).toList();
+    awaited = asked.isEmpty() ? awaited : asked;
   }
 
   /** How long before a hand-off its successor is invoked. Quick starts so far promise no other. */
@@ -75,11 +97,11 @@ public final class Fleet {
   /** How many workers can be had now, given how many are alive. */
   public int capacity(int alive) {
     int slots = context.settings.slots();
-    if (functions.allBroken()) {
+    if (awaited.stream().allMatch(Functions::allBroken)) {
       // Those on their way may wait in the platform's queue, which never says that it is full.
       return Math.min(slots, alive + leaving.size());
     }
-    return functions.saturated()
+    return awaited.stream().allMatch(each -> each.saturated() || each.allBroken())
         ? Math.min(slots, alive + starting.size() + leaving.size())
         : slots;
   }
@@ -98,14 +120,21 @@ public final class Fleet {
   }
 
   /**
-   * Invokes so that {@code wanted} more workers are on their way.
+   * Invokes so that {@code wanted} more workers of a class are on their way.
    *
    * @param alive the workers that hold a slot now
    */
-  public void supply(int wanted, int alive) {
+  public void supply(WorkerClass workerClass, int wanted, int alive) {
+    Functions functions = functionsOf(workerClass);
     int room = context.settings.slots() - alive - leaving.size();
-    int missing = Math.min(wanted + expected, room) - starting.size();
-    expected = 0;
+    // Other classes have taken its slots, so the try that finds it mended needs one more.
+    boolean displaced = awaited.size() > 1 && functions.allBroken() && functions.starting == 0;
+    int early = workerClass.equals(context.classes.usual()) ? expected : 0;
+    int missing =
+        Math.min(
+            wanted + early - functions.starting,
+            Math.max(displaced ? 1 : 0, room - starting.size()));
+    expected -= early;
     if (missing <= 0) {
       return;
     }
@@ -115,6 +144,7 @@ public final class Fleet {
         break;
       }
       invoke(new Call(function, context.nowMs(), false), starting);
+      functions.starting++;
     }
     WorkerFunction doubted = room > starting.size() ? functions.dueForProbe() : null;
     if (doubted != null) {
@@ -138,8 +168,21 @@ public final class Fleet {
     return overdue.containsKey(invocation);
   }
 
-  public void dialled(long invocation) {
+  /** The class of the function that this leader called, if the invocation is its own. */
+  public Optional<WorkerClass> classOf(long invocation) {
+    return Optional.ofNullable(unanswered.get(invocation)).map(call -> call.function().workerClass);
+  }
+
+  private @Nullable Call stopWaitingFor(long invocation) {
     Call call = starting.remove(invocation);
+    if (call != null) {
+      functionsOf(call.function().workerClass).starting--;
+    }
+    return call;
+  }
+
+  public void dialled(long invocation) {
+    Call call = stopWaitingFor(invocation);
     if (call != null) {
       slowDialMs = Math.max(context.since(call.sentAtMs()), slowDialMs - slowDialMs / 100);
       newestDialledSentAtMs = Math.max(newestDialledSentAtMs, call.sentAtMs());
@@ -165,9 +208,11 @@ public final class Fleet {
     Call sent = unanswered.remove(end.invocation());
     leaving.remove(end.invocation());
     Call call =
-        (starting.containsKey(end.invocation()) ? starting : overdue).remove(end.invocation());
+        starting.containsKey(end.invocation())
+            ? stopWaitingFor(end.invocation())
+            : overdue.remove(end.invocation());
     if (call == null) {
-      functions.placeFreed(sent == null ? null : sent.function());
+      placeFreed(sent == null ? null : sent.function());
       return;
     }
     switch (end.result()) {
@@ -183,20 +228,28 @@ public final class Fleet {
     }
   }
 
+  /** All functions share the account's concurrency, so any class may take the place. */
+  private void placeFreed(@Nullable WorkerFunction own) {
+    byClass.forEach(
+        (workerClass, functions) ->
+            functions.placeFreed(own != null && own.workerClass.equals(workerClass) ? own : null));
+  }
+
   public void tick() {
-    functions.tick();
+    byClass.values().forEach(Functions::tick);
     for (var each = leaving.entrySet().iterator(); each.hasNext(); ) {
       Map.Entry<Long, Long> left = each.next();
       boolean own = unanswered.containsKey(left.getKey());
       if (context.since(left.getValue()) >= (own ? LEAVING_MS : INHERITED_LEAVING_MS)) {
         each.remove();
         if (!own) {
-          functions.placeFreed(null);
+          placeFreed(null);
         }
       }
     }
     while (!starting.isEmpty() && late(starting.firstEntry().getValue().sentAtMs())) {
-      Map.Entry<Long, Call> oldest = starting.pollFirstEntry();
+      Map.Entry<Long, Call> oldest = starting.firstEntry();
+      stopWaitingFor(oldest.getKey());
       overdue.put(oldest.getKey(), oldest.getValue());
       oldest.getValue().function().late(oldest.getValue().sentAtMs());
     }
@@ -239,15 +292,23 @@ public final class Fleet {
 
   /** Why no workers are arriving, if that is known. */
   public @Nullable String problem() {
-    return functions.problem();
+    return awaited.stream()
+        .map(Functions::problem)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /** Why workers may arrive more slowly than they could. */
   public Optional<String> brokenFunction() {
-    return functions.statuses().stream()
+    return statuses().stream()
         .filter(FunctionStatus::broken)
         .map(FunctionStatus::describe)
         .findFirst();
+  }
+
+  private List<FunctionStatus> statuses() {
+    return byClass.values().stream().flatMap(each -> each.statuses().stream()).toList();
   }
 
   public ClusterStatus status(int workers, FairQueue queue, @Nullable String storageProblem) {
@@ -263,7 +324,7 @@ public final class Fleet {
         neverDialled,
         problem(),
         storageProblem,
-        functions.statuses(),
+        statuses(),
         context.settings.speeds());
   }
 }

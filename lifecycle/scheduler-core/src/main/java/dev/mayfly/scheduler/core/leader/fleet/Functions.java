@@ -1,22 +1,27 @@
 package dev.mayfly.scheduler.core.leader.fleet;
 
 import dev.mayfly.scheduler.api.FunctionStatus;
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the function for each invocation. They take turns, and each has a throttle of its own. A
- * broken one is passed over, unless all are.
+ * Chooses the function for each invocation of one class of worker. They take turns, and each has a
+ * throttle of its own. A broken one is passed over, unless all are.
  */
 final class Functions {
   private final List<WorkerFunction> all;
   private int turn;
 
-  Functions(LeaderContext context) {
+  /** Their invocations that have yet to dial in, and are still waited for. */
+  int starting;
+
+  Functions(LeaderContext context, WorkerClass workerClass) {
     all =
-        context.settings.functions().stream()
-            .map(name -> new WorkerFunction(name, context))
+        context.settings.functionSpecs().stream()
+            .filter(spec -> spec.workerClass().equals(workerClass))
+            .map(spec -> new WorkerFunction(spec, context))
             .toList();
   }
 

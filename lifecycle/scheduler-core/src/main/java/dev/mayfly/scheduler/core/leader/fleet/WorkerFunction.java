@@ -1,6 +1,8 @@
 package dev.mayfly.scheduler.core.leader.fleet;
 
 import dev.mayfly.scheduler.api.FunctionStatus;
+import dev.mayfly.scheduler.core.FunctionSpec;
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ final class WorkerFunction {
   private static final long QUICK_PROBE_MS = 1000;
 
   final String name;
+  final WorkerClass workerClass;
   final Throttle throttle;
 
   private final LeaderContext context;
@@ -25,8 +28,9 @@ final class WorkerFunction {
   private boolean broken;
   private @Nullable String problem;
 
-  WorkerFunction(String name, LeaderContext context) {
-    this.name = name;
+  WorkerFunction(FunctionSpec spec, LeaderContext context) {
+    name = spec.name();
+    workerClass = spec.workerClass();
     this.context = context;
     throttle = new Throttle(context);
   }

@@ -1,41 +1,56 @@
 package dev.mayfly.scheduler.core.leader.placement;
 
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The executors that could take a task now, by which jobs they may run. Each set is oldest first.
+ * The executors that could take a task now, by which tasks they may run. Each set is oldest first.
  */
 final class IdleExecutors {
   /** With when each became idle. */
   private final Map<Executor, Long> all = new LinkedHashMap<>();
 
-  private final SequencedSet<Executor> shared = new LinkedHashSet<>();
-  private final Map<String, SequencedSet<Executor>> dedicated = new LinkedHashMap<>();
+  private final Map<WorkerClass, SequencedSet<Executor>> shared = new HashMap<>();
+  private final Map<Dedication, SequencedSet<Executor>> dedicated = new LinkedHashMap<>();
+
+  /** The only job that some executors may run, and their class. */
+  record Dedication(@Nullable String job, WorkerClass workerClass) {
+    static Dedication of(Executor executor) {
+      return new Dedication(executor.dedicatedTo(), executor.workerClass());
+    }
+  }
 
   void add(Executor executor, long nowMs) {
-    String job = executor.dedicatedTo();
-    if (job == null) {
-      shared.add(executor);
+    if (executor.dedicatedTo() == null) {
+      shared(executor.workerClass()).add(executor);
     } else {
-      shared.remove(executor);
-      dedicated.computeIfAbsent(job, _ -> new LinkedHashSet<>()).add(executor);
+      shared(executor.workerClass()).remove(executor);
+      dedicated.computeIfAbsent(Dedication.of(executor), _ -> new LinkedHashSet<>()).add(executor);
     }
     all.putIfAbsent(executor, nowMs);
   }
 
   void remove(Executor executor) {
     all.remove(executor);
-    shared.remove(executor);
-    SequencedSet<Executor> own = dedicated.get(executor.dedicatedTo());
-    if (own != null && own.remove(executor) && own.isEmpty()) {
-      dedicated.remove(executor.dedicatedTo());
-    }
+    shared(executor.workerClass()).remove(executor);
+    dedicated.computeIfPresent(
+        Dedication.of(executor), (_, own) -> own.remove(executor) && own.isEmpty() ? null : own);
+  }
+
+  int size(WorkerClass workerClass) {
+    return shared(workerClass).size()
+        + dedicated.entrySet().stream()
+            .filter(own -> own.getKey().workerClass().equals(workerClass))
+            .mapToInt(own -> own.getValue().size())
+            .sum();
   }
 
   int size() {
@@ -49,13 +64,13 @@ final class IdleExecutors {
         .map(Map.Entry::getKey);
   }
 
-  /** Those that may run any job. A live view. */
-  SequencedSet<Executor> shared() {
-    return shared;
+  /** Those of a class that may run any job. A live view. */
+  SequencedSet<Executor> shared(WorkerClass workerClass) {
+    return shared.computeIfAbsent(workerClass, _ -> new LinkedHashSet<>());
   }
 
   /** For each job that has idle executors to itself, a live view of them. */
-  List<Map.Entry<String, SequencedSet<Executor>>> dedicated() {
+  List<Map.Entry<Dedication, SequencedSet<Executor>>> dedicated() {
     return dedicated.entrySet().stream().map(Map.Entry::copyOf).toList();
   }
 }

@@ -2,9 +2,11 @@ package dev.mayfly.scheduler.core.leader.placement;
 
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Metric;
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.leader.sharing.FairQueue;
+import dev.mayfly.scheduler.core.leader.sharing.FleetMix;
 import dev.mayfly.scheduler.core.leader.sharing.JobQueue;
 import dev.mayfly.scheduler.core.leader.sharing.ReadBudget;
 import dev.mayfly.scheduler.core.state.Job;
@@ -33,6 +35,7 @@ public final class Placement {
   private static final int TIMEOUTS_BETWEEN_STAGES = 5;
 
   public final ReadBudget reads;
+  public final FleetMix mix;
 
   private final LeaderContext context;
   private final FairQueue queue;
@@ -64,10 +67,15 @@ public final class Placement {
     this.stages = stages;
     this.hosts = hosts;
     reads = new ReadBudget(context);
+    mix = new FleetMix(queue);
   }
 
   public int idle() {
     return idle.size();
+  }
+
+  public int idle(WorkerClass workerClass) {
+    return idle.size(workerClass);
   }
 
   public int parked() {
@@ -156,22 +164,29 @@ public final class Placement {
   public void place() {
     reads.unpark(this::workersOf).forEach(this::requeue);
     for (var own : idle.dedicated()) {
-      JobQueue job = running(own.getKey());
+      JobQueue job = running(own.getKey().job());
       while (job != null
-          && job.waiting() > 0
+          && job.waiting(own.getKey().workerClass()) > 0
+          && mix.mayStart(own.getKey().workerClass()) > 0
           && job.held < job.share
           && canUse(own.getValue(), job)
           && keepsItsTurn(job)) {
         launch(job, own.getValue());
       }
     }
-    while (queue.waiting() > 0 && !idle.shared().isEmpty()) {
-      Optional<JobQueue> next = queue.next(job -> canUse(idle.shared(), job));
+    context.classes.all().forEach(this::placeShared);
+  }
+
+  private void placeShared(WorkerClass workerClass) {
+    SequencedSet<Executor> shared = idle.shared(workerClass);
+    while (!shared.isEmpty() && mix.mayStart(workerClass) > 0) {
+      Optional<JobQueue> next =
+          queue.next(job -> job.waiting(workerClass) > 0 && canUse(shared, job));
       if (next.isEmpty()) {
         return;
       }
       next.get().beginTurn(context.nowMs());
-      launch(next.get(), idle.shared());
+      launch(next.get(), shared);
     }
   }
 
@@ -194,8 +209,8 @@ public final class Placement {
                 .count();
   }
 
-  private @Nullable JobQueue running(String id) {
-    Job job = context.state.job(id);
+  private @Nullable JobQueue running(@Nullable String id) {
+    Job job = id == null ? null : context.state.job(id);
     return job == null ? null : queue.of(job);
   }
 
@@ -259,20 +274,31 @@ public final class Placement {
   }
 
   /**
-   * Returns the idle dedicated executors that are in the way: all those of jobs that have ended,
-   * and enough others to free {@code wanted} slots. As in {@link #surplus}, an engaged one stays.
+   * Returns the idle executors that are in the way: all that are dedicated to jobs that have ended,
+   * and enough others, dedicated or of a class that is not wanted, to free {@code wanted} slots. As
+   * in {@link #surplus}, an engaged one stays.
    */
   public List<Executor> inTheWay(int wanted) {
     List<Executor> found = new ArrayList<>();
     for (var own : idle.dedicated()) {
       own.getValue().stream()
           .limit(
-              running(own.getKey()) == null ? Long.MAX_VALUE : Math.max(0, wanted - found.size()))
+              running(own.getKey().job()) == null
+                  ? Long.MAX_VALUE
+                  : Math.max(0, wanted - found.size()))
           .filter(executor -> !executor.engaged())
           .forEach(found::add);
     }
     // If all started a new JVM, a large job would end in a storm of starts for nobody.
     found.stream().limit(queue.waiting()).forEach(Executor::keepSandbox);
+    for (WorkerClass each : context.classes.all()) {
+      if (found.size() < wanted && mix.mayStart(each) == 0) {
+        idle.shared(each).stream()
+            .limit((long) wanted - found.size())
+            .filter(executor -> !executor.engaged())
+            .forEach(found::add);
+      }
+    }
     return found;
   }
 

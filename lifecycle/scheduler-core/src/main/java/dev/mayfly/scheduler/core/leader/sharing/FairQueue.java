@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.state.Job;
@@ -15,18 +16,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the next task. Jobs with a head start go first. Otherwise it comes from the waiting
- * analyst who holds the fewest workers, and among that analyst's jobs of the highest priority from
- * the one that holds the fewest. Ties go to whoever has waited longest.
+ * analyst who holds the least memory, and among that analyst's jobs of the highest priority from
+ * the one that holds the least. Ties go to whoever has waited longest.
  */
 public final class FairQueue {
   /** One analyst's running jobs. */
   static final class Analyst {
     final List<JobQueue> jobs = new ArrayList<>();
     int held;
+    long heldMb;
     int waiting;
   }
 
@@ -36,8 +40,12 @@ public final class FairQueue {
   private final Map<Job, JobQueue> jobs = new LinkedHashMap<>();
   private final Map<Executor, JobQueue> charged = new HashMap<>();
   private final Set<Analyst> waitingAnalysts = new LinkedHashSet<>();
-  private int waiting;
-  private int held;
+  private final ClassCounts waiting = new ClassCounts();
+  private final ClassCounts held = new ClassCounts();
+
+  /** The classes whose workers can't be had now, though others can. Their tasks claim no slots. */
+  private Set<WorkerClass> lacking = Set.of();
+
   private long tickedAtMs;
 
   public FairQueue(LeaderContext context) {
@@ -63,25 +71,66 @@ public final class FairQueue {
     return headStarts.firstWaiting().isPresent();
   }
 
+  /** Says of which classes more workers can be had. */
+  public void setAvailable(Predicate<WorkerClass> available) {
+    List<WorkerClass> awaited = waiting.classes();
+    lacking =
+        Stream.concat(awaited.stream(), held.classes().stream()).anyMatch(available)
+            ? awaited.stream().filter(available.negate()).collect(Collectors.toSet())
+            : Set.of();
+  }
+
+  boolean lacks(WorkerClass workerClass) {
+    return lacking.contains(workerClass);
+  }
+
+  /** The workers that a job holds, or waits for and could get. */
+  ClassCounts demand(JobQueue queue) {
+    ClassCounts demand = new ClassCounts();
+    queue.holds.classes().forEach(each -> demand.add(each, queue.holds.of(each)));
+    queue
+        .waiting
+        .classes()
+        .forEach(each -> demand.add(each, lacks(each) ? 0 : queue.waiting(each)));
+    return demand;
+  }
+
   Shares.Claim claim(JobQueue queue) {
-    int demand = queue.held + queue.waiting();
-    return new Shares.Claim(Math.min(demand, headStarts.slots(queue)), queue.held, demand);
+    ClassCounts demand = demand(queue);
+    return new Shares.Claim(
+        Math.min(demand.total(), headStarts.slots(queue)),
+        queue.held,
+        demand.total(),
+        (double) demand.megabytes() / context.classes.all().getLast().memoryMb());
+  }
+
+  /** The classes that tasks wait for, the largest first. */
+  public List<WorkerClass> awaited() {
+    return waiting.classes();
   }
 
   /** The number of runnable tasks that have no worker. */
   public int waiting() {
-    return waiting;
+    return waiting.total();
+  }
+
+  public int waiting(WorkerClass workerClass) {
+    return waiting.of(workerClass);
   }
 
   /** The number of workers that count against a job. */
   public int held() {
-    return held;
+    return held.total();
+  }
+
+  int held(WorkerClass workerClass) {
+    return held.of(workerClass);
   }
 
   /** The part of the slots that other jobs leave to this one, or that it could take from them. */
   public double shareOfCluster(Job job) {
     JobQueue own = jobs.get(job);
-    double others = held - (own == null ? 0 : own.held);
+    double others = held() - (own == null ? 0 : own.held);
     return Math.max(1 - others / context.settings.slots(), 1.0 / Math.max(1, jobs.size()));
   }
 
@@ -117,22 +166,54 @@ public final class FairQueue {
   public void clear(Job job) {
     JobQueue queue = jobs.get(job);
     if (queue != null) {
-      countWaiting(queue.analyst, -queue.waiting());
-      queue.clear();
+      for (WorkerClass each : queue.waiting.classes()) {
+        countWaiting(queue, each, -queue.waiting(each));
+        queue.queueOf(each).clear();
+      }
     }
   }
 
   public void add(Task task, boolean retry) {
     JobQueue queue = jobs.get(task.job());
-    if (queue != null && queue.add(task, retry, context.wallMs())) {
-      countWaiting(queue.analyst, 1);
+    if (queue != null) {
+      add(
+          queue,
+          new JobQueue.Waiting(
+              task, task.lease() != null, retry, task.weightLeft(), context.wallMs()));
+    }
+  }
+
+  private void add(JobQueue queue, JobQueue.Waiting task) {
+    WorkerClass needed = context.classes.of(task.task());
+    if (queue.queueOf(needed).add(task)) {
+      countWaiting(queue, needed, 1);
+      remove(queue, task.task(), other -> !other.equals(needed));
+    }
+  }
+
+  /** Moves the job's waiting tasks to the classes that they now need. */
+  public void reclassify(Job job) {
+    JobQueue queue = jobs.get(job);
+    if (queue != null) {
+      queue
+          .waiting
+          .classes()
+          .forEach(each -> queue.queueOf(each).all().forEach(task -> add(queue, task)));
     }
   }
 
   public void remove(Task task) {
     JobQueue queue = jobs.get(task.job());
-    if (queue != null && queue.remove(task)) {
-      countWaiting(queue.analyst, -1);
+    if (queue != null) {
+      remove(queue, task, _ -> true);
+    }
+  }
+
+  private void remove(JobQueue queue, Task task, Predicate<WorkerClass> from) {
+    for (WorkerClass each : queue.waiting.classes()) {
+      if (from.test(each) && queue.queueOf(each).remove(task)) {
+        countWaiting(queue, each, -1);
+      }
     }
   }
 
@@ -148,31 +229,31 @@ public final class FairQueue {
         .map(queue::equals)
         .orElseGet(
             () ->
-                waitingAnalysts.stream().allMatch(other -> other.held >= queue.analyst.held)
+                waitingAnalysts.stream().allMatch(other -> other.heldMb >= queue.analyst.heldMb)
                     && !queue.outranked()
                     && queue.analyst.jobs.stream()
                         .filter(
                             other -> other.waiting() > 0 && other.priority() == queue.priority())
-                        .allMatch(other -> other.held >= queue.held));
+                        .allMatch(other -> other.holds.megabytes() >= queue.holds.megabytes()));
   }
 
   /** Removes the task of one job that is best for this worker. There must be one. */
   public JobQueue.Waiting take(JobQueue queue, Executor executor) {
     waitingAnalysts.remove(queue.analyst);
-    countWaiting(queue.analyst, -1);
-    return queue.take(executor, context.nowMs());
+    countWaiting(queue, executor.workerClass(), -1);
+    return queue.queueOf(executor.workerClass()).take(executor, context.nowMs());
   }
 
   private Optional<JobQueue> neediest(Predicate<JobQueue> able) {
     JobQueue best = null;
     for (Analyst analyst : waitingAnalysts) {
-      if (best == null || analyst.held < best.analyst.held) {
+      if (best == null || analyst.heldMb < best.analyst.heldMb) {
         best =
             analyst.jobs.stream()
                 .filter(each -> each.waiting() > 0 && able.test(each))
                 .min(
                     Comparator.comparing(JobQueue::priority, Comparator.reverseOrder())
-                        .thenComparingInt(each -> each.held))
+                        .thenComparingLong(each -> each.holds.megabytes()))
                 .orElse(best);
       }
     }
@@ -182,21 +263,28 @@ public final class FairQueue {
   /** Counts the worker against a job, or against none. */
   public void charge(Executor executor, @Nullable Job job) {
     JobQueue queue = job == null ? null : jobs.get(job);
-    countHeld(queue == null ? charged.remove(executor) : charged.put(executor, queue), -1);
-    countHeld(queue, 1);
+    countHeld(
+        queue == null ? charged.remove(executor) : charged.put(executor, queue),
+        executor.workerClass(),
+        -1);
+    countHeld(queue, executor.workerClass(), 1);
   }
 
-  private void countHeld(@Nullable JobQueue queue, int change) {
+  private void countHeld(@Nullable JobQueue queue, WorkerClass workerClass, int change) {
     if (queue != null) {
       queue.held += change;
+      queue.holds.add(workerClass, change);
       queue.analyst.held += change;
-      held += change;
+      queue.analyst.heldMb += (long) change * workerClass.memoryMb();
+      held.add(workerClass, change);
     }
   }
 
-  private void countWaiting(Analyst analyst, int change) {
+  private void countWaiting(JobQueue queue, WorkerClass workerClass, int change) {
+    Analyst analyst = queue.analyst;
+    queue.waiting.add(workerClass, change);
     analyst.waiting += change;
-    waiting += change;
+    waiting.add(workerClass, change);
     if (analyst.waiting > 0) {
       waitingAnalysts.add(analyst);
     } else {

@@ -1,16 +1,13 @@
 package dev.mayfly.scheduler.core.leader.sharing;
 
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.executors.Executor;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Stage;
 import dev.mayfly.scheduler.core.state.Tally;
 import dev.mayfly.scheduler.core.state.Task;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.PriorityQueue;
-import java.util.SequencedMap;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One running job's runnable tasks, and how many workers it holds. */
@@ -19,28 +16,11 @@ public final class JobQueue {
   public record Waiting(
       Task task, boolean backup, boolean retry, double weight, long sinceWallMs) {}
 
-  /**
-   * Backups and merges go first, since a peer may have yielded for one. Then come interrupted
-   * tasks, so that a hand-off is short and a doomed job fails early. Then the largest go first, so
-   * that a stage ends on its smallest.
-   */
-  private static final Comparator<Waiting> ORDER =
-      Comparator.comparing(Waiting::backup, Comparator.reverseOrder())
-          .thenComparing(waiting -> waiting.task().merge() == null)
-          .thenComparing(Waiting::retry, Comparator.reverseOrder())
-          .thenComparingInt(waiting -> waiting.task().stage().index())
-          .thenComparing(Comparator.comparingDouble(Waiting::weight).reversed())
-          .thenComparingInt(waiting -> waiting.task().index());
-
-  /** For how long others take later tasks before a hinted one. It spans a slow last write. */
-  private static final long HINT_MS = 5000;
-
-  /** One that is not {@code told} only lets the next worker be told of the task behind it. */
-  private record Hint(Waiting waiting, long untilMs, boolean told) {}
-
   public final Job job;
   public final FairQueue.Analyst analyst;
   public int held;
+  final ClassCounts holds = new ClassCounts();
+  final ClassCounts waiting = new ClassCounts();
 
   /** The slot time that the job has had, under this leader and earlier ones. */
   long usedMs;
@@ -50,12 +30,7 @@ public final class JobQueue {
 
   private long turnBeganMs;
 
-  private final PriorityQueue<Waiting> queue = new PriorityQueue<>(ORDER);
-
-  /** The rest of the waiting tasks, the oldest hint first. */
-  private final SequencedMap<Executor, Hint> hints = new LinkedHashMap<>();
-
-  private final Set<Task> queued = new HashSet<>();
+  private final Map<WorkerClass, TaskQueue> queues = new TreeMap<>();
 
   JobQueue(Job job, FairQueue.Analyst analyst, long wallMs) {
     this.job = job;
@@ -89,79 +64,25 @@ public final class JobQueue {
   }
 
   public int waiting() {
-    return queued.size();
+    return waiting.total();
   }
 
-  public boolean add(Task task, boolean retry, long wallMs) {
-    return queued.add(task)
-        && queue.add(new Waiting(task, task.lease() != null, retry, task.weightLeft(), wallMs));
+  public int waiting(WorkerClass workerClass) {
+    return waiting.of(workerClass);
+  }
+
+  TaskQueue queueOf(WorkerClass workerClass) {
+    return queues.computeIfAbsent(workerClass, _ -> new TaskQueue());
   }
 
   /**
-   * Sets the next task aside for a busy worker, which may start to read its input. The task still
-   * waits, and goes to any worker that would otherwise idle. The worker is not told of a task that
-   * resumes or has inputs of its own, and that goes to the first worker without a hint.
+   * Sets the next task of its class aside for a busy worker, and returns it if the worker may know.
    */
   public @Nullable Task hint(Executor executor, Stage stage, long nowMs) {
-    dropHint(executor);
-    Waiting next = queue.peek();
-    if (next == null) {
-      return null;
-    }
-    Task task = next.task();
-    boolean told =
-        task.stage().equals(stage)
-            && task.merge() == null
-            && task.head() == null
-            && task.lease() == null;
-    hints.put(executor, new Hint(queue.remove(), nowMs + HINT_MS, told));
-    return told ? task : null;
+    return queueOf(executor.workerClass()).hint(executor, stage, nowMs);
   }
 
   public @Nullable Task hintedTo(Executor executor) {
-    Hint hint = hints.get(executor);
-    return hint == null || !hint.told() ? null : hint.waiting().task();
-  }
-
-  private void dropHint(Executor executor) {
-    Hint hint = hints.remove(executor);
-    if (hint != null) {
-      queue.add(hint.waiting());
-    }
-  }
-
-  /** A worker gets its hinted task, unless that would pass an interrupted one. */
-  Waiting take(Executor executor, long nowMs) {
-    if (hintedTo(executor) == null) {
-      dropHint(executor);
-      hints.entrySet().stream()
-          .filter(each -> !each.getValue().told())
-          .findFirst()
-          .ifPresent(each -> dropHint(each.getKey()));
-    }
-    Hint own = hints.remove(executor);
-    while (!hints.isEmpty()
-        && ((own == null && queue.isEmpty()) || hints.firstEntry().getValue().untilMs() <= nowMs)) {
-      dropHint(hints.firstEntry().getKey());
-    }
-    Waiting next = own == null ? queue.remove() : own.waiting();
-    if (!next.retry() && !queue.isEmpty() && queue.element().retry()) {
-      queue.add(next);
-      next = queue.remove();
-    }
-    queued.remove(next.task());
-    return next;
-  }
-
-  public boolean remove(Task task) {
-    return queued.remove(task)
-        && (queue.removeIf(waiting -> waiting.task().equals(task))
-            || hints.values().removeIf(hint -> hint.waiting().task().equals(task)));
-  }
-
-  void clear() {
-    queue.clear();
-    hints.clear();
-    queued.clear();
+    return queueOf(executor.workerClass()).hintedTo(executor);
   }
 }

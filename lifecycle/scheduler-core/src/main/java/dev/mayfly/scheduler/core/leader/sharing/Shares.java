@@ -13,20 +13,29 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Max-min fair shares in whole slots. */
+/** Shares in whole slots, which are max-min fair in memory. */
 public final class Shares {
   /**
    * What an analyst or a job asks for.
    *
    * @param first the part of the demand that has a head start, and is met whatever others ask
+   * @param memory that of the whole demand, in workers of the smallest size
    */
-  record Claim(int first, int held, int demand) {
-    Claim plus(Claim other) {
-      return new Claim(first + other.first, held + other.held, demand + other.demand);
+  record Claim(int first, int held, int demand, double memory) {
+    Claim(int first, int held, int demand) {
+      this(first, held, demand, demand);
     }
 
-    private int at(int level) {
-      return Math.clamp(level, first, demand);
+    Claim plus(Claim other) {
+      return new Claim(
+          first + other.first, held + other.held, demand + other.demand, memory + other.memory);
+    }
+
+    /** It rounds up, so that the largest workers too get a first slot. */
+    private int at(long level) {
+      return demand == 0
+          ? 0
+          : Math.clamp((long) Math.ceil((double) level * demand / memory), first, demand);
     }
   }
 
@@ -107,14 +116,15 @@ public final class Shares {
    * so that no slot moves between equals.
    */
   static int[] of(int slots, List<Claim> claims) {
-    int level = 0;
-    for (int step = Integer.highestOneBit(slots); step > 0; step /= 2) {
-      int higher = level + step;
+    long level = 0;
+    double most = claims.stream().mapToDouble(Claim::memory).max().orElse(0);
+    for (long step = Long.highestOneBit((long) Math.ceil(most)); step > 0; step /= 2) {
+      long higher = level + step;
       if (claims.stream().mapToLong(claim -> claim.at(higher)).sum() <= slots) {
         level = higher;
       }
     }
-    int even = level;
+    long even = level;
     int[] shares = claims.stream().mapToInt(claim -> claim.at(even)).toArray();
     IntStream.range(0, shares.length)
         .filter(i -> claims.get(i).at(even + 1) > shares[i])

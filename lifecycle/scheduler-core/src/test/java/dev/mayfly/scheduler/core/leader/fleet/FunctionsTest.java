@@ -6,6 +6,7 @@ import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.Event.InvocationResult;
 import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.core.WorkerClass;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.state.State;
 import java.time.Instant;
@@ -120,10 +121,10 @@ class FunctionsTest {
     context.setWallClock(Instant.ofEpochMilli(context.wallMs() + TICK_MS));
     context.tick();
     fleet.tick();
-    fleet.supply(workers - alive, alive);
+    fleet.supply(WorkerClass.USUAL, workers - alive, alive);
     while (!calls.isEmpty()) {
       answer(calls.remove());
-      fleet.supply(workers - alive, alive);
+      fleet.supply(WorkerClass.USUAL, workers - alive, alive);
     }
   }
 

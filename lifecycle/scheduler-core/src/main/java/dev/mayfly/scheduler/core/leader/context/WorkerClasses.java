@@ -1,0 +1,57 @@
+package dev.mayfly.scheduler.core.leader.context;
+
+import dev.mayfly.scheduler.core.FunctionSpec;
+import dev.mayfly.scheduler.core.WorkerClass;
+import dev.mayfly.scheduler.core.state.Task;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+
+/** The classes of worker that the functions give, and the one on which each task runs. */
+public final class WorkerClasses {
+  private final NavigableSet<WorkerClass> all = new TreeSet<>();
+
+  WorkerClasses(List<FunctionSpec> functions) {
+    functions.forEach(function -> all.add(function.workerClass()));
+  }
+
+  /** The largest first. */
+  public SequencedSet<WorkerClass> all() {
+    return Collections.unmodifiableSequencedSet(all.reversed());
+  }
+
+  /** The one for a stage that asks for no size. */
+  public WorkerClass usual() {
+    return withAtLeast(WorkerClass.USUAL.memoryMb());
+  }
+
+  /** That of a worker which says that it has so much memory, and whose function is not known. */
+  public WorkerClass ofWorker(int memoryMb) {
+    return Objects.requireNonNullElse(all.floor(sized(memoryMb)), all.first());
+  }
+
+  public Optional<WorkerClass> above(WorkerClass outgrown) {
+    return Optional.ofNullable(all.higher(outgrown));
+  }
+
+  /** No function gives it if another release planned the task's job. */
+  public WorkerClass of(Task task) {
+    int askedMb = task.stage().spec().getMemoryMb();
+    WorkerClass size = askedMb == 0 ? usual() : withAtLeast(askedMb);
+    return new WorkerClass(task.job().planFormat(), size.memoryMb());
+  }
+
+  /** The smallest with so much memory, or else the largest. */
+  private WorkerClass withAtLeast(int memoryMb) {
+    return Objects.requireNonNullElse(all.ceiling(sized(memoryMb)), all.last());
+  }
+
+  /** An operator can so far name only functions of the scheduler's own release. */
+  private WorkerClass sized(int memoryMb) {
+    return new WorkerClass(all.last().level(), memoryMb);
+  }
+}
