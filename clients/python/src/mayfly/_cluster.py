@@ -27,6 +27,8 @@ class JobOptions(TypedDict, total=False):
     """The options of `mayfly sql` and `mayfly submit` that have these names."""
 
     key: str | None
+    on_change: Literal["keep", "rerun"] | None
+    allow_loop: bool
     replace: bool
     name: str | None
     deadline: str | datetime.timedelta | None

@@ -18,19 +18,6 @@ public interface Catalog {
     DATA
   }
 
-  /** Which rows of a table reach a plan's result. A table that is read twice has the later one. */
-  enum RowsTaken {
-    /** The plan only tests other rows against it. */
-    NO_ROWS,
-    UNKNOWN_ROWS,
-    /** They are filtered or reshaped, and take no column from another table. */
-    SOME_ROWS,
-    /** Every row, but some columns are dropped or computed. */
-    CHANGED_ROWS,
-    /** Every row, with every column as it is or in a sum. */
-    ALL_ROWS
-  }
-
   /**
    * Pins the files at a location, in key order: one key, a key prefix or a glob. For a published
    * output, they are the data files of its newest manifest. Markers, such as {@code _SUCCESS}, are
@@ -47,11 +34,11 @@ public interface Catalog {
 
   /**
    * Hears of each scan in a finished plan of SQL or a dataflow. A location that is resolved and has
-   * no such scan counts as read in every folder, with {@link RowsTaken#UNKNOWN_ROWS}.
+   * no such scan counts as read in every folder.
    *
    * @param inFolder whether the scan reads the files of a file's folder
    */
-  default void willScan(String location, Predicate<InputFile> inFolder, RowsTaken rows) {}
+  default void willScan(String location, Predicate<InputFile> inFolder) {}
 
   /** Streams a range of a pinned file. */
   InputStream read(InputFile file, long offset, long length) throws IOException;

@@ -48,7 +48,7 @@ final class Samples {
   }
 
   static ReserveRequest reservation() {
-    return new ReserveRequest("key", "hash", 1, "output", false, 1L, "try");
+    return ReserveRequest.of("key", "hash", 1, "output").readVersion(1L).tryId("try").build();
   }
 
   static SubmitRequest plan() {

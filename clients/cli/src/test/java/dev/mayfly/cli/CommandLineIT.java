@@ -273,7 +273,7 @@ class CommandLineIT {
   @Test
   void aCancelOutlastsAnOutageThatAStatusDoesNot() throws Exception {
     var reservation =
-        new ReserveRequest("unwanted", "hash", System.currentTimeMillis(), "unwanted", false);
+        ReserveRequest.of("unwanted", "hash", System.currentTimeMillis(), "unwanted").build();
     String job = cluster.client().api().reserve(reservation).id();
     List<String> majority = List.of("scheduler-1", "scheduler-2");
     for (String member : majority) {

@@ -13,6 +13,7 @@ import java.util.OptionalLong;
  * _mayfly/logs/JOB/attempts.json.gz       an ended job's timeline, written by the leader
  * _mayfly/markers/SEQUENCE-CLUSTER-NONCE  how far the log had got: see {@link MarkerKey}
  * _mayfly/receipts/MARKER-JOB             a result's key and sources: see {@link ReceiptKey}
+ * _mayfly/keys/outputs/HASH/...           each success of a key, for good: see {@link KeyMarks}
  * _mayfly/given-up/NUMBER-NONCE           the jobs whose results this disk has lost
  * _mayfly/witnesses/NONCE                 tells the disk on which a loss is being accepted
  * _mayfly/file-folders/FOLDER/_mark       an output was published among this folder's files

@@ -9,6 +9,7 @@ import dev.mayfly.http.Durations;
 import dev.mayfly.scheduler.api.JobLimits;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.OnChange;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,9 +36,24 @@ public abstract class SubmittingCommand extends FollowingCommand {
   @Option(
       names = "--retry",
       description =
-          "With --key: join its job if that runs, and start anew if it failed or its input has"
-              + " changed. An append is applied once.")
+          "With --key: join its job if that runs, start anew if it failed, and return its success"
+              + " if nothing has changed. Anything else is refused.")
   private boolean retry;
+
+  @Option(
+      names = "--on-change",
+      paramLabel = "keep|rerun",
+      description =
+          "With --retry, if something has changed since the key succeeded: return that job, or run"
+              + " on what is there now.")
+  private @Nullable String onChange;
+
+  @Option(
+      names = "--allow-loop",
+      description =
+          "With --retry: replace PATH even if the input was made from an older version of it, or"
+              + " by way of a path that several keys write.")
+  private boolean allowLoop;
 
   @Option(names = "--name", paramLabel = "NAME", description = "What lists of jobs call it.")
   private @Nullable String name;
@@ -71,7 +87,25 @@ public abstract class SubmittingCommand extends FollowingCommand {
 
   /** Whether any option concerns a result that is kept. */
   protected final boolean publishes() {
-    return output != null || replace || detach || key != null || retry || json();
+    return output != null
+        || replace
+        || detach
+        || key != null
+        || retry
+        || onChange != null
+        || allowLoop
+        || json();
+  }
+
+  private OnChange onChange() {
+    return switch (onChange) {
+      case null -> OnChange.REFUSE;
+      case "keep" -> OnChange.KEEP;
+      case "rerun" -> OnChange.RERUN;
+      default ->
+          throw new IllegalArgumentException(
+              "--on-change is keep or rerun, not '" + onChange + "'");
+    };
   }
 
   private Submission withOptions(Submission plain) {
@@ -81,6 +115,8 @@ public abstract class SubmittingCommand extends FollowingCommand {
         .limitedTo(new JobLimits(deadlineMs, maxCost, priority))
         .withKey(key)
         .retrying(retry)
+        .onChange(onChange())
+        .allowingLoop(allowLoop)
         .named(name == null ? plain.name() : name);
   }
 

@@ -11,6 +11,7 @@ import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
+import dev.mayfly.scheduler.api.Loop;
 import dev.mayfly.scheduler.api.MemberStatus;
 import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.PutRequest;
@@ -158,6 +159,16 @@ public final class SchedulerApi implements LeaderChecks {
   /** Says whose the profile's token is. */
   public SignedIn me() throws IOException {
     return get("/v1/me", SignedIn.class);
+  }
+
+  /** Lists the outputs that were made from their own earlier versions by way of other paths. */
+  public Loop.Listing loops() throws IOException {
+    return get("/v1/loops", Loop.Listing.class);
+  }
+
+  /** The calls about tables. */
+  public CatalogApi catalog() {
+    return new CatalogApi(leader);
   }
 
   /** Lists the live workers. */

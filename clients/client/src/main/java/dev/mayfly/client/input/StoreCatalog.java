@@ -9,18 +9,15 @@ import dev.mayfly.api.task.InputFile;
 import dev.mayfly.api.task.Speeds;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.retry.FilesRead;
-import dev.mayfly.client.retry.Fingerprint;
-import dev.mayfly.client.retry.Fingerprint.Likeness;
 import dev.mayfly.client.retry.OutputsRead;
-import dev.mayfly.client.retry.TableHashes;
 import dev.mayfly.formats.OutputFormat;
 import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.ClusterSpeeds;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.InputListing;
-import dev.mayfly.scheduler.api.KeyStatus;
 import dev.mayfly.scheduler.api.OutputPaths;
+import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.storage.BucketKey;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectChangedException;
@@ -28,7 +25,6 @@ import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +32,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
@@ -177,13 +172,23 @@ public final class StoreCatalog implements Catalog {
   }
 
   /** The keys of the manifests that the plan reads, as a reservation names them. */
-  public SequencedMap<String, RowsTaken> outputsRead() {
+  public List<String> outputsRead() {
     return outputsRead.keys();
   }
 
+  /** Whether the plan reads more outputs than a reservation can name. */
+  public boolean readsMoreOutputs() {
+    return outputsRead.areCut();
+  }
+
+  /** Notes the entries of the catalog of tables that the plan reads. */
+  public void willRead(List<Read> entries) {
+    entries.forEach(filesRead::found);
+  }
+
   @Override
-  public void willScan(String location, Predicate<InputFile> inFolder, RowsTaken rows) {
-    outputsRead.scanned(location, inFolder, rows);
+  public void willScan(String location, Predicate<InputFile> inFolder) {
+    outputsRead.scanned(location, inFolder);
   }
 
   /** Equal for two plannings only if they found the same files, unchanged. */
@@ -191,42 +196,9 @@ public final class StoreCatalog implements Catalog {
     return filesRead.hash();
   }
 
-  /**
-   * Identifies the files that the plan reads, and says whether those of a key's last result had the
-   * same names and bytes, whatever their ETags are now.
-   *
-   * @param hashesEtags whether the request is identified by its plan, which holds the ETags
-   */
-  public InputListing inputListing(KeyStatus key, boolean hashesEtags) throws IOException {
-    Fingerprint files = filesRead.fingerprint(outputsRead);
-    String earlier = key.listing();
-    Likeness likeness =
-        earlier == null ? Likeness.CHANGED : files.compare(earlier, key.copied(), store, notices);
-    return new InputListing(
-        files.text() + filesRead.tables(outputsRead).text(),
-        likeness == Likeness.SAME ? earlier : null,
-        likeness == Likeness.UNKNOWN,
-        likeness != Likeness.CHANGED && hashesEtags && key.copied());
-  }
-
-  /**
-   * Whether the plan finds nothing in some tables that a key's job read, and the rest as they were.
-   */
-  public boolean isCleanedUp(KeyStatus key) {
-    return TableHashes.in(key.listing()).hasLostSomeTo(filesRead.tables(outputsRead));
-  }
-
-  /** The same, after a plan has failed for a missing table. It plans again to see the others. */
-  public boolean isCleanedUp(KeyStatus key, Reading<?> planning) throws IOException {
-    TableHashes earlier = TableHashes.in(key.listing());
-    StoreCatalog lenient = new StoreCatalog(store, slots, speeds, output, _ -> {});
-    lenient.filesRead.passesOverMissing = true;
-    try {
-      var _ = lenient.inOneState(planning);
-    } catch (RuntimeException needsThatTable) {
-      return earlier.isOfOneTable();
-    }
-    return earlier.include(lenient.filesRead.tables(lenient.outputsRead));
+  /** Identifies what the plan reads beside {@link #outputsRead}. */
+  public InputListing inputListing() {
+    return filesRead.listing(outputsRead);
   }
 
   @Override
@@ -256,16 +228,9 @@ public final class StoreCatalog implements Catalog {
       return BucketState.read(
           store, state -> new StoreCatalog(this, state, notices).table(location, hidden));
     }
-    try {
-      Table table = find(snapshot, location, hidden);
-      filesRead.found(location, table);
-      return table;
-    } catch (BadInputException e) {
-      if (filesRead.passesOverMissing && e.getCause() instanceof NoSuchFileException) {
-        return new Table(List.of(), List.of());
-      }
-      throw e;
-    }
+    Table table = find(snapshot, location, hidden);
+    filesRead.found(location, table);
+    return table;
   }
 
   private Table find(BucketState snapshot, String location, HiddenFiles hidden) throws IOException {

@@ -4,10 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.client.input.StoreCatalog;
-import dev.mayfly.manifest.Manifest;
 import dev.mayfly.protocol.Hashes;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
+import dev.mayfly.scheduler.api.InputListing;
+import dev.mayfly.scheduler.api.catalog.Read;
 import dev.mayfly.storage.BucketKey;
 import java.security.MessageDigest;
 import java.util.ArrayList;
@@ -18,7 +19,6 @@ import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
@@ -26,59 +26,48 @@ import java.util.stream.Stream;
 
 /** Sums up the files that a plan reads, so that a retry shows whether they changed. Thread-safe. */
 public final class FilesRead {
+  private static final int SHORT_CHARACTERS = 16;
+
   /** A hash for each location. */
   private final NavigableSet<String> locations = new ConcurrentSkipListSet<>();
 
   private final Queue<Found> found = new ConcurrentLinkedQueue<>();
 
-  /** Whether a location with no files is an empty table. Such a plan is never run. */
-  public volatile boolean passesOverMissing;
+  /** The catalog's entries, each with its version. */
+  private final NavigableSet<String> entries = new ConcurrentSkipListSet<>();
 
-  private record Found(String location, List<InputFile> files, List<Manifest> versions) {}
+  private record Found(String location, List<InputFile> files) {}
 
   public void clear() {
     locations.clear();
     found.clear();
+    entries.clear();
   }
 
   /** Notes the files of a location. */
   public void found(String location, StoreCatalog.Table table) {
     locations.add(hash(table.files().stream().map(FilesRead::entry)));
-    found.add(new Found(location, table.files(), table.versions()));
+    table.versions().stream()
+        .filter(version -> version.files().isEmpty())
+        .forEach(empty -> locations.add(empty.job()));
+    found.add(new Found(location, table.files()));
   }
 
-  /** Of the tables in which the plan's scans find anything, be it an output with no files. */
-  public TableHashes tables(OutputsRead scans) {
-    Set<String> hashes = new TreeSet<>();
-    for (Found table : found) {
-      List<String> read =
-          Stream.concat(
-                  table.versions().stream()
-                      .filter(version -> scans.reach(table.location(), version.path()))
-                      .map(Manifest::job),
-                  table.files().stream()
-                      .filter(
-                          file ->
-                              !file.isPublished() && scans.reach(table.location(), file.folder()))
-                      .map(FilesRead::entry))
-              .toList();
-      if (!read.isEmpty()) {
-        hashes.add(hash(Stream.concat(Stream.of(table.location()), read.stream())));
-      }
-    }
-    return TableHashes.of(hashes);
+  /** Notes an entry of the catalog, whose version stands for all its files. */
+  public void found(Read entry) {
+    entries.add(entry.id() + "@" + entry.version());
   }
 
   private static String entry(InputFile file) {
     return file.key() + "\0" + file.etag() + "\0";
   }
 
-  /** The log holds such hashes from 0.3.0, so it must be computed in the same way. */
+  /** Equal for two plannings only if they found the same input. Stored keys are compared by it. */
   public String hash() {
-    return hash(locations.stream());
+    return hash(Stream.concat(locations.stream(), entries.stream()));
   }
 
-  static String hash(Stream<String> texts) {
+  private static String hash(Stream<String> texts) {
     MessageDigest digest = Hashes.sha256();
     texts.forEach(text -> digest.update(text.getBytes(UTF_8)));
     return HexFormat.of().formatHex(digest.digest());
@@ -86,10 +75,10 @@ public final class FilesRead {
 
   /**
    * Covers the files that the plan's scans read, but for those of the outputs that its reservation
-   * names, which the cluster compares by how they were made. Only its own bucket is known to be
-   * copied, and an output's key is only ever written once.
+   * names, which the cluster compares as versions. Stored keys are compared by its hashes, so a
+   * change in how they are computed would refuse their retries.
    */
-  public Fingerprint fingerprint(OutputsRead scans) {
+  public InputListing listing(OutputsRead scans) {
     NavigableMap<String, InputFile> byKey = new TreeMap<>();
     for (Found table : found) {
       table.files().stream()
@@ -97,7 +86,7 @@ public final class FilesRead {
           .forEach(file -> byKey.put(file.key(), file));
     }
     Set<String> folders =
-        scans.keys().keySet().stream()
+        scans.keys().stream()
             .map(key -> Layout.jobFolder(ManifestKey.parse(key).orElseThrow().job()))
             .collect(Collectors.toSet());
     List<InputFile> own = new ArrayList<>();
@@ -111,7 +100,17 @@ public final class FilesRead {
         others.add(file.key());
       }
     }
-    return new Fingerprint(own, others.stream());
+    others.addAll(entries);
+    Stream<String> names = own.stream().map(file -> file.key() + "\0" + file.size());
+    return new InputListing(
+        shortHash(Stream.concat(names, others.stream())),
+        shortHash(own.stream().map(file -> file.etag().replace("\"", ""))),
+        own.size(),
+        own.stream().mapToLong(InputFile::size).sum());
+  }
+
+  private static String shortHash(Stream<String> texts) {
+    return hash(texts.map(text -> text + "\0")).substring(0, SHORT_CHARACTERS);
   }
 
   private static String jobFolderOf(String key) {

@@ -154,16 +154,16 @@ final class EncodedJob {
         stages,
         graph.format(),
         columns,
-        shorten(submission.description()),
+        cut(submission.description(), Limits.JOB_SOURCE),
         submission.limits(),
         transaction.equals(Transaction.reading(List.of())) ? null : transaction);
   }
 
   /** Stepping back by a code point never parts a surrogate pair. */
-  private static String shorten(String text) {
-    return text.length() <= Limits.JOB_SOURCE
+  static String cut(String text, int mostCharacters) {
+    return text.length() <= mostCharacters
         ? text
-        : text.substring(0, text.offsetByCodePoints(Limits.JOB_SOURCE, -1)) + "…";
+        : text.substring(0, text.offsetByCodePoints(mostCharacters, -1)) + "…";
   }
 
   private SubmitRequest.@Nullable Part part(byte[] bytes) {

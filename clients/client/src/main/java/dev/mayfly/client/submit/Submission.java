@@ -3,6 +3,7 @@ package dev.mayfly.client.submit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.scheduler.api.JobLimits;
+import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.scheduler.api.OutputPaths;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -18,8 +19,12 @@ import org.jspecify.annotations.Nullable;
  *     equal, even when the inputs have changed between them. If empty, the plans must be equal.
  * @param key the analyst's name for this submit, or null for a random one. Submitting a key again
  *     returns the job that it started.
- * @param retry whether the key starts another job if its last one failed, or succeeded on other
- *     input. It never does once a job that read its own output has succeeded.
+ * @param retry whether the key starts another job if it has only failed. After a success, that job
+ *     is returned only if nothing has changed
+ * @param onChange what a retry does otherwise
+ * @param allowLoop whether a retry may replace its output whichever version of that its input was
+ *     made from, and by whatever way
+ * @param firstTriedAt when its key was first sent, in Unix milliseconds, or null for now
  */
 public record Submission(
     String name,
@@ -31,7 +36,10 @@ public record Submission(
     @Nullable String key,
     JobLimits limits,
     String description,
-    boolean retry) {
+    boolean retry,
+    OnChange onChange,
+    boolean allowLoop,
+    @Nullable Long firstTriedAt) {
 
   /** The output path of a job that changes the catalog. */
   public static final String NO_OUTPUT = "";
@@ -50,6 +58,9 @@ public record Submission(
     if (retry && key == null) {
       throw new IllegalArgumentException("--retry needs a --key, which is the same on every try");
     }
+    if (!retry && (onChange != OnChange.REFUSE || allowLoop)) {
+      throw new IllegalArgumentException("--on-change and --allow-loop need --key and --retry");
+    }
     if (limits.problem().isPresent()) {
       throw new IllegalArgumentException(limits.problem().get());
     }
@@ -66,7 +77,20 @@ public record Submission(
       @Nullable String key,
       JobLimits limits,
       String description) {
-    this(name, jar, work, source, output, replace, key, limits, description, false);
+    this(
+        name,
+        jar,
+        work,
+        source,
+        output,
+        replace,
+        key,
+        limits,
+        description,
+        false,
+        OnChange.REFUSE,
+        false,
+        null);
   }
 
   /** With the cluster's limits. */
@@ -87,8 +111,7 @@ public record Submission(
         replace,
         key,
         JobLimits.DEFAULTS,
-        String.join("\n", source),
-        false);
+        String.join("\n", source));
   }
 
   /** Where the plan comes from. */
@@ -147,35 +170,162 @@ public record Submission(
   /** Whether to publish a new version if the output path already has one. */
   public Submission replacing(boolean newVersion) {
     return new Submission(
-        name, jar, work, source, output, newVersion, key, limits, description, retry);
+        name,
+        jar,
+        work,
+        source,
+        output,
+        newVersion,
+        key,
+        limits,
+        description,
+        retry,
+        onChange,
+        allowLoop,
+        firstTriedAt);
   }
 
   /** Sets the submit key. */
   public Submission withKey(@Nullable String submitKey) {
     return new Submission(
-        name, jar, work, source, output, replace, submitKey, limits, description, retry);
+        name,
+        jar,
+        work,
+        source,
+        output,
+        replace,
+        submitKey,
+        limits,
+        description,
+        retry,
+        onChange,
+        allowLoop,
+        firstTriedAt);
   }
 
   /** Makes its key, which must be set, one for a task that is retried. */
   public Submission retrying(boolean again) {
     return new Submission(
-        name, jar, work, source, output, replace, key, limits, description, again);
+        name,
+        jar,
+        work,
+        source,
+        output,
+        replace,
+        key,
+        limits,
+        description,
+        again,
+        onChange,
+        allowLoop,
+        firstTriedAt);
+  }
+
+  /** Says what a retry does if something has changed. It must come after {@link #retrying}. */
+  public Submission onChange(OnChange choice) {
+    return new Submission(
+        name,
+        jar,
+        work,
+        source,
+        output,
+        replace,
+        key,
+        limits,
+        description,
+        retry,
+        choice,
+        allowLoop,
+        firstTriedAt);
+  }
+
+  /** Answers for a loop that would be refused. It must come after {@link #retrying}. */
+  public Submission allowingLoop(boolean allowed) {
+    return new Submission(
+        name,
+        jar,
+        work,
+        source,
+        output,
+        replace,
+        key,
+        limits,
+        description,
+        retry,
+        onChange,
+        allowed,
+        firstTriedAt);
   }
 
   /** Sets the name that lists of jobs show. */
   public Submission named(String shown) {
     return new Submission(
-        shown, jar, work, source, output, replace, key, limits, description, retry);
+        shown,
+        jar,
+        work,
+        source,
+        output,
+        replace,
+        key,
+        limits,
+        description,
+        retry,
+        onChange,
+        allowLoop,
+        firstTriedAt);
   }
 
   /** Sets its deadline, cost limit and priority. They are no part of what its key stands for. */
   public Submission limitedTo(JobLimits newLimits) {
     return new Submission(
-        name, jar, work, source, output, replace, key, newLimits, description, retry);
+        name,
+        jar,
+        work,
+        source,
+        output,
+        replace,
+        key,
+        newLimits,
+        description,
+        retry,
+        onChange,
+        allowLoop,
+        firstTriedAt);
   }
 
   /** Sets what its page shows of what it runs. At first that is its source, one part a line. */
   public Submission describedAs(String text) {
-    return new Submission(name, jar, work, source, output, replace, key, limits, text, retry);
+    return new Submission(
+        name,
+        jar,
+        work,
+        source,
+        output,
+        replace,
+        key,
+        limits,
+        text,
+        retry,
+        onChange,
+        allowLoop,
+        firstTriedAt);
+  }
+
+  /** Says when its key was first sent, so that a repeat from before the history starts no job. */
+  public Submission firstTriedAt(@Nullable Long millis) {
+    return new Submission(
+        name,
+        jar,
+        work,
+        source,
+        output,
+        replace,
+        key,
+        limits,
+        description,
+        retry,
+        onChange,
+        allowLoop,
+        millis);
   }
 }

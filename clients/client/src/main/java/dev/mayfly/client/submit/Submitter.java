@@ -8,17 +8,15 @@ import dev.mayfly.client.UnavailableException;
 import dev.mayfly.client.http.SchedulerApi;
 import dev.mayfly.client.input.StoreCatalog;
 import dev.mayfly.manifest.Manifests;
-import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
+import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
-import dev.mayfly.scheduler.api.RowsTaken;
 import dev.mayfly.storage.ObjectStore;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -72,45 +70,69 @@ public final class Submitter {
       if (earlier.isPresent() && !(submission.retry() && earlier.get().state().ended())) {
         return earlier.get();
       }
+      JobStatus last = known.job();
+      if (submission.onChange() == OnChange.KEEP && last != null && last.state().ended()) {
+        Optional<JobStatus> kept = withoutPlan(submission, key, "it was not planned");
+        if (kept.isPresent()) {
+          return kept.get();
+        }
+      }
       StoreCatalog catalog =
           submission.output().equals(Submission.NO_OUTPUT)
               ? bucket
               : bucket.publishingAt(submission.output());
       try {
         EncodedJob encoded = catalog.inOneState(state -> encode(submission, state));
-        // The scheduler knows whether a step of an append has been applied.
-        if (earlier.isPresent()
-            && known.standing()
-            && !known.appended()
-            && catalog.isCleanedUp(known)) {
-          throw new IOException(
-              "the query now finds nothing in a table that job %s read, which may be a clean-up or a change. That job's result stands; give a new key to replace it"
-                  .formatted(earlier.get().id()));
-        }
         return reserveAndStart(submission, key, known, encoded, catalog, reserved);
       } catch (ReservationEnded e) {
         if (plans == MOST_PLANS) {
           throw e.refused;
         }
       } catch (RefusedException | BadInputException e) {
-        // A task may clean up its input. That is no change which would need a new job.
-        if (e.getCause() instanceof NoSuchFileException
-            && earlier.isPresent()
-            && known.standing()
-            && (known.appended()
-                || catalog.isCleanedUp(known, state -> encode(submission, state)))) {
-          return earlier.get();
-        }
         // A plan that names an old version by its manifest would only read the same again.
         String basis = known.stamp() + " " + catalog.versionRead() + " " + catalog.inputHash();
         if (plans == MOST_PLANS
             || basis.equals(basisBefore)
             || !isOutdated(e, submission.output(), catalog.versionRead())) {
+          if (e instanceof BadInputException bad && submission.key() != null) {
+            return withoutPlan(submission, key, String.valueOf(e.getMessage()))
+                .orElseThrow(() -> bad);
+          }
           throw e;
         }
         basisBefore = basis;
       }
     }
+  }
+
+  /** Asks for the key's success, if it has one. The scheduler refuses if that is no answer. */
+  private Optional<JobStatus> withoutPlan(Submission submission, String key, String why)
+      throws IOException {
+    String reason = why.lines().findFirst().orElse("");
+    try (JobJar jar = submission.jar() == null ? null : new JobJar(submission.jar())) {
+      return Optional.of(
+          api.reserve(
+              request(submission, key, EncodedJob.sourceHash(submission, jar))
+                  .tryId(UUID.randomUUID().toString())
+                  .plannedAfter("")
+                  .unplanned(EncodedJob.cut(reason, ReserveRequest.MOST_REASON))
+                  .build()));
+    } catch (RefusedException e) {
+      if (e.refusal().reason() == Refusal.Reason.NOT_FOUND) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  private static ReserveRequest.Builder request(Submission submission, String key, String hash) {
+    long firstTriedAt =
+        Objects.requireNonNullElse(submission.firstTriedAt(), System.currentTimeMillis());
+    return ReserveRequest.of(key, hash, firstTriedAt, submission.output())
+        .replace(submission.replace())
+        .retry(submission.retry())
+        .onChange(submission.retry() ? submission.onChange() : null)
+        .allowLoop(submission.allowLoop());
   }
 
   /** The key's job, if it has started, and shows without a plan that it is this submit's. */
@@ -150,7 +172,9 @@ public final class Submitter {
 
   private static EncodedJob encode(Submission submission, StoreCatalog catalog) throws IOException {
     try (JobJar jar = submission.jar() == null ? null : new JobJar(submission.jar())) {
-      return new EncodedJob(plan(submission.work(), jar, catalog), jar);
+      PlannedTransaction planned = plan(submission.work(), jar, catalog);
+      catalog.willRead(planned.transaction().reads());
+      return new EncodedJob(planned, jar);
     } catch (NoClassDefFoundError e) {
       throw new BadInputException(
           "the job uses %s, which is not in %s"
@@ -180,30 +204,18 @@ public final class Submitter {
       StoreCatalog catalog,
       Consumer<String> reserved)
       throws IOException, ReservationEnded {
-    InputListing listing =
-        submission.key() == null
-            ? null
-            : catalog.inputListing(
-                submission.retry() ? known : KeyStatus.UNUSED, submission.source().isEmpty());
     String tryId = UUID.randomUUID().toString();
-    Map<String, Catalog.RowsTaken> reads = catalog.outputsRead();
     ReserveRequest reservation =
-        new ReserveRequest(
-            key,
-            encoded.requestHash(submission),
-            System.currentTimeMillis(),
-            submission.output(),
-            submission.replace(),
-            catalog.versionRead().orElse(null),
-            tryId,
-            submission.retry(),
-            catalog.inputHash(),
-            false,
-            encoded.workersToStart(),
-            List.copyOf(reads.keySet()),
-            submission.key() == null ? null : known.stamp(),
-            reads.values().stream().map(rows -> RowsTaken.valueOf(rows.name())).toList(),
-            listing);
+        request(submission, key, encoded.requestHash(submission))
+            .tryId(tryId)
+            .workers(encoded.workersToStart())
+            .readVersion(catalog.versionRead().orElse(null))
+            .inputHash(catalog.inputHash())
+            .reads(catalog.outputsRead())
+            .readsCut(catalog.readsMoreOutputs())
+            .plannedAfter(submission.key() == null ? null : known.stamp())
+            .inputListing(submission.key() == null ? null : catalog.inputListing())
+            .build();
     // The leader may reserve the path although its answer never comes.
     openTries.put(tryId, key);
     try {

@@ -126,7 +126,7 @@ class SchedulerApiTest {
         };
     try (var leader = new FakeMember(losingTheFirst)) {
       SchedulerApi api = FakeMember.api(WaitLimits.BRIEF, notices::add, leader.url());
-      assertThat(api.reserve(new ReserveRequest("key", "hash", 1, "out", false))).isEqualTo(JOB);
+      assertThat(api.reserve(ReserveRequest.of("key", "hash", 1, "out").build())).isEqualTo(JOB);
       assertThat(leader.requests).hasSizeGreaterThan(1).containsOnly(leader.requests.getFirst());
     } finally {
       end.countDown();
@@ -163,7 +163,7 @@ class SchedulerApiTest {
               default -> JOB;
             };
     try (var member = new FakeMember(flaky)) {
-      var request = new ReserveRequest("key", "hash", 1, "out", false);
+      var request = ReserveRequest.of("key", "hash", 1, "out").build();
       assertThat(api(member.url()).reserve(request)).isEqualTo(JOB);
       assertThat(member.requests).hasSize(4).containsOnly(member.requests.getFirst());
     }

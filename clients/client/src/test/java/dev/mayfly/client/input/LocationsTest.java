@@ -161,7 +161,7 @@ class LocationsTest {
 
     assertThat(catalog.resolve(location)).hasSize(1);
     assertThat(catalog.versionRead()).contains(3L);
-    assertThat(catalog.outputsRead().keySet()).containsExactly(read.key().toString());
+    assertThat(catalog.outputsRead()).containsExactly(read.key().toString());
   }
 
   /** The bucket "own", beside which every other has the same objects. */

@@ -16,11 +16,9 @@ import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.storage.MemoryStore;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.spi.ToolProvider;
@@ -167,29 +165,6 @@ class SubmitterTest {
     assertThatThrownBy(() -> submitter.submit(submission, new StoreCatalog(store, 1), failing))
         .hasMessage("no notebook");
     assertThat(member.routes()).containsExactly("POST /v1/jobs", "POST /v1/key/release");
-  }
-
-  @Test
-  void planningCodeIsTheSameRequestOnOtherInput() throws IOException {
-    Submission.Planning planning =
-        catalog -> {
-          var task = new TaskGraph.Task(0, catalog.resolve("total").size());
-          var scan = new TaskGraph.Stage("scan", new Stub(0), List.of(), List.of(task), 0);
-          return new TaskGraph(List.of(scan), "csv", List.of());
-        };
-    List<String> hashes = new ArrayList<>();
-    for (String file : List.of("total/first.csv", "total/appended.csv")) {
-      store.put(file, new byte[1]);
-      var encoded =
-          new EncodedJob(
-              PlannedTransaction.ofQuery(planning.plan(new StoreCatalog(store, 1)), List.of()),
-              null);
-      hashes.add(encoded.requestHash(Submission.of("append", null, planning, "out")));
-    }
-    KnownBug.shows(
-        "retried-java-append-without-a-source-is-refused",
-        hashes.getFirst(),
-        () -> assertThat(hashes.getLast()).isEqualTo(hashes.getFirst()));
   }
 
   @Test

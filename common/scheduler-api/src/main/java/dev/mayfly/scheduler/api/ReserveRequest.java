@@ -13,19 +13,21 @@ import org.jspecify.annotations.Nullable;
  * @param readVersion the version of {@code output} that the plan reads, zero if it found none
  *     there, or null if it does not read that path. The job publishes only on top of that version.
  * @param tryId a random name for this client's try, with which it can release the reservation
- * @param retry whether the key may start another job after a failure, or after a success with
- *     another {@code requestHash} or {@code inputHash}. It needs a {@code tryId}
+ * @param retry whether the key may start another job after a failure, and has its success compared
+ *     with this request. It needs a {@code tryId}
  * @param inputHash identifies the files that the plan reads
  * @param remove asks for a job that starts at once, and removes {@code readVersion} of the output
  * @param workers how many tasks can start at once. They are invoked while the client uploads
  * @param reads up to {@link #MOST_READS} outputs that the plan reads, each by the key of its
- *     manifest, or by its path for the newest. A retry never repeats a success that they were made
- *     from
+ *     manifest, or by its path for the newest
+ * @param readsCut whether the plan reads more outputs than those
  * @param plannedAfter the {@link KeyStatus#stamp} of the key before planning began. The plan is
  *     refused as outdated if another try has come since, whose input may be newer
- * @param rowsTaken for each of {@code reads}, which of its rows reach the result. Without it, all
- *     are unknown
- * @param inputListing lets a retry find its input unchanged in a copy of the bucket
+ * @param inputListing identifies the plan's other inputs. Without it, {@code inputHash} does
+ * @param onChange what a retry does if it differs from its key's success. Null means to refuse
+ * @param allowLoop lets a retry replace a path whichever version of it its input was made from
+ * @param unplanned why the client has no plan, if it has none. The request can then only be
+ *     answered with an earlier success, and is refused as not found if its key needs a plan
  */
 public record ReserveRequest(
     String key,
@@ -40,80 +42,21 @@ public record ReserveRequest(
     boolean remove,
     int workers,
     @Nullable List<String> reads,
+    boolean readsCut,
     @Nullable String plannedAfter,
-    @Nullable List<RowsTaken> rowsTaken,
-    @Nullable InputListing inputListing) {
+    @Nullable InputListing inputListing,
+    @Nullable OnChange onChange,
+    boolean allowLoop,
+    @Nullable String unplanned) {
   public static final int MOST_READS = 4096;
 
   /** The most bytes of a request's JSON. */
   public static final int MOST_BYTES = 1 << 20;
 
-  /** For a client that knows its input only by its hash. */
-  public ReserveRequest(
-      String key,
-      String requestHash,
-      long firstTriedAt,
-      String output,
-      boolean replace,
-      @Nullable Long readVersion,
-      @Nullable String tryId,
-      boolean retry,
-      @Nullable String inputHash,
-      boolean remove,
-      int workers,
-      @Nullable List<String> reads,
-      @Nullable String plannedAfter,
-      @Nullable List<RowsTaken> rowsTaken) {
-    this(
-        key,
-        requestHash,
-        firstTriedAt,
-        output,
-        replace,
-        readVersion,
-        tryId,
-        retry,
-        inputHash,
-        remove,
-        workers,
-        reads,
-        plannedAfter,
-        rowsTaken,
-        null);
-  }
+  /** The most characters of {@code unplanned}. */
+  public static final int MOST_REASON = 500;
 
-  /** For a client that has not asked what its key stands for. */
-  public ReserveRequest(
-      String key,
-      String requestHash,
-      long firstTriedAt,
-      String output,
-      boolean replace,
-      @Nullable Long readVersion,
-      @Nullable String tryId,
-      boolean retry,
-      @Nullable String inputHash,
-      boolean remove,
-      int workers,
-      @Nullable List<String> reads) {
-    this(
-        key,
-        requestHash,
-        firstTriedAt,
-        output,
-        replace,
-        readVersion,
-        tryId,
-        retry,
-        inputHash,
-        remove,
-        workers,
-        reads,
-        null,
-        null);
-  }
-
-  /** For a client that does not say how many workers it needs. */
+  /** Only the simulator still uses this. */
   public ReserveRequest(
       String key,
       String requestHash,
@@ -137,30 +80,153 @@ public record ReserveRequest(
         inputHash,
         remove,
         0,
+        null,
+        false,
+        null,
+        null,
+        null,
+        false,
         null);
   }
 
-  /** For a job whose key never starts another. */
+  /** The same. */
   public ReserveRequest(
-      String key,
-      String requestHash,
-      long firstTriedAt,
-      String output,
-      boolean replace,
-      @Nullable Long readVersion,
-      @Nullable String tryId) {
-    this(key, requestHash, firstTriedAt, output, replace, readVersion, tryId, false, null, false);
+      String key, String requestHash, long firstTriedAt, String output, boolean replace) {
+    this(key, requestHash, firstTriedAt, output, replace, null, null, false, null, false);
+  }
+
+  /** Starts a request that has only these components. */
+  public static Builder of(String key, String requestHash, long firstTriedAt, String output) {
+    return new Builder(key, requestHash, firstTriedAt, output);
   }
 
   /** Asks to remove an output, provided that this version is still its newest. */
   public static ReserveRequest removal(String key, long firstTriedAt, String output, long version) {
-    return new ReserveRequest(
-        key, "rm", firstTriedAt, output, true, version, null, false, null, true);
+    return of(key, "rm", firstTriedAt, output)
+        .replace(true)
+        .readVersion(version)
+        .remove(true)
+        .build();
   }
 
-  /** For a job that does not read its output path, from a client that never releases. */
-  public ReserveRequest(
-      String key, String requestHash, long firstTriedAt, String output, boolean replace) {
-    this(key, requestHash, firstTriedAt, output, replace, null, null);
+  /** Each method sets the component of its name. */
+  public static final class Builder {
+    private final String key;
+    private final String requestHash;
+    private final long firstTriedAt;
+    private final String output;
+    private boolean replace;
+    private @Nullable Long readVersion;
+    private @Nullable String tryId;
+    private boolean retry;
+    private @Nullable String inputHash;
+    private boolean remove;
+    private int workers;
+    private @Nullable List<String> reads;
+    private boolean readsCut;
+    private @Nullable String plannedAfter;
+    private @Nullable InputListing inputListing;
+    private @Nullable OnChange onChange;
+    private boolean allowLoop;
+    private @Nullable String unplanned;
+
+    private Builder(String key, String requestHash, long firstTriedAt, String output) {
+      this.key = key;
+      this.requestHash = requestHash;
+      this.firstTriedAt = firstTriedAt;
+      this.output = output;
+    }
+
+    public Builder replace(boolean replace) {
+      this.replace = replace;
+      return this;
+    }
+
+    public Builder readVersion(@Nullable Long readVersion) {
+      this.readVersion = readVersion;
+      return this;
+    }
+
+    public Builder tryId(@Nullable String tryId) {
+      this.tryId = tryId;
+      return this;
+    }
+
+    public Builder retry(boolean retry) {
+      this.retry = retry;
+      return this;
+    }
+
+    public Builder inputHash(@Nullable String inputHash) {
+      this.inputHash = inputHash;
+      return this;
+    }
+
+    public Builder remove(boolean remove) {
+      this.remove = remove;
+      return this;
+    }
+
+    public Builder workers(int workers) {
+      this.workers = workers;
+      return this;
+    }
+
+    public Builder reads(@Nullable List<String> reads) {
+      this.reads = reads;
+      return this;
+    }
+
+    public Builder readsCut(boolean readsCut) {
+      this.readsCut = readsCut;
+      return this;
+    }
+
+    public Builder plannedAfter(@Nullable String plannedAfter) {
+      this.plannedAfter = plannedAfter;
+      return this;
+    }
+
+    public Builder inputListing(@Nullable InputListing inputListing) {
+      this.inputListing = inputListing;
+      return this;
+    }
+
+    public Builder onChange(@Nullable OnChange onChange) {
+      this.onChange = onChange;
+      return this;
+    }
+
+    public Builder allowLoop(boolean allowLoop) {
+      this.allowLoop = allowLoop;
+      return this;
+    }
+
+    public Builder unplanned(@Nullable String unplanned) {
+      this.unplanned = unplanned;
+      return this;
+    }
+
+    public ReserveRequest build() {
+      return new ReserveRequest(
+          key,
+          requestHash,
+          firstTriedAt,
+          output,
+          replace,
+          readVersion,
+          tryId,
+          retry,
+          inputHash,
+          remove,
+          workers,
+          reads,
+          readsCut,
+          plannedAfter,
+          inputListing,
+          onChange,
+          allowLoop,
+          unplanned);
+    }
   }
 }

@@ -7,6 +7,7 @@ import dev.mayfly.api.task.BadInputException;
 import dev.mayfly.api.task.Catalog;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.formats.OutputFormat;
+import dev.mayfly.formats.TableOptions;
 import dev.mayfly.operators.table.TableSink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,7 +56,7 @@ public final class Planner {
         try {
           Planned planned = plan(rest.next(), listings, catalog.slots(), costs);
           if (Stages.fit(planned.graph().stages()) || !rest.hasNext()) {
-            TableUses.report(planned.written(), planned.rewritten(), catalog);
+            reportScans(planned.rewritten(), catalog);
             return planned.graph();
           }
         } catch (StackOverflowError tooDeep) {
@@ -72,7 +73,17 @@ public final class Planner {
     }
   }
 
-  private record Planned(Plan written, Plan rewritten, TaskGraph graph) {}
+  /** Says which folders the plan reads, so that a change in another does not stop a retry. */
+  private static void reportScans(Plan rewritten, Catalog catalog) {
+    for (Plan step : Plans.steps(rewritten)) {
+      if (step instanceof Plan.Scan scan && scan.index() == null) {
+        catalog.willScan(
+            scan.location(), FolderFilters.of(scan, TableOptions.parse(scan.options())));
+      }
+    }
+  }
+
+  private record Planned(Plan rewritten, TaskGraph graph) {}
 
   private static Planned plan(Delivery delivery, Listings listings, int slots, Costs costs)
       throws IOException {
@@ -88,7 +99,7 @@ public final class Planner {
         schema.columns().stream()
             .map(column -> new TaskGraph.OutputColumn(column.name(), column.type().toString()))
             .toList();
-    return new Planned(output.plan(), plan, new TaskGraph(stages, format.extension(), columns));
+    return new Planned(plan, new TaskGraph(stages, format.extension(), columns));
   }
 
   private static Destination filesOf(Output output) {

@@ -6,6 +6,7 @@ import dev.mayfly.proto.Hello;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.PutStep;
+import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import java.util.List;
@@ -68,12 +69,18 @@ public sealed interface Event {
    * @param body with its output path normalised
    * @param seen the newest manifest at that path in storage
    * @param machineMs the machine's own clock, if the core's may lag it
+   * @param marks what storage says of the key, if it is one that leaves marks
    */
   record Reserve(
-      long request, Caller caller, ReserveRequest body, PublishedVersion seen, long machineMs)
+      long request,
+      Caller caller,
+      ReserveRequest body,
+      PublishedVersion seen,
+      long machineMs,
+      KeyMarks marks)
       implements Event {
     public Reserve(long request, Caller caller, ReserveRequest body, PublishedVersion seen) {
-      this(request, caller, body, seen, 0);
+      this(request, caller, body, seen, 0, KeyMarks.NONE);
     }
   }
 
@@ -163,19 +170,11 @@ public sealed interface Event {
   /**
    * Versions that have all their files, tombstones too, those that don't, and those that were not
    * read. Newest first.
-   *
-   * @param copiedAtMs the latest time at which the store took a file of a version that was sealed
-   *     by then, which only a tool that copies objects brings about. Zero if it has taken none
    */
-  record Surveyed(
-      List<ManifestKey> whole, List<ManifestKey> broken, List<ManifestKey> unread, long copiedAtMs)
+  record Surveyed(List<ManifestKey> whole, List<ManifestKey> broken, List<ManifestKey> unread)
       implements ChoreResult {
     public Surveyed(List<ManifestKey> whole, List<ManifestKey> broken) {
       this(whole, broken, List.of());
-    }
-
-    public Surveyed(List<ManifestKey> whole, List<ManifestKey> broken, List<ManifestKey> unread) {
-      this(whole, broken, unread, 0);
     }
   }
 

@@ -103,7 +103,7 @@ public final class SchedulerCore {
               + entry.getFormatVersion()
               + ", from a newer Mayfly; upgrade");
     }
-    rules.enter(entry.getFormatVersion());
+
     JobFault fault = null;
     for (LogRecord record : entry.getRecordsList()) {
       changes.clear();

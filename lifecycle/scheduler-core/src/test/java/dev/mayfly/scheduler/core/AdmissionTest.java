@@ -14,6 +14,7 @@ import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.ToWorker;
+import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.scheduler.api.JobState;
@@ -29,7 +30,7 @@ class AdmissionTest {
   private final Rig rig = new Rig(4);
 
   private ReserveRequest request(String key, String hash, boolean replace) {
-    return new ReserveRequest(key, hash, rig.now.toEpochMilli(), "daily", replace);
+    return ReserveRequest.of(key, hash, rig.now.toEpochMilli(), "daily").replace(replace).build();
   }
 
   @Test
@@ -151,8 +152,11 @@ class AdmissionTest {
   }
 
   private ReserveRequest append(String key, long readVersion, String tryId) {
-    return new ReserveRequest(
-        key, "hash", rig.now.toEpochMilli(), "daily", true, readVersion, tryId);
+    return ReserveRequest.of(key, "hash", rig.now.toEpochMilli(), "daily")
+        .replace(true)
+        .readVersion(readVersion)
+        .tryId(tryId)
+        .build();
   }
 
   private void pathHolds(long version) {
@@ -231,13 +235,19 @@ class AdmissionTest {
   @Test
   void aClientsClockIsJudgedByTheMachinesWhileTheLeaderHoldsBackAStep() {
     long machineMs = rig.now.plus(Duration.ofHours(8)).toEpochMilli();
-    var level = new ReserveRequest("level", "hash", machineMs, "a", false);
-    var ahead = new ReserveRequest("ahead", "hash", machineMs + 16 * 60_000, "b", false);
+    var level = ReserveRequest.of("level", "hash", machineMs, "a").build();
+    var ahead = ReserveRequest.of("ahead", "hash", machineMs + 16 * 60_000, "b").build();
 
-    assertThat(rig.request(n -> new Event.Reserve(n, ANA, level, rig.published, machineMs)))
+    assertThat(
+            rig.request(
+                n -> new Event.Reserve(n, ANA, level, rig.published, machineMs, KeyMarks.NONE)))
         .isNotInstanceOf(Effect.Refuse.class);
     assertThat(
-            refusalOf(rig.request(n -> new Event.Reserve(n, ANA, ahead, rig.published, machineMs)))
+            refusalOf(
+                    rig.request(
+                        n ->
+                            new Event.Reserve(
+                                n, ANA, ahead, rig.published, machineMs, KeyMarks.NONE)))
                 .message())
         .contains("15 minutes ahead");
   }
@@ -245,7 +255,12 @@ class AdmissionTest {
   @Test
   void aKeyMeansTheSameAfterASnapshotThoughItsLaterJobWasForgottenFirst() {
     long ahead = rig.now.plus(Duration.ofMinutes(14)).toEpochMilli();
-    ReserveRequest terminated = new ReserveRequest("key", "hash", ahead, "daily", true, 0L, "old");
+    ReserveRequest terminated =
+        ReserveRequest.of("key", "hash", ahead, "daily")
+            .replace(true)
+            .readVersion(0L)
+            .tryId("old")
+            .build();
     String first = idOf(rig.reserve(ANA, terminated));
     release(first, "old");
     String second = idOf(rig.reserve(ANA, append("key", 0, "retry")));

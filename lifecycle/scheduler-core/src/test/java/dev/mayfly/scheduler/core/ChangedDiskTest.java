@@ -1,17 +1,18 @@
 package dev.mayfly.scheduler.core;
 
+import static dev.mayfly.scheduler.api.OnChange.KEEP;
+import static dev.mayfly.scheduler.api.OnChange.RERUN;
 import static dev.mayfly.scheduler.core.Rig.refusalOf;
 import static dev.mayfly.scheduler.core.Workflow.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mayfly.proto.Vouch;
+import dev.mayfly.proto.SavedResult;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.core.Event.Vouch.Kind;
 import dev.mayfly.testports.KnownBug;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -92,7 +93,7 @@ class ChangedDiskTest {
     flow.acceptLoss();
 
     assertThat(rig.core.jobs()).extracting(JobStatus::state).containsOnly(JobState.SUCCEEDED);
-    assertThat(flow.run("latest/1", null, "latest", 1)).isEqualTo(DONE);
+    assertThat(flow.with(KEEP, () -> latest(1))).isEqualTo(DONE);
     assertThat(flow.days("latest")).containsExactly(2);
   }
 
@@ -115,7 +116,11 @@ class ChangedDiskTest {
     betterDisk.run();
     flow.acceptLoss();
 
-    assertThat(List.of(latest(1), latest(2), latest(3))).containsOnly(DONE);
+    for (int day : List.of(1, 2)) {
+      assertThat(flow.with(RERUN, () -> latest(day))).contains("another key has replaced");
+      assertThat(flow.with(KEEP, () -> latest(day))).isEqualTo(DONE);
+    }
+    assertThat(latest(3)).isEqualTo(DONE);
     assertThat(flow.days("latest")).containsExactly(3);
   }
 
@@ -142,7 +147,9 @@ class ChangedDiskTest {
     branchOffAndKeepTheBetterDisk(pruned).run();
     flow.acceptLoss();
 
-    assertThat(List.of(latest(4), latest(2))).containsOnly(DONE);
+    assertThat(flow.with(KEEP, () -> latest(4))).contains("storage has lost");
+    assertThat(flow.with(RERUN, () -> latest(4))).isEqualTo(DONE);
+    assertThat(flow.with(KEEP, () -> latest(2))).isEqualTo(DONE);
     assertThat(flow.days("latest")).containsExactly(4);
   }
 
@@ -174,19 +181,18 @@ class ChangedDiskTest {
   private JobState stateOfAnEarlierVersionsJob(boolean pruned) {
     flow.retry = false;
     Runnable betterDisk = branchOffAndKeepTheBetterDisk(pruned);
-    rig.applied.subList(0, lastIndexOf(Vouch::hasAcceptLoss)).clear();
-    rig.restartFrom(flow.logOfAnEarlierVersion());
+    flow.changeLog(
+        log -> {
+          List<SavedResult> bare =
+              log.getResultsList().stream()
+                  .map(result -> result.toBuilder().clearReceiptMarker().build())
+                  .toList();
+          return log.clearResults().addAllResults(bare);
+        });
     betterDisk.run();
     rig.dropReceipts();
     flow.acceptLoss();
     return rig.core.key("ana", "latest/4").job().state();
-  }
-
-  private int lastIndexOf(Predicate<Vouch> step) {
-    return rig.applied.stream()
-        .map(each -> step.test(each.record().getVouch()))
-        .toList()
-        .lastIndexOf(true);
   }
 
   @Test
@@ -198,7 +204,8 @@ class ChangedDiskTest {
     betterDisk.run();
     flow.acceptLoss();
 
-    assertThat(flow.run("append", "latest", "latest", 5)).isEqualTo(DONE);
+    assertThat(flow.run("append", "latest", "latest", 5)).contains("storage has lost");
+    assertThat(flow.with(RERUN, () -> flow.run("append", "latest", "latest", 5))).isEqualTo(DONE);
     assertThat(flow.days("latest")).containsExactly(3, 5);
   }
 
@@ -305,13 +312,13 @@ class ChangedDiskTest {
   }
 
   private void runStagedAppend() {
-    assertThat(flow.run("seed", null, "total", 0)).isEqualTo(DONE);
-    assertThat(flow.run("stage/1", "total", "staged/1", 1)).isEqualTo(DONE);
-    assertThat(flow.run("copy/1", "staged/1", "total")).isEqualTo(DONE);
+    assertThat(flow.with(RERUN, () -> flow.run("seed", null, "total", 0))).isEqualTo(DONE);
+    assertThat(flow.with(RERUN, () -> flow.run("stage/1", "total", "staged/1", 1))).isEqualTo(DONE);
+    assertThat(flow.with(RERUN, () -> flow.run("copy/1", "staged/1", "total"))).isEqualTo(DONE);
   }
 
   @Test
-  void lostAppendsThatHaveLeftTheHistoryRunAgain() {
+  void lostAppendsThatHaveLeftTheHistoryMayRunAgain() {
     runStagedAppend();
     flow.passAWeek();
     emptyDisk.run();
@@ -333,8 +340,8 @@ class ChangedDiskTest {
     rightDisk.run();
     flow.acceptLoss();
 
-    assertThat(flow.run("seed", null, "total", 0)).contains("would drop their rows");
-    assertThat(flow.run("copy/1", "staged/1", "total")).contains("already appended");
+    assertThat(flow.run("seed", null, "total", 0)).isEqualTo(DONE);
+    assertThat(flow.run("copy/1", "staged/1", "total")).isEqualTo(DONE);
     assertThat(flow.days("total")).containsExactly(0, 1, 2);
   }
 }

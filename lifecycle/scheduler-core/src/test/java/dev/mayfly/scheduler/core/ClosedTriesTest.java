@@ -19,7 +19,10 @@ class ClosedTriesTest {
   private final Rig rig = new Rig(4);
 
   private ReserveRequest attempt(String key, String tryId) {
-    return new ReserveRequest(key, "hash", rig.now.toEpochMilli(), "daily", true, null, tryId);
+    return ReserveRequest.of(key, "hash", rig.now.toEpochMilli(), "daily")
+        .replace(true)
+        .tryId(tryId)
+        .build();
   }
 
   private void cancel(String job) {

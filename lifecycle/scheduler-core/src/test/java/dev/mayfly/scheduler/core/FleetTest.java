@@ -75,19 +75,7 @@ class FleetTest {
   private Effect reserve(String key, int workers) {
     return rig.reserve(
         ANA,
-        new ReserveRequest(
-            key,
-            "hash",
-            rig.now.toEpochMilli(),
-            "out",
-            false,
-            null,
-            null,
-            false,
-            null,
-            false,
-            workers,
-            null));
+        ReserveRequest.of(key, "hash", rig.now.toEpochMilli(), "out").workers(workers).build());
   }
 
   @Test

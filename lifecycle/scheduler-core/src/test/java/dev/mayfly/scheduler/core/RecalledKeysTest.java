@@ -1,5 +1,6 @@
 package dev.mayfly.scheduler.core;
 
+import static dev.mayfly.scheduler.api.OnChange.RERUN;
 import static dev.mayfly.scheduler.core.Workflow.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -70,8 +71,8 @@ class RecalledKeysTest {
         .containsOnly(JobState.SUCCEEDED);
     rig.passSeconds(1);
     assertThat(append(5)).isEqualTo(DONE);
-    assertThat(append(1)).contains("already appended");
-    assertThat(flow.run("start", null, "total", 0)).contains("would drop their rows");
+    assertThat(append(1)).isEqualTo(DONE);
+    assertThat(flow.run("start", null, "total", 0)).isEqualTo(DONE);
     assertThat(flow.days("total")).containsExactly(0, 1, 2, 3, 4, 5);
   }
 
@@ -112,20 +113,21 @@ class RecalledKeysTest {
   }
 
   @Test
-  void anAppendWhoseTotalWasRemovedRunsAgain() {
+  void anAppendWhoseTotalWasRebuiltNeedsANewKey() {
     byte[] backup = startAndBackUp();
     append(2);
     flow.remove("total");
     flow.run("start again", null, "total", 0);
 
     flow.restoreLog(backup);
-    assertThat(append(2)).isEqualTo(DONE);
-    assertThat(flow.days("total")).containsExactly(0, 2);
+    assertThat(append(2)).contains("not known to be made from its result", "a new key");
+    assertThat(flow.with(RERUN, () -> append(2))).contains("another key has replaced");
+    assertThat(flow.days("total")).containsExactly(0);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void anAppendWhoseStagedRowsHaveExpiredIsStillApplied(boolean logKnowsIt) {
+  void anAppendWhoseStagedRowsHaveExpiredIsNotAppliedAgain(boolean logKnowsIt) {
     byte[] before = startAndBackUp();
     flow.run("stage/2", "total", "staged/2", 2);
     flow.run("copy/2", "staged/2", "total");
@@ -136,7 +138,8 @@ class RecalledKeysTest {
     for (int loss = 1; loss <= 2; loss++) {
       flow.restoreLog(backup);
       int jobs = rig.core.jobs().size();
-      assertThat(flow.run("stage/2", "total", "staged/2", 2)).isEqualTo(DONE);
+      assertThat(flow.with(RERUN, () -> flow.run("stage/2", "total", "staged/2", 2)))
+          .contains("storage has lost", "made from its own result");
       assertThat(rig.core.jobs()).hasSize(jobs);
       assertThat(flow.days("staged/2")).isEmpty();
     }

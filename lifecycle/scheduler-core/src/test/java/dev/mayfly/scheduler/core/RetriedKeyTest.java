@@ -8,23 +8,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Failure;
 import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.LogRecord;
+import dev.mayfly.proto.PublishJob;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.scheduler.api.Refusal.Reason;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import java.time.Duration;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A key for a task that a workflow retries. */
 class RetriedKeyTest {
   private final Rig rig = new Rig(4);
+  private OnChange onChange = OnChange.REFUSE;
 
   private ReserveRequest attempt(String query, String input, @Nullable Long read) {
     String tryId = "try" + rig.nextNumber();
-    return new ReserveRequest(
-        "night", query, rig.now.toEpochMilli(), "daily", true, read, tryId, true, input, false);
+    return ReserveRequest.of("night", query, rig.now.toEpochMilli(), "daily")
+        .replace(true)
+        .readVersion(read)
+        .tryId(tryId)
+        .retry(true)
+        .onChange(onChange)
+        .inputHash(input)
+        .build();
   }
 
   private String start(ReserveRequest request) {
@@ -74,7 +84,8 @@ class RetriedKeyTest {
     String job = succeed(attempt("query", "monday", null));
     rig.now = rig.now.plus(rig.settings.history()).minusSeconds(60);
     rig.passSeconds(5);
-    var waiting = new ReserveRequest("other", "query", rig.now.toEpochMilli(), "other", true);
+    var waiting =
+        ReserveRequest.of("other", "query", rig.now.toEpochMilli(), "other").replace(true).build();
     rig.passSeconds(1);
     assertThat(idOf(rig.reserve(ANA, attempt("query", "monday", null)))).isEqualTo(job);
 
@@ -101,10 +112,18 @@ class RetriedKeyTest {
   }
 
   @Test
-  void runsAgainAfterASuccessOnlyIfSomethingHasChanged() {
+  void runsAgainAfterASuccessOnlyIfSomethingHasChangedAndItIsAskedTo() {
     String job = succeed(attempt("query", "monday", null));
     rig.failOver();
 
+    assertThat(idOf(rig.reserve(ANA, attempt("query", "monday", null)))).isEqualTo(job);
+    assertThat(refusalOf(rig.reserve(ANA, attempt("query", "late data", null))).message())
+        .contains(job, "input has changed", "--on-change keep", "--on-change rerun");
+    assertThat(refusalOf(rig.reserve(ANA, attempt("mended", "monday", null))).message())
+        .contains("the query");
+    onChange = OnChange.KEEP;
+    assertThat(idOf(rig.reserve(ANA, attempt("mended", "late data", null)))).isEqualTo(job);
+    onChange = OnChange.RERUN;
     assertThat(idOf(rig.reserve(ANA, attempt("query", "monday", null)))).isEqualTo(job);
     assertThat(succeed(attempt("query", "late data", null))).isNotEqualTo(job);
     succeed(attempt("mended", "late data", null));
@@ -116,7 +135,7 @@ class RetriedKeyTest {
     String job = idOf(rig.reserve(ANA, attempt("query", "late data", null)));
     assertThat(succeed(attempt("query", "monday", null))).isEqualTo(job);
 
-    assertThat(idOf(rig.reserve(ANA, attempt("query", "late data", null)))).isNotEqualTo(job);
+    assertRunsAgainOnlyIfAsked(job, "late data");
   }
 
   @Test
@@ -145,9 +164,14 @@ class RetriedKeyTest {
   private ReserveRequest plannedAfter(String stamp, String input) {
     String tryId = "try" + rig.nextNumber();
     long now = rig.now.toEpochMilli();
-    return new ReserveRequest(
-        "night", "query", now, "daily", true, null, tryId, true, input, false, 0, null, stamp,
-        null);
+    return ReserveRequest.of("night", "query", now, "daily")
+        .replace(true)
+        .tryId(tryId)
+        .retry(true)
+        .onChange(onChange)
+        .inputHash(input)
+        .plannedAfter(stamp)
+        .build();
   }
 
   @Test
@@ -157,76 +181,66 @@ class RetriedKeyTest {
 
     assertThat(refusalOf(rig.reserve(ANA, stalled)).reason()).isEqualTo(Reason.OUTDATED);
     assertThat(idOf(rig.reserve(ANA, plannedAfter(stamp(), "late data")))).isEqualTo(later);
+    onChange = OnChange.RERUN;
     assertThat(succeed(plannedAfter(stamp(), "later data"))).isNotEqualTo(later);
   }
 
   @Test
-  void runsAgainIfItsResultWasRemovedInAHistoryThatTheLogHasLost() {
+  void mayRunAgainIfItsResultWasRemovedInAHistoryThatTheLogHasLost() {
     String job = succeed(attempt("query", "monday", null));
     rig.published = PublishedVersion.newBuilder().setVersion(2).setRemoved(true).build();
 
-    assertThat(idOf(rig.reserve(ANA, attempt("query", "monday", null)))).isNotEqualTo(job);
+    assertRunsAgainOnlyIfAsked(job, "monday");
   }
 
   @Test
-  void runsAgainIfStorageNoLongerHasItsResult() {
+  void mayRunAgainIfStorageNoLongerHasItsResult() {
     String job = succeed(attempt("query", "monday", null));
     rig.published = PublishedVersion.getDefaultInstance();
 
-    assertThat(idOf(rig.reserve(ANA, attempt("query", "monday", null)))).isNotEqualTo(job);
+    assertRunsAgainOnlyIfAsked(job, "monday");
+  }
+
+  private void assertRunsAgainOnlyIfAsked(String job, String input) {
+    assertThat(refusalOf(rig.reserve(ANA, attempt("query", input, null))).message()).contains(job);
+    onChange = OnChange.RERUN;
+    assertThat(idOf(rig.reserve(ANA, attempt("query", input, null)))).isNotEqualTo(job);
   }
 
   @Test
-  void anAppendIsAppliedOnceEvenAfterItHasLeftTheHistory() {
-    String job = succeed(attempt("append", "monday", 0L));
+  void aDecisionToJoinAJobStartsNoOtherIfThatSucceedsFirst() {
+    rig.storageFails = work -> work instanceof Effect.FindKey;
+    String job = start(attempt("query", "monday", null));
+    rig.nextAttempt("host").finish();
+    rig.published = newestAt("daily");
 
-    assertThat(idOf(rig.reserve(ANA, attempt("append", "late data", 1L)))).isEqualTo(job);
-    assertThat(refusalOf(rig.reserve(ANA, attempt("mended", "monday", 1L))).reason())
-        .isEqualTo(Reason.CONFLICT);
+    rig.logStalled = true;
+    rig.apply(LogRecord.newBuilder().setPublish(PublishJob.newBuilder().setJob(job)));
+    rig.reserve(ANA, attempt("query", "monday", null));
+    rig.logStalled = false;
+    rig.passSeconds(1);
 
-    rig.now = rig.now.plus(Duration.ofDays(8));
-    rig.passSeconds(5);
-    assertThat(rig.core.job(job)).isEmpty();
-    rig.failOver();
-    assertThat(refusalOf(rig.reserve(ANA, attempt("append", "monday", 1L))).message())
-        .contains(job, "already appended");
-  }
-
-  private ReserveRequest step(String output, String input, String... reads) {
-    rig.published = newestAt(output);
-    return new ReserveRequest(
-        output,
-        "query",
-        rig.now.toEpochMilli(),
-        output,
-        true,
-        null,
-        "try" + rig.nextNumber(),
-        true,
-        input,
-        false,
-        0,
-        List.of(reads));
+    assertThat(rig.core.jobs()).hasSize(1);
+    assertThat(rig.applied)
+        .filteredOn(each -> each.record().hasReserve())
+        .extracting(Effect.Applied::outcome)
+        .containsExactly(Outcome.DONE, Outcome.REFUSED, Outcome.REPEAT);
   }
 
   @Test
-  void anAppendThatIsMadeOfSeveralJobsIsAppliedOnce() {
-    succeed(new ReserveRequest("start", "query", rig.now.toEpochMilli(), "total", false));
-    String add = succeed(step("staged", "monday", "total", "day"));
-    String check = succeed(step("checked", "monday", "staged"));
-    String copy = succeed(step("total", "monday", "checked"));
-    String report = succeed(step("report", "monday", "total"));
-    rig.failOver();
+  void aRecordIsAppliedAsItWasDecidedWhateverThePolicyIsNow() {
+    succeed(attempt("query", "monday", null));
+    refusalOf(rig.reserve(ANA, attempt("query", "late data", null)));
+    ReserveJob refused = rig.applied.getLast().record().getReserve();
 
-    assertThat(idOf(rig.reserve(ANA, step("staged", "added", "total", "day")))).isEqualTo(add);
-    assertThat(idOf(rig.reserve(ANA, step("checked", "tuesday", "staged")))).isEqualTo(check);
-    assertThat(idOf(rig.reserve(ANA, step("total", "tuesday", "checked")))).isEqualTo(copy);
-    assertThat(succeed(step("report", "tuesday", "total"))).isNotEqualTo(report);
+    rig.apply(
+        LogRecord.newBuilder()
+            .setReserve(
+                refused.toBuilder()
+                    .setTryId("other")
+                    .setDecision(refused.getDecision().toBuilder().clearRefusal())));
 
-    rig.now = rig.now.plus(Duration.ofDays(8));
-    rig.passSeconds(5);
-    assertThat(refusalOf(rig.reserve(ANA, step("staged", "added", "total", "day"))).message())
-        .contains(add, "already appended");
+    assertThat(rig.status(refused.getJob()).state()).isEqualTo(JobState.RESERVED);
   }
 
   @Test

@@ -13,12 +13,15 @@ import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.TaskSpec;
 import dev.mayfly.proto.Writing;
+import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.MarkerKey;
 import dev.mayfly.protocol.ReceiptKey;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -122,13 +125,36 @@ final class Rig {
   }
 
   Effect reserve(Event.Caller caller, ReserveRequest body) {
-    return request(number -> new Event.Reserve(number, caller, body, published));
+    return request(
+        number ->
+            new Event.Reserve(number, caller, body, published, 0, marksOf(caller, body.key())));
+  }
+
+  private KeyMarks marksOf(Event.Caller caller, String key) {
+    var shelf =
+        new KeyMarks.Shelf() {
+          @Override
+          public List<String> keys(String prefix) {
+            return objects.stream().filter(name -> name.startsWith(prefix)).sorted().toList();
+          }
+
+          @Override
+          public ByteString read(String name) {
+            return written.getOrDefault(name, ByteString.EMPTY);
+          }
+        };
+    try {
+      return KeyMarks.find(
+          caller.analyst(), key, core.state().spentKeys().unmarked(caller.analyst(), key), shelf);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   Effect reserve(Event.Caller caller, String output) {
     return reserve(
         caller,
-        new ReserveRequest("key" + nextNumber(), "hash", now.toEpochMilli(), output, false));
+        ReserveRequest.of("key" + nextNumber(), "hash", now.toEpochMilli(), output).build());
   }
 
   Effect plan(Event.Caller caller, String job, StageSpec.Builder... stages) {

@@ -6,20 +6,27 @@ import static dev.mayfly.scheduler.core.Rig.stage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.proto.Failure;
-import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.proto.SavedResult;
+import dev.mayfly.proto.SavedState;
+import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.scheduler.api.ReserveRequest;
-import dev.mayfly.scheduler.api.RowsTaken;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Random;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -27,107 +34,69 @@ import org.jspecify.annotations.Nullable;
 final class Workflow {
   static final String DONE = "done";
 
-  private record Output(long version, boolean removed, List<Integer> days) {
-    static final Output NONE = new Output(0, false, List.of());
+  private record Output(String job, long version, boolean removed, List<Integer> days) {
+    static final Output NONE = new Output("", 0, false, List.of());
   }
 
   final Rig rig = new Rig(4);
   boolean retry = true;
   boolean nextJobFails;
 
-  /** Whether a {@link #task} is sent as 0.3.0 did: with no listing, and with paths for versions. */
-  boolean isEarlier;
+  boolean allowLoop;
 
   /** How often a tool has given the files other ETags. */
   int copies;
 
   @Nullable String alsoReads;
-  RowsTaken ofTheOther = RowsTaken.UNKNOWN_ROWS;
+  private OnChange onChange = OnChange.REFUSE;
   private final Map<String, Output> outputs = new HashMap<>();
 
   List<Integer> days(String path) {
     return at(path).days();
   }
 
+  boolean has(String path) {
+    return at(path).version() > 0 && !at(path).removed();
+  }
+
+  /** Runs some tasks with {@code --on-change}. */
+  String with(OnChange choice, Supplier<String> tasks) {
+    onChange = choice;
+    String answer = tasks.get();
+    onChange = OnChange.REFUSE;
+    return answer;
+  }
+
   /**
-   * Publishes the days of {@code from} and some more, and does not say what it takes from its
-   * inputs. Returns {@link #DONE}, or why it failed.
+   * Publishes the days of {@code from}, and some more that are in files. Returns {@link #DONE}, or
+   * why it failed.
    */
   String run(String key, @Nullable String from, String to, Integer... more) {
-    Output source = from == null ? Output.NONE : at(from);
-    List<Integer> days = new ArrayList<>(source.days());
+    List<Integer> days = new ArrayList<>(from == null ? List.of() : days(from));
     days.addAll(List.of(more));
     List<String> reads = Stream.of(from, alsoReads).filter(Objects::nonNull).toList();
-    List<RowsTaken> taken = alsoReads == null ? null : List.of(RowsTaken.UNKNOWN_ROWS, ofTheOther);
+    return task(key, "query", List.of(more).toString(), reads, to, days);
+  }
+
+  /** Runs a query on some outputs, and on files that hold this text. */
+  String task(
+      String key, String query, String files, List<String> reads, String to, List<Integer> days) {
+    List<String> keys = reads.stream().filter(this::has).map(this::newestKeyAt).toList();
+    String names = Long.toHexString(KeyMarks.shortHash(files));
     return run(
-        request(key, "query", source.version() + " " + List.of(more), to, reads, taken), days);
-  }
-
-  /** Runs a query of its own that takes so much from each of some outputs. */
-  String plan(String key, Map<String, RowsTaken> reads, String to, List<Integer> days) {
-    List<String> paths = reads.keySet().stream().sorted().toList();
-    String input = paths.stream().map(path -> at(path).version()).toList().toString();
-    List<String> keys = paths.stream().map(this::newestKeyAt).toList();
-    return run(request(key, key, input, to, keys, paths.stream().map(reads::get).toList()), days);
-  }
-
-  String plan(String key, Map<String, RowsTaken> reads, String to) {
-    return plan(key, reads, to, List.of());
-  }
-
-  /** Runs a query of its own on some outputs, and on files that a client knows by this listing. */
-  String task(String key, String files, List<String> reads, String to, List<Integer> days) {
-    List<String> keys = reads.stream().map(this::newestKeyAt).toList();
-    String etags = files + copies + keys;
-    return run(
-        new ReserveRequest(
-            key,
-            key,
-            rig.now.toEpochMilli(),
-            to,
-            true,
-            null,
-            "try" + rig.nextNumber(),
-            retry,
-            etags,
-            false,
-            0,
-            isEarlier ? reads : keys,
-            null,
-            null,
-            isEarlier ? null : new InputListing(files + copies, sameAs(key, files), false, false)),
+        ReserveRequest.of(key, query, rig.now.toEpochMilli(), to)
+            .replace(true)
+            .readVersion(reads.contains(to) ? Long.valueOf(has(to) ? at(to).version() : 0) : null)
+            .tryId("try" + rig.nextNumber())
+            .retry(retry)
+            .onChange(onChange)
+            .allowLoop(allowLoop)
+            .inputHash(files + copies + keys)
+            .reads(keys)
+            .plannedAfter(rig.core.key("ana", key).stamp())
+            .inputListing(new InputListing(names, "etags" + copies, 1, files.length()))
+            .build(),
         days);
-  }
-
-  private @Nullable String sameAs(String key, String files) {
-    String earlier = rig.core.key("ana", key).listing();
-    return earlier != null && earlier.startsWith(files) ? earlier : null;
-  }
-
-  private ReserveRequest request(
-      String key,
-      String query,
-      String input,
-      String to,
-      List<String> reads,
-      @Nullable List<RowsTaken> taken) {
-    return new ReserveRequest(
-        key,
-        query,
-        rig.now.toEpochMilli(),
-        to,
-        true,
-        reads.contains(to) || reads.contains(newestKeyAt(to))
-            ? Long.valueOf(at(to).version())
-            : null,
-        "try" + rig.nextNumber(),
-        retry,
-        input,
-        false,
-        0,
-        reads,
-        null,
-        taken);
   }
 
   private String run(ReserveRequest request, List<Integer> days) {
@@ -152,7 +121,7 @@ final class Workflow {
       if (rig.status(job).state() == JobState.FAILED) {
         return "failed";
       }
-      outputs.put(request.output(), new Output(versionOf(job), false, days));
+      outputs.put(request.output(), new Output(job, versionOf(job), false, days));
     }
     assertThat(rig.status(job).state()).isEqualTo(JobState.SUCCEEDED);
     return DONE;
@@ -163,12 +132,12 @@ final class Workflow {
     String job =
         idOf(
             reserve(ReserveRequest.removal(key, rig.now.toEpochMilli(), path, at(path).version())));
-    outputs.put(path, new Output(versionOf(job), true, List.of()));
+    outputs.put(path, new Output(job, versionOf(job), true, List.of()));
   }
 
   /** Deletes every manifest of a path but the newest. */
   void prune(String path) {
-    rig.manifests.removeIf(old -> old.path().equals(path) && old.version() < at(path).version());
+    rig.manifests.removeIf(old -> old.path().equals(path) && !old.job().equals(at(path).job()));
   }
 
   /** Deletes every manifest of a path with another tool. */
@@ -183,13 +152,31 @@ final class Workflow {
     acceptLoss();
   }
 
-  /** A snapshot of the records so far, replayed as those of 0.3.0. */
-  byte[] logOfAnEarlierVersion() {
-    LogEntry.Builder log = LogEntry.newBuilder().setFormatVersion(2);
-    rig.applied.forEach(applied -> log.addRecords(applied.record()));
-    var earlier = new SchedulerCore(rig.settings, "ours", new Random(1), _ -> {});
-    earlier.apply(log.build(), rig.now);
-    return earlier.snapshot();
+  /** Restarts on a snapshot that has been changed. */
+  void changeLog(UnaryOperator<SavedState.Builder> change) {
+    var old = new ByteArrayInputStream(rig.core.snapshot());
+    var changed = new ByteArrayOutputStream();
+    try {
+      change
+          .apply(SavedState.parseDelimitedFrom(old).toBuilder())
+          .build()
+          .writeDelimitedTo(changed);
+      old.transferTo(changed);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    rig.core.restore(changed.toByteArray());
+    rig.failOver();
+  }
+
+  /** Has the log drop this share of its results, the oldest, as it does for lack of room. */
+  void dropResults(double share) {
+    changeLog(
+        log -> {
+          List<SavedResult> kept =
+              log.getResultsList().stream().skip((long) (share * log.getResultsCount())).toList();
+          return log.clearResults().addAllResults(kept);
+        });
   }
 
   /** Copies storage's disk. Running the result starts storage on that copy. */
@@ -219,7 +206,8 @@ final class Workflow {
         .forEach(
             key ->
                 outputs.put(
-                    key.path(), new Output(key.version(), key.isTombstone(), days(key.path()))));
+                    key.path(),
+                    new Output(key.job(), key.version(), key.isTombstone(), days(key.path()))));
   }
 
   /** Lets every job leave the history. */
@@ -242,11 +230,7 @@ final class Workflow {
   }
 
   private String newestKeyAt(String path) {
-    return rig.manifests.reversed().stream()
-        .filter(manifest -> manifest.path().equals(path))
-        .map(manifest -> new ManifestKey(path, at(path).version(), manifest.job()).toString())
-        .findFirst()
-        .orElse(path);
+    return new ManifestKey(path, at(path).version(), at(path).job()).toString();
   }
 
   private long versionOf(String job) {

@@ -67,8 +67,10 @@ record ApiClient(HttpClient http, String url, String token) {
   }
 
   static ReserveRequest reservation(String output, boolean replace) {
-    return new ReserveRequest(
-        UUID.randomUUID().toString(), "hash", System.currentTimeMillis(), output, replace);
+    return ReserveRequest.of(
+            UUID.randomUUID().toString(), "hash", System.currentTimeMillis(), output)
+        .replace(replace)
+        .build();
   }
 
   String reserve(ReserveRequest request) {

@@ -63,7 +63,7 @@ final class Hub {
   /** Takes the lead, and submits the trial's job. */
   void start() {
     steps.add(() -> core.lead(Instant.now()));
-    var reservation = new ReserveRequest("storm", "", System.currentTimeMillis(), "out", false);
+    var reservation = ReserveRequest.of("storm", "", System.currentTimeMillis(), "out").build();
     post(new Event.Reserve(1, ANALYST, reservation, PublishedVersion.getDefaultInstance()));
     trial.start(
         () -> {

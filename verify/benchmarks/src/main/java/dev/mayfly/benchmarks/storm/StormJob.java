@@ -56,8 +56,8 @@ final class StormJob {
         client
             .api()
             .reserve(
-                new ReserveRequest(
-                    key, key, System.currentTimeMillis(), "bench-out/" + key, false));
+                ReserveRequest.of(key, key, System.currentTimeMillis(), "bench-out/" + key)
+                    .build());
     jar = store(Files.readAllBytes(Installation.find().jar("benchmarks")));
     code =
         StageCode.serialize(

@@ -10,6 +10,7 @@ import dev.mayfly.client.submit.Submission;
 import dev.mayfly.cluster.Installation;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.OnChange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,7 +52,7 @@ final class Owner {
     if (present && random.nextBoolean()) {
       remove();
     } else {
-      // A retry of the last key must publish again if its output was removed, and only then.
+      // A rerun of the last key must publish again if its output was removed, and only then.
       boolean again = !entry.isEmpty() && random.nextInt(3) == 0;
       entry = again ? entry : UUID.randomUUID().toString();
       history.add(new Event.Changing(history.now(), List.of(entry), again && present));
@@ -97,7 +98,8 @@ final class Owner {
     Submission.Planning planning = _ -> AppendJob.writing(List.of(text));
     return new Submission(
             "owned", Installation.find().jar("chaos"), planning, List.of(text), output, true, text)
-        .retrying(true);
+        .retrying(true)
+        .onChange(OnChange.RERUN);
   }
 
   private void read(MayflyClient reader) throws IOException {

@@ -106,7 +106,7 @@ class RacingPutsTest {
   @Test
   void aPutGivesWayToAJobThatHasReservedItsPlace() throws Exception {
     var reservation =
-        new ReserveRequest("early", "hash", System.currentTimeMillis(), "held/day=1", false);
+        ReserveRequest.of("early", "hash", System.currentTimeMillis(), "held/day=1").build();
     cluster.client().api().reserve(reservation);
     mayfly("put", export("x", "a"), "held/day=1").assertFailedWith("a job is about to publish");
     assertThat(cluster.keys("held/")).isEmpty();

@@ -66,7 +66,7 @@ class CleanUpTest {
   void theUploadsOfAnAbandonedSubmitAreDeleted() throws Exception {
     try (TestCluster cluster =
         TestCluster.start(folder, spec -> spec.schedulerOption("reservation", "3s"))) {
-      var request = new ReserveRequest("key", "hash", System.currentTimeMillis(), "out", false);
+      var request = ReserveRequest.of("key", "hash", System.currentTimeMillis(), "out").build();
       RunningJob job = new RunningJob(cluster, cluster.client().api().reserve(request).id());
       String upload = Layout.jobFolder(job.id()) + Layout.uploadName("0".repeat(64));
       cluster.store().put(upload, new byte[1]);

@@ -5,18 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A retry returns its job after a clean-up, if the input that is left has not changed. */
+/** A clean-up is a change like any other. It never empties a result, and never hides late data. */
 class CleanedUpInputTest {
+  private static final String RERUN = "--on-change=rerun";
+
   @TempDir Path folder;
   private TestCluster cluster;
 
@@ -39,7 +41,7 @@ class CleanedUpInputTest {
     store("extra/a.csv", 100);
     task(query, "report").assertSucceeded();
     cluster.store().delete(List.of("extra/a.csv"));
-    task(query, "report").assertSucceeded();
+    assertOnlyKept(query, "report", "no input files");
 
     store("sales/b.csv", 2);
     task(query, "report").assertFailedWith("extra");
@@ -54,11 +56,11 @@ class CleanedUpInputTest {
       store("days/day=" + day + "/a.csv", day);
       task(query + day, "day " + day).assertSucceeded();
     }
-    task(query + 1, "day 1").assertSucceeded();
+    assertOnlyKept(query + 1, "day 1", "now holds version 2");
     assertThat(cluster.lines("out")).containsExactly("n", "2");
 
     cluster.store().delete(List.of("days/day=2/a.csv"));
-    task(query + 2, "day 2").assertFailedWith("a clean-up or a change");
+    assertOnlyKept(query + 2, "day 2", "it read 1 with 4 bytes, and this try finds 0");
     assertThat(cluster.lines("out")).containsExactly("n", "2");
   }
 
@@ -72,7 +74,7 @@ class CleanedUpInputTest {
     store("late/day=1/a.csv", 100);
     task(query, "report").assertSucceeded();
     cluster.store().delete(List.of("late/day=1/a.csv"));
-    task(query, "report").assertSucceeded();
+    assertOnlyKept(query, "report", "no input files");
 
     store("sales/b.csv", 2);
     task(query, "report").assertFailedWith("late");
@@ -83,15 +85,15 @@ class CleanedUpInputTest {
     for (int number : List.of(1, 7, 1)) {
       Path file = Files.writeString(folder.resolve("a.csv"), "n\n" + number + "\n");
       Command.run(cluster.folder(), "put", file, "raw").assertSucceeded();
-      task(table("raw") + "SELECT n FROM raw", "clean", "clean").assertSucceeded();
-      task(table("clean") + "SELECT n FROM clean", "mid", "mid").assertSucceeded();
+      task(table("raw") + "SELECT n FROM raw", "clean", "clean", RERUN).assertSucceeded();
+      task(table("clean") + "SELECT n FROM clean", "mid", "mid", RERUN).assertSucceeded();
       if (cluster.keys("out/").isEmpty()) {
         task(table("mid") + "SELECT n FROM mid", "day 1").assertSucceeded();
         task("SELECT 2 AS n", "day 2").assertSucceeded();
       }
     }
 
-    task(table("mid") + "SELECT n FROM mid", "day 1").assertSucceeded();
+    assertOnlyKept(table("mid") + "SELECT n FROM mid", "day 1", "another key has replaced");
     assertThat(cluster.lines("out")).containsExactly("n", "2");
   }
 
@@ -107,18 +109,14 @@ class CleanedUpInputTest {
     task(query, "day 1").assertSucceeded();
     cluster.store().delete(List.of("days/day=1/a.csv"));
     Command.run(cluster.folder(), "rm", "lookup").assertSucceeded();
-    task("SELECT 1 AS n", "lookup", "lookup").assertSucceeded();
+    task("SELECT 1 AS n", "lookup", "lookup", RERUN).assertSucceeded();
 
-    var _ = task(query, "day 1");
-
-    KnownBug.shows(
-        "cleaned-up-day-folder-empties-its-result",
-        "could not find",
-        () -> assertThat(cluster.lines("out")).containsExactly("n", "1"));
+    assertOnlyKept(query, "day 1", "version 1 of 'lookup'");
+    assertThat(cluster.lines("out")).containsExactly("n", "1");
   }
 
   @Test
-  void aRetryReturnsItsJobOnceATableWithNoColumnListHasGone() throws Exception {
+  void aRetryMayKeepItsJobOnceATableWithNoColumnListHasGone() throws Exception {
     String query =
         "CREATE EXTERNAL TABLE stage LOCATION 'stage'; "
             + table("lookup")
@@ -128,10 +126,7 @@ class CleanedUpInputTest {
     task(query, "day").assertSucceeded();
     Command.run(cluster.folder(), "rm", "stage").assertSucceeded();
 
-    Command retry = task(query, "day");
-
-    KnownBug.shows(
-        "one-missing-table-hides-a-changed-one", "no input files", retry::assertSucceeded);
+    assertOnlyKept(query, "day", "no input files");
   }
 
   @Test
@@ -147,10 +142,10 @@ class CleanedUpInputTest {
     task("SELECT 1 AS n", "first", "total").assertSucceeded();
     task(stage.formatted(11), "stage 1", "stage").assertSucceeded();
     task(copy, "copy 1", "total").assertSucceeded();
-    task(stage.formatted(22), "stage 2", "stage").assertSucceeded();
+    task(stage.formatted(22), "stage 2", "stage", "--allow-loop").assertSucceeded();
     cluster.store().delete(List.of("holds/state=active/a.csv"));
 
-    task(stage.formatted(22), "stage 2", "stage").assertSucceeded();
+    task(stage.formatted(22), "stage 2", "stage", RERUN, "--allow-loop").assertSucceeded();
 
     assertThat(cluster.lines("stage")).contains("1", "11", "22");
   }
@@ -166,12 +161,8 @@ class CleanedUpInputTest {
     task(query.formatted("n / (n - 1)"), "day 1").assertFailedWith("zero");
     cluster.store().delete(List.of("days/day=1/a.csv"));
 
-    var _ = task(query.formatted("n"), "day 1");
-
-    KnownBug.shows(
-        "cleaned-up-day-folder-empties-its-result",
-        "could not find",
-        () -> assertThat(cluster.lines("out")).containsExactly("n", "1"));
+    assertOnlyKept(query.formatted("n"), "day 1", "input files have changed");
+    assertThat(cluster.lines("out")).containsExactly("n", "1");
   }
 
   @Test
@@ -186,10 +177,7 @@ class CleanedUpInputTest {
     Command.run(cluster.folder(), "rm", "late/day=2").assertSucceeded();
     store("sales/b.csv", 2);
 
-    Command retry = task(query, "report");
-
-    KnownBug.shows(
-        "unlisted-table-still-hides-a-change", "status=0", () -> retry.assertFailedWith("late"));
+    task(query, "report").assertFailedWith("late");
   }
 
   @Test
@@ -208,12 +196,9 @@ class CleanedUpInputTest {
       }
     }
 
-    Command second = task(copy + 2, "copy 2", "total");
-
-    KnownBug.shows(
-        "two-changed-copies-a-day-block-every-later-day",
-        "picks rows among",
-        second::assertSucceeded);
+    task(copy + 2, "copy 2", "total").assertFailedWith("--allow-loop");
+    task(copy + 2, "copy 2", "total", "--allow-loop").assertSucceeded();
+    assertThat(cluster.lines("total")).containsExactly("n", "3");
   }
 
   private static String table(String name) {
@@ -228,14 +213,16 @@ class CleanedUpInputTest {
     return task(query, key, "out");
   }
 
-  private Command task(String query, String key, String output) throws Exception {
-    return Command.run(
-        cluster.folder(),
-        "sql",
-        query,
-        "--output=" + output,
-        "--replace",
-        "--retry",
-        "--key=" + key);
+  private Command task(String query, String key, String output, String... options)
+      throws Exception {
+    Stream<String> always =
+        Stream.of("sql", query, "--output=" + output, "--replace", "--retry", "--key=" + key);
+    return Command.run(cluster.folder(), Stream.concat(always, Stream.of(options)).toArray());
+  }
+
+  private void assertOnlyKept(String query, String key, String change) throws Exception {
+    task(query, key).assertFailedWith(change, "--on-change keep");
+    assertThat(task(query, key, "out", "--on-change=keep").assertSucceeded())
+        .contains("out/manifest-");
   }
 }

@@ -12,6 +12,7 @@ import dev.mayfly.client.submit.Submission;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.sql.Sql;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.Folders;
@@ -30,8 +31,13 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restore by a tool that copies objects gives them other ETags, and keeps every job. */
+/**
+ * A restore by a tool that copies objects gives them other ETags, so their retries are refused
+ * until they say what that means.
+ */
 class CopiedBucketTest {
+  private static final String RERUN = "--on-change=rerun";
+
   @TempDir Path folder;
   private TestCluster cluster;
 
@@ -47,7 +53,7 @@ class CopiedBucketTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keptJobsAreReturnedUntilTheirInputChanges(boolean logIsLostToo) throws Exception {
+  void everyJobCanBeKeptAndNoneRunsAgainUnasked(boolean logIsLostToo) throws Exception {
     put(1, "a.csv", 1);
     cluster.store().put("in/2/a.csv", "n\n2\n".getBytes(UTF_8));
     runTheNight();
@@ -58,14 +64,15 @@ class CopiedBucketTest {
       loseLog();
     }
     mayfly("accept-loss").assertSucceeded();
+    bill().assertFailedWith("another ETag", "--on-change keep");
     runTheNight();
     assertThat(jobs()).containsExactlyInAnyOrderElementsOf(jobs);
     assertThat(cluster.lines("latest")).containsExactly("n", "2");
 
     put(1, "a.csv", 7);
-    latest(1).assertSucceeded();
-    assertThat(cluster.lines("latest")).containsExactly("n", "7");
-    bill().assertFailedWith("is taken");
+    latest(1, RERUN).assertFailedWith("another key has replaced");
+    assertThat(cluster.lines("latest")).containsExactly("n", "2");
+    bill().assertFailedWith("--on-change rerun --replace");
   }
 
   @Test
@@ -79,9 +86,9 @@ class CopiedBucketTest {
     copyBucket();
     mayfly("accept-loss").assertSucceeded();
 
-    latest(1).assertSucceeded();
-    assertThat(cluster.lines("latest")).containsExactly("n", "11");
-    latest(2).assertSucceeded();
+    latest(1).assertFailedWith("--on-change keep");
+    latest(2).assertFailedWith("another ETag");
+    latest(2, RERUN).assertSucceeded();
     assertThat(cluster.lines("latest")).containsExactly("n", "7");
   }
 
@@ -97,49 +104,30 @@ class CopiedBucketTest {
     loseLog();
     mayfly("accept-loss").assertSucceeded();
 
-    latest(2).assertSucceeded();
+    latest(2, RERUN).assertSucceeded();
     assertThat(cluster.lines("latest")).containsExactly("n", "7");
   }
 
   @Test
-  void aDayWhoseFilesArePartlyPutAgainIsReturnedAndSoIsOneThatWasNoRetry() throws Exception {
-    put(1, "a.csv", 1);
-    // It has two parts.
-    String rows = "n\n" + "0000000000000001\n".repeat(1 << 20);
-    cluster.client().put(Files.writeString(folder.resolve("b.csv"), rows), "in/1");
-    put(2, "a.csv", 2);
-    mayfly("sql", sumOf("in/1"), "--output=latest", "--replace", "--key=latest/1")
-        .assertSucceeded();
-    latest(2).assertSucceeded();
-    copyBucket();
-    mayfly("accept-loss").assertSucceeded();
-    put(1, "a.csv", 1);
-
-    latest(1).assertSucceeded();
-    assertThat(cluster.lines("latest")).containsExactly("n", "2");
-  }
-
-  @Test
-  void aJobWithNoSourceIsRefusedUntilItsInputChanges() throws Exception {
+  void aJobWithNoSourceIsRefusedUnlessItIsKept() throws Exception {
     for (int day : List.of(1, 2)) {
       put(day, "a.csv", day);
-      withNoSource(day);
+      withNoSource(day, OnChange.REFUSE);
     }
     copyBucket();
     mayfly("accept-loss").assertSucceeded();
 
-    assertThatThrownBy(() -> withNoSource(1)).hasMessageContainingAll("copied", "no source");
+    assertThatThrownBy(() -> withNoSource(1, OnChange.REFUSE))
+        .hasMessageContaining("--on-change keep");
+    withNoSource(1, OnChange.KEEP);
     assertThat(cluster.lines("latest")).containsExactly("n", "2");
-    put(1, "a.csv", 7);
-    withNoSource(1);
-    assertThat(cluster.lines("latest")).containsExactly("n", "7");
   }
 
-  private void withNoSource(int day) throws Exception {
+  private void withNoSource(int day, OnChange choice) throws Exception {
     Submission.Planning planning =
         catalog -> Planner.plan(new Output(Sql.compile(sumOf("in/" + day)), "csv"), catalog);
     Submission job = Submission.of("day", null, planning, "latest").replacing(true);
-    String id = cluster.submit(job.withKey("latest/" + day).retrying(true)).id();
+    String id = cluster.submit(job.withKey("latest/" + day).retrying(true).onChange(choice)).id();
     assertThat(cluster.client().await(id).state()).isEqualTo(JobState.SUCCEEDED);
   }
 
@@ -151,12 +139,10 @@ class CopiedBucketTest {
       filtered(day).assertSucceeded();
     }
     filtered(1).assertSucceeded();
-    filtered(2).assertSucceeded();
-    assertThat(cluster.lines("latest")).containsExactly("n", "2");
-
     storeFolder(ofOutputs, 1, 7);
-    filtered(1).assertSucceeded();
-    assertThat(cluster.lines("latest")).containsExactly("n", "7");
+    filtered(2).assertSucceeded();
+    filtered(1).assertFailedWith("--on-change rerun");
+    assertThat(cluster.keys("by-day/")).hasSize(2);
   }
 
   private void storeFolder(boolean asOutput, int day, int number) throws Exception {
@@ -174,7 +160,8 @@ class CopiedBucketTest {
         "CREATE EXTERNAL TABLE t (n BIGINT, day BIGINT) LOCATION 'days'; SELECT n FROM t WHERE day"
             + " = "
             + day;
-    return mayfly("sql", query, "--output=latest", "--replace", "--retry", "--key=latest/" + day);
+    return mayfly(
+        "sql", query, "--output=by-day/" + day, "--replace", "--retry", "--key=latest/" + day);
   }
 
   @Test
@@ -185,7 +172,7 @@ class CopiedBucketTest {
     loseLog();
     mayfly("accept-loss").assertSucceeded();
 
-    latest(1).assertSucceeded();
+    latest(1, RERUN).assertSucceeded();
     assertThat(cluster.lines("latest")).containsExactly("n", "7");
   }
 
@@ -232,10 +219,15 @@ class CopiedBucketTest {
 
   /** Reads a file by its name, an output, and folders that two tools have stored. */
   private void runTheNight() throws Exception {
-    bill().assertSucceeded();
+    String keep = "--on-change=keep";
+    sum("in/1/a.csv", "bill", "--key=bill", keep).assertSucceeded();
     sum("bill", "report", "--key=report").assertSucceeded();
-    latest(1).assertSucceeded();
-    latest(2).assertSucceeded();
+    latest(1, keep).assertSucceeded();
+    latest(2, keep).assertSucceeded();
+  }
+
+  private Command latest(int day, String option) throws Exception {
+    return sum("in/" + day, "latest", "--replace", "--key=latest/" + day, option);
   }
 
   private Command bill() throws Exception {

@@ -59,7 +59,16 @@ class KeyedSubmitTest {
     mayfly("rm", "staged").assertSucceeded();
 
     assertThat(manifestOf(plain)).isEqualTo(plainResult);
-    assertThat(manifestOf(retried)).isEqualTo(retriedResult);
+    mayfly(retried).assertFailedWith("no input files", "--on-change keep");
+    assertThat(
+            manifestOf(
+                "sql",
+                noColumns,
+                "--output=retried",
+                "--key=retried",
+                "--retry",
+                "--on-change=keep"))
+        .isEqualTo(retriedResult);
     mayfly("rm", "retried").assertSucceeded();
     mayfly(retried).assertFailedWith("no input files");
   }
@@ -71,7 +80,7 @@ class KeyedSubmitTest {
     add(2).assertSucceeded();
     copy(2).assertSucceeded();
 
-    copy(1).assertFailedWith("made from version 1 of 'total'", "from its first task");
+    copy(1).assertFailedWith("made from version 1 of 'total'", "--on-change rerun");
     for (int round = 0; round < 2; round++) {
       add(1).assertSucceeded();
       copy(1).assertSucceeded();
@@ -156,7 +165,7 @@ class KeyedSubmitTest {
   }
 
   @Test
-  void aLateCopyThatOnlyConsultsTheTotalIsRefusedAndAMergeIsNot() throws Exception {
+  void aLateCopyThatOnlyConsultsTheTotalIsRefusedAndSoIsAMerge() throws Exception {
     mayfly("sql", "SELECT CAST(0 AS BIGINT) AS n", "--output=checked").assertSucceeded();
     stage("checked", "to-check/", 1).assertSucceeded();
     stage("checked", "to-check/", 2).assertSucceeded();
@@ -166,12 +175,12 @@ class KeyedSubmitTest {
     String guarded = "SELECT n FROM s WHERE n >= (SELECT min(n) FROM t)";
     task(tables.formatted(2) + guarded, "checked", 2).assertSucceeded();
 
-    task(tables.formatted(1) + guarded, "checked", 1).assertFailedWith("would lose rows");
+    task(tables.formatted(1) + guarded, "checked", 1).assertFailedWith("could lose or double rows");
     task(tables.formatted(1) + "SELECT n FROM s WHERE EXISTS (SELECT 1 FROM t)", "checked", 1)
-        .assertFailedWith("would lose rows");
+        .assertFailedWith("could lose or double rows");
     task(tables.formatted(1) + "SELECT n FROM s UNION SELECT n FROM t", "checked", 1)
-        .assertSucceeded();
-    assertThat(cluster.lines("checked")).contains("0", "1", "2");
+        .assertFailedWith("could lose or double rows");
+    assertThat(cluster.lines("checked")).contains("0", "2").doesNotContain("1");
   }
 
   @Test
@@ -184,7 +193,7 @@ class KeyedSubmitTest {
             + " SELECT s.n FROM s LEFT JOIN t ON s.n = t.n";
     task(copy.formatted(2), "joined", 2).assertSucceeded();
 
-    task(copy.formatted(1), "joined", 1).assertFailedWith("would lose rows");
+    task(copy.formatted(1), "joined", 1).assertFailedWith("could lose or double rows");
     assertThat(cluster.lines("joined")).contains("2");
   }
 
@@ -201,7 +210,7 @@ class KeyedSubmitTest {
             + " SELECT n FROM s WHERE batch = ";
     task(copy + 2, "batches", 2).assertSucceeded();
 
-    task(copy + 1, "batches", 1).assertFailedWith("picks rows among");
+    task(copy + 1, "batches", 1).assertFailedWith("could lose or double rows");
     assertThat(cluster.lines("batches")).contains("2");
   }
 
@@ -212,12 +221,25 @@ class KeyedSubmitTest {
 
   private static Command task(String query, String output, int day) throws Exception {
     return mayfly(
-        "sql", query, "--output=" + output, "--replace", "--key=" + output + "/" + day, "--retry");
+        "sql",
+        query,
+        "--output=" + output,
+        "--replace",
+        "--key=" + output + "/" + day,
+        "--retry",
+        "--on-change=rerun");
   }
 
   private static Command add(int day) throws Exception {
     String query = TABLE.formatted("total") + " UNION ALL SELECT CAST(" + day + " AS BIGINT)";
-    return mayfly("sql", query, "--output=days/" + day, "--replace", "--key=add/" + day, "--retry");
+    return mayfly(
+        "sql",
+        query,
+        "--output=days/" + day,
+        "--replace",
+        "--key=add/" + day,
+        "--retry",
+        "--on-change=rerun");
   }
 
   private static Command copy(int day) throws Exception {

@@ -198,7 +198,14 @@ class OutputPathsTest {
       Callable<Command> task =
           () ->
               Command.run(
-                  cluster.folder(), "sql", sum, "--output=sum", "--replace", "--key=k", "--retry");
+                  cluster.folder(),
+                  "sql",
+                  sum,
+                  "--output=sum",
+                  "--replace",
+                  "--key=k",
+                  "--retry",
+                  "--on-change=rerun");
       cluster.store().put("in/a.csv", "n\nseven\n".getBytes(UTF_8));
       task.call().assertFailedWith("'seven'");
       cluster.store().put("in/a.csv", "n\n7\n".getBytes(UTF_8));

@@ -50,7 +50,9 @@ class RestoreTest {
       mayfly("rm", "latest").assertSucceeded();
       append(1).assertSucceeded();
       append(2).assertSucceeded();
-      Object[] bill = {"sql", "SELECT 7 AS n", "--output=bill", "--key=bill", "--retry"};
+      Object[] bill = {
+        "sql", "SELECT 7 AS n", "--output=bill", "--key=bill", "--retry", "--on-change=rerun"
+      };
       mayfly(bill).assertSucceeded();
       Map<String, byte[]> lostManifests = new HashMap<>();
       for (String key :
@@ -281,12 +283,26 @@ class RestoreTest {
 
   private Command latest(int day) throws Exception {
     String query = "SELECT " + day + " AS n";
-    return mayfly("sql", query, "--output=latest", "--replace", "--key=latest/" + day, "--retry");
+    return mayfly(
+        "sql",
+        query,
+        "--output=latest",
+        "--replace",
+        "--key=latest/" + day,
+        "--retry",
+        "--on-change=keep");
   }
 
   private Command append(int day) throws Exception {
     String query = TOTAL + " UNION ALL SELECT CAST(" + day + " AS BIGINT)";
-    return mayfly("sql", query, "--output=total", "--replace", "--key=day/" + day, "--retry");
+    return mayfly(
+        "sql",
+        query,
+        "--output=total",
+        "--replace",
+        "--key=day/" + day,
+        "--retry",
+        "--on-change=rerun");
   }
 
   private Command mayfly(Object... arguments) throws Exception {

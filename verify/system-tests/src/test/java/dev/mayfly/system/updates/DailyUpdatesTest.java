@@ -4,7 +4,6 @@ import static dev.mayfly.system.updates.Run.DONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.system.fixture.TestCluster;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +21,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A sound {@link Shape} is never refused while its days run in turn, and never loses one. */
+/**
+ * No {@link Shape} loses a day. One of a single chain is never refused while its days run in turn.
+ */
 @Execution(ExecutionMode.CONCURRENT)
 class DailyUpdatesTest {
   private static final int SEEDS = Integer.getInteger("mayfly.updates.seeds", 1);
@@ -60,6 +61,7 @@ class DailyUpdatesTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       Random random = randomOf(shape, seed);
       Run run = new Run(cluster, shape, "seed " + seed);
+      run.allowLoop = shape.chains().size() > 1;
       for (int day = 1; day <= DAYS; day++) {
         List<Integer> turns = new ArrayList<>();
         for (int chain = 0; chain < shape.chains().size(); chain++) {
@@ -108,6 +110,9 @@ class DailyUpdatesTest {
     while (step < steps && run.step(0, 1, step).equals(DONE)) {
       step++;
     }
+    assertThat(step).as("%s", run).isLessThan(steps);
+
+    run.allowLoop = shape.sharesALookup();
     run.mustPass(0, 1);
     run.mustPass(0, 3);
   }
@@ -119,47 +124,42 @@ class DailyUpdatesTest {
     run.mustPass(0, 1, 0);
     run.mustPass(1, 1);
 
-    KnownBug.shows(
-        "second-update-of-a-day-is-refused-every-day",
-        "would lose rows",
-        () -> run.mustPass(0, 1, 1));
+    run.mustPassOnlyIfAllowed(0, 1, 1);
   }
 
   @Test
   void anEarlierDayDoesNotSetAValueThatALaterOneHasSet() throws IOException {
     Run run = overtaken(Shape.settingAValue());
-    assertThat(run.step(0, 1, 1)).contains("would lose rows");
+    assertThat(run.step(0, 1, 1)).contains(Run.LOOP);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"id, day, region, a, b", "id, day, 'eu' AS region, a, b + 1 AS b"})
-  void aCopyThatPicksAmongCopiesOfEveryRowIsRefusedOnlyIfItIsLate(String columns)
+  void aCopyThatPicksAmongCopiesOfEveryRowIsRefusedFromItsSecondDay(String columns)
       throws IOException {
     Shape shape = Shape.picked(columns, false);
     Run inTurn = new Run(cluster, shape, "in turn");
-    for (int day = 1; day <= DAYS; day++) {
-      inTurn.mustPass(0, day);
-    }
+    inTurn.mustPass(0, 1);
+    inTurn.mustPass(0, 2, 0);
+    inTurn.mustPassOnlyIfAllowed(0, 2, 1);
 
-    assertThat(overtaken(shape).step(0, 1, 1)).contains("picks rows among");
+    assertThat(overtaken(shape).step(0, 1, 1)).contains(Run.LOOP);
   }
 
   @Test
-  void twoPostingsOfADayAreNoSuchCopies() throws IOException {
+  void soIsOneThatPicksAmongPostings() throws IOException {
     Run run = new Run(cluster, Shape.twoPostings(), "in turn");
-    for (int day = 1; day <= DAYS; day++) {
-      run.mustPass(0, day);
-    }
+    run.mustPass(0, 1);
+    run.mustPass(0, 2, 0);
+    run.mustPass(0, 2, 1);
+    run.mustPassOnlyIfAllowed(0, 2, 2);
   }
 
   @Test
   void aCopyThatPicksAmongFilteredCopiesIsRefused() throws IOException {
     Run run = overtaken(Shape.picked("id, day, region, a, b", true));
 
-    KnownBug.shows(
-        "copy-that-filters-a-stored-column-drops-a-day",
-        "lost or doubled a day",
-        () -> assertThat(run.step(0, 1, 1)).contains("picks rows among"));
+    assertThat(run.step(0, 1, 1)).contains(Run.LOOP);
   }
 
   @Test
@@ -168,19 +168,21 @@ class DailyUpdatesTest {
     run.mustPass(1, 1);
     run.mustPass(0, 1);
 
-    KnownBug.shows(
-        "append-with-yesterdays-lookup-is-refused", "would lose rows", () -> run.mustPass(0, 2));
+    run.mustPass(0, 2, 0);
+    run.mustPassOnlyIfAllowed(0, 2, 1);
   }
 
   /** Day 1 has begun, day 2 has run whole, and day 3 has begun. */
   private static Run overtaken(Shape shape) throws IOException {
     Run run = new Run(cluster, shape, "overtaken");
+    run.allowLoop = shape.sharesALookup();
     run.prepare(DAYS);
     run.mustPass(0, 1, 0);
     for (int chain = 0; chain < shape.chains().size(); chain++) {
       run.mustPass(chain, 2);
     }
     run.mustPass(0, 3, 0);
+    run.allowLoop = false;
     return run;
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.updates.Shape.Mark;
 import dev.mayfly.system.updates.Shape.Task;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -53,13 +52,6 @@ class LateStepsTest {
           "add to b",
           "SELECT id, day, region, a, b + 20 AS b FROM [total]");
 
-  /** The outcomes that should be refusals, with their files in the journal. */
-  private static final Map<String, String> OPEN =
-      Map.of(
-          "blanks", "late-update-blanks-the-rows-added-since",
-          "undoes", "late-update-by-left-join-drops-a-day",
-          "doubles", "late-union-doubles-changed-rows");
-
   @TempDir static Path folder;
   private static TestCluster cluster;
 
@@ -80,26 +72,26 @@ class LateStepsTest {
       textBlock =
           """
           refused | copy    | append    | SELECT * FROM s UNION ALL SELECT 0, 0, region, count(*), 0 FROM t GROUP BY region
-          blanks  | copy    | append    | SELECT id, day, region, a, b FROM (SELECT DISTINCT region FROM t) LEFT JOIN s USING (region)
+          refused | copy    | append    | SELECT id, day, region, a, b FROM (SELECT DISTINCT region FROM t) LEFT JOIN s USING (region)
           refused | counts  | append    | SELECT id, day, region, a + n AS a, b FROM t JOIN s USING (id) WHERE region = 'eu' UNION ALL SELECT * FROM t WHERE region <> 'eu'
-          blanks  | counts  | append    | SELECT id, day, region, a + n AS a, b FROM t JOIN s USING (id) UNION ALL SELECT 0, 0, region, count(*), 0 FROM t GROUP BY region
-          done    | counts  | append    | SELECT id, day, region, a + coalesce(n, 0) AS a, b FROM t LEFT JOIN s USING (id)
+          refused | counts  | append    | SELECT id, day, region, a + n AS a, b FROM t JOIN s USING (id) UNION ALL SELECT 0, 0, region, count(*), 0 FROM t GROUP BY region
+          sound   | counts  | append    | SELECT id, day, region, a + coalesce(n, 0) AS a, b FROM t LEFT JOIN s USING (id)
           refused | summary | add to a  | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id <> 1
           refused | summary | add to a  | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id > 1
           refused | count   | append    | SELECT * FROM s UNION ALL SELECT * FROM t WHERE id <> 1
           refused | values  | purge     | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t FULL JOIN s USING (id)
-          done    | values  | purge     | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          sound   | values  | purge     | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
           refused | summary | append    | SELECT * FROM s UNION ALL SELECT * FROM t WHERE day > 5
           refused | copy    | add to a  | SELECT id, max(day) AS day, max(region) AS region, max(a) AS a, max(b) AS b FROM (SELECT * FROM t UNION ALL SELECT * FROM s) GROUP BY id
-          undoes  | values  | correct   | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
-          blanks  | counts  | append    | SELECT t.*, n > 0 AS ok FROM t LEFT JOIN s USING (id); SELECT id, day, region, a, b FROM [next] WHERE ok
-          done    | counts  | append    | SELECT id, day, region, a, b, s.n FROM t LEFT JOIN s USING (id); SELECT * FROM [next] QUALIFY row_number() OVER (PARTITION BY id ORDER BY day) = 1
-          blanks  | values  | append    | SELECT id, day, region, s.a, b FROM t LEFT JOIN s USING (id)
-          done    | values  | add to b  | SELECT id, day, region, s.a, b FROM t LEFT JOIN s USING (id)
-          done    | values  | retention | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
-          done    | values  | rolling   | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
-          undoes  | values  | overwrite | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
-          doubles | copy    | add to a  | SELECT * FROM t UNION SELECT * FROM s
+          refused | values  | correct   | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          refused | counts  | append    | SELECT t.*, n > 0 AS ok FROM t LEFT JOIN s USING (id); SELECT id, day, region, a, b FROM [next] WHERE ok
+          sound   | counts  | append    | SELECT id, day, region, a, b, s.n FROM t LEFT JOIN s USING (id); SELECT * FROM [next] QUALIFY row_number() OVER (PARTITION BY id ORDER BY day) = 1
+          refused | values  | append    | SELECT id, day, region, s.a, b FROM t LEFT JOIN s USING (id)
+          sound   | values  | add to b  | SELECT id, day, region, s.a, b FROM t LEFT JOIN s USING (id)
+          sound   | values  | retention | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          sound   | values  | rolling   | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          refused | values  | overwrite | SELECT id, day, region, coalesce(s.a, t.a) AS a, b FROM t LEFT JOIN s USING (id)
+          refused | copy    | add to a  | SELECT * FROM t UNION SELECT * FROM s
           """)
   void aStepIsRefusedIfItCouldUndoTheChange(
       String outcome, String staged, String between, String last) throws IOException {
@@ -122,17 +114,11 @@ class LateStepsTest {
     if (parts.size() > 1) {
       run.mustPass(0, 1, 1);
     }
-    String answer = run.step(0, 1, parts.size());
-    if (OPEN.containsKey(outcome)) {
-      KnownBug.shows(
-          OPEN.get(outcome),
-          "would lose rows",
-          () -> assertThat(answer).contains("would lose rows"));
-      return;
+    if (outcome.equals("sound")) {
+      run.mustPassOnlyIfAllowed(0, 1, parts.size());
+    } else {
+      assertThat(run.step(0, 1, parts.size())).as("%s", run).contains(Run.LOOP);
     }
-    assertThat(answer)
-        .as("%s", run)
-        .contains(outcome.equals("refused") ? "would lose rows" : Run.DONE);
     run.mustPass(0, 1);
   }
 }

@@ -10,6 +10,7 @@ import dev.mayfly.client.submit.Submission;
 import dev.mayfly.operators.planner.Planner;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
+import dev.mayfly.scheduler.api.OnChange;
 import dev.mayfly.sql.Sql;
 import dev.mayfly.system.fixture.TestCluster;
 import dev.mayfly.system.updates.Shape.Task;
@@ -25,10 +26,13 @@ import java.util.regex.Pattern;
 /** One workflow on a cluster, in a folder of its own. It checks the table after each change. */
 final class Run {
   static final String DONE = "done";
+  static final String LOOP = "could lose or double rows";
 
   private static final Pattern TABLE = Pattern.compile("\\[(.+?)]");
 
   private record Ended(int chain, int day) {}
+
+  boolean allowLoop;
 
   private final TestCluster cluster;
   private final Shape shape;
@@ -55,7 +59,10 @@ final class Run {
     }
   }
 
-  /** Runs a task with {@code --retry}. Returns {@link #DONE}, or why it was refused. */
+  /**
+   * Runs a task with {@code --retry --on-change rerun}. Returns {@link #DONE}, or why it was
+   * refused.
+   */
   String step(int chain, int day, int step) throws IOException {
     List<Task> tasks = shape.chains().get(chain);
     String answer = submit("chain " + chain + " step " + step, tasks.get(step), day);
@@ -72,6 +79,14 @@ final class Run {
 
   void mustPass(int chain, int day, int step) throws IOException {
     assertThat(step(chain, day, step)).as("%s", this).isEqualTo(DONE);
+  }
+
+  /** Runs a task that is sound, though only its author can know that. */
+  void mustPassOnlyIfAllowed(int chain, int day, int step) throws IOException {
+    assertThat(step(chain, day, step)).as("%s", this).contains(LOOP);
+    allowLoop = true;
+    mustPass(chain, day, step);
+    allowLoop = false;
   }
 
   /** Runs a chain from its first task. */
@@ -98,7 +113,16 @@ final class Run {
     try {
       String key = folder + name + " day " + day;
       JobStatus job =
-          client.await(client.submit(submission.replacing(true).withKey(key).retrying(true)).id());
+          client.await(
+              client
+                  .submit(
+                      submission
+                          .replacing(true)
+                          .withKey(key)
+                          .retrying(true)
+                          .onChange(OnChange.RERUN)
+                          .allowingLoop(allowLoop))
+                  .id());
       assertThat(job.state()).as("%s", job).isEqualTo(JobState.SUCCEEDED);
     } catch (RefusedException e) {
       answer = e.refusal().message().replace(folder, "");

@@ -81,6 +81,13 @@ record Shape(String name, List<Mark> marks, List<List<Task>> chains) {
     return name;
   }
 
+  /**
+   * Whether a lookup that is made from the table goes back into it, by a path that all days write.
+   */
+  boolean sharesALookup() {
+    return setUp().contains(REFRESH);
+  }
+
   /** Every order of a day's chains is sound. */
   static Stream<Shape> sound() {
     return Stream.of(appends(), updates(), lookups()).flatMap(shapes -> shapes);

@@ -137,7 +137,12 @@ final class Janitor {
       }
     } else if (job.swept()) {
       boolean old = now - job.endedAtMs() > context.settings.history().toMillis();
-      if ((old || overLimit) && now > job.firstTriedAtMs()) {
+      // A job that a retry has brought back stays for as long as that client may ask about it.
+      boolean asked =
+          job.stages().isEmpty()
+              && job.state() == JobState.SUCCEEDED
+              && now < job.reservationExpiresAtMs();
+      if ((old || overLimit) && !asked && now > job.firstTriedAtMs()) {
         forget(job);
       }
     } else if (job.state().ended()) {

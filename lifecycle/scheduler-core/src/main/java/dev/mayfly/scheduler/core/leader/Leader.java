@@ -19,6 +19,7 @@ import dev.mayfly.scheduler.core.leader.failures.Expiry;
 import dev.mayfly.scheduler.core.leader.failures.Setbacks;
 import dev.mayfly.scheduler.core.leader.fleet.Fleet;
 import dev.mayfly.scheduler.core.leader.history.Inquiries;
+import dev.mayfly.scheduler.core.leader.history.KeyMarkWriter;
 import dev.mayfly.scheduler.core.leader.history.LostManifests;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
 import dev.mayfly.scheduler.core.leader.placement.Hosts;
@@ -62,6 +63,7 @@ public final class Leader {
   private final Vouching vouching;
   private final Inquiries inquiries;
   private final Publisher publisher;
+  private final KeyMarkWriter keyMarks;
   private final Janitor janitor;
   private final Requests requests;
   private final PutRequests puts;
@@ -115,6 +117,7 @@ public final class Leader {
     LostManifests adoption = new LostManifests(context, chores);
     inquiries = new Inquiries(context, vouching, adoption);
     publisher = new Publisher(context, chores, recovery, vouching, adoption);
+    keyMarks = new KeyMarkWriter(context, chores, vouching);
     janitor = new Janitor(context, chores, vouching, memory);
     requests = new Requests(context, vouching, memory, room, this::report, this::expect);
     puts = new PutRequests(context);
@@ -181,6 +184,7 @@ public final class Leader {
     workforce.tick();
     queue.tick();
     attempts.tick();
+    keyMarks.tick();
     janitor.tick();
     billing.tick();
     long sinceReviewMs = context.since(reviewedAtMs);

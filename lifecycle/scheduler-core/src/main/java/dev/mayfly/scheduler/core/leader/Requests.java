@@ -5,8 +5,8 @@ import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.MarkPruned;
 import dev.mayfly.proto.ReleaseReservation;
 import dev.mayfly.proto.ReserveJob;
-import dev.mayfly.proto.RowsTaken;
 import dev.mayfly.proto.SubmitJob;
+import dev.mayfly.scheduler.api.InputListing;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.Refusal;
@@ -18,6 +18,7 @@ import dev.mayfly.scheduler.core.Outcome;
 import dev.mayfly.scheduler.core.SchedulerCore;
 import dev.mayfly.scheduler.core.leader.context.LeaderContext;
 import dev.mayfly.scheduler.core.leader.history.Vouching;
+import dev.mayfly.scheduler.core.leader.retries.KeyPolicy;
 import dev.mayfly.scheduler.core.state.Job;
 import dev.mayfly.scheduler.core.state.Verdict;
 import java.util.HashMap;
@@ -29,10 +30,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Turns clients' requests into records, and the log's verdicts on them into answers. */
 final class Requests {
   private static final int JOB_ID_BYTES = 10;
+
+  /** After so many decisions that were overtaken, the client is asked to come back. */
+  private static final int MOST_DECISIONS = 8;
 
   /** Inline payloads live in every member's heap. */
   private static final long MAX_PLAN_BYTES = 128L << 20;
@@ -45,8 +50,14 @@ final class Requests {
 
   private final ObjIntConsumer<Job> expect;
 
-  /** A client that waits on a record: the driver's number for it, and the workers it will need. */
-  private record Client(long request, int workers) {}
+  /**
+   * A client that waits on a record.
+   *
+   * @param request the driver's number for it
+   * @param reserve what it asked, if that was a reservation
+   * @param decisions how often that has been decided
+   */
+  private record Client(long request, Event.@Nullable Reserve reserve, int decisions) {}
 
   private final Map<Long, Client> waiting = new HashMap<>();
 
@@ -69,6 +80,10 @@ final class Requests {
   }
 
   void reserve(Event.Reserve request) {
+    reserve(request, 1);
+  }
+
+  private void reserve(Event.Reserve request, int decisions) {
     byte[] id = new byte[JOB_ID_BYTES];
     context.random.nextBytes(id);
     ReserveRequest body = request.body();
@@ -87,6 +102,7 @@ final class Requests {
             .setRetry(body.retry())
             .setInputHash(Objects.requireNonNullElse(body.inputHash(), ""))
             .addAllReads(Objects.requireNonNullElse(body.reads(), List.of()))
+            .setReadsCut(body.readsCut())
             .setRemove(body.remove())
             .setSeen(request.seen())
             .setMachineMs(request.machineMs())
@@ -97,29 +113,13 @@ final class Requests {
     Optional.ofNullable(body.readVersion()).ifPresent(reservation::setReadVersion);
     Optional.ofNullable(body.plannedAfter()).ifPresent(reservation::setPlannedAfter);
     Optional.ofNullable(body.inputListing())
-        .ifPresent(
-            listing ->
-                reservation
-                    .setListingHash(listing.hash())
-                    .setSameAs(Objects.requireNonNullElse(listing.sameAs(), ""))
-                    .setFilesUnsure(listing.filesUnsure())
-                    .setQueryUnsure(listing.queryUnsure()));
-    if (body.rowsTaken() != null) {
-      body.rowsTaken().forEach(rows -> reservation.addRowsTaken(logged(rows)));
-    }
+        .map(InputListing::text)
+        .ifPresent(reservation::setListingHash);
+    ReserveJob decided =
+        KeyPolicy.decide(context.state, reservation.build(), body, request.marks());
     propose(
-        new Client(request.request(), body.workers()),
-        LogRecord.newBuilder().setReserve(reservation));
-  }
-
-  private static RowsTaken logged(dev.mayfly.scheduler.api.RowsTaken rows) {
-    return switch (rows) {
-      case NO_ROWS -> RowsTaken.NO_ROWS;
-      case UNKNOWN_ROWS -> RowsTaken.UNKNOWN_ROWS;
-      case SOME_ROWS -> RowsTaken.SOME_ROWS;
-      case CHANGED_ROWS -> RowsTaken.CHANGED_ROWS;
-      case ALL_ROWS -> RowsTaken.ALL_ROWS;
-    };
+        new Client(request.request(), request, decisions),
+        LogRecord.newBuilder().setReserve(decided));
   }
 
   void submit(Event.Submit request) {
@@ -174,7 +174,7 @@ final class Requests {
   }
 
   private void propose(long request, LogRecord.Builder record) {
-    propose(new Client(request, 0), record);
+    propose(new Client(request, null, 0), record);
   }
 
   private void propose(Client client, LogRecord.Builder record) {
@@ -201,8 +201,15 @@ final class Requests {
     if (client == null) {
       return;
     }
-    if (client.workers() > 0 && verdict.outcome() == Outcome.DONE) {
-      expect.accept(Objects.requireNonNull(verdict.job()), client.workers());
+    Event.Reserve reserve = client.reserve();
+    if (reserve != null
+        && verdict.equals(Verdict.OVERTAKEN)
+        && client.decisions() < MOST_DECISIONS) {
+      reserve(reserve, client.decisions() + 1);
+      return;
+    }
+    if (reserve != null && reserve.body().workers() > 0 && verdict.outcome() == Outcome.DONE) {
+      expect.accept(Objects.requireNonNull(verdict.job()), reserve.body().workers());
     }
     long request = client.request();
     Refusal refusal = verdict.refusal();

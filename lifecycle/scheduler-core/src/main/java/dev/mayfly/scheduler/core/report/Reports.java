@@ -42,7 +42,9 @@ public final class Reports {
             job.tally(Tally.STORAGE_WAIT_MILLIS)),
         job.cancelledBy().isEmpty() ? null : job.cancelledBy(),
         failure(job),
-        job.state() == JobState.SUCCEEDED ? job.manifest().toString() : null,
+        job.state() == JobState.SUCCEEDED && job.seal().getVersion() > 0
+            ? job.manifest().toString()
+            : null,
         job.pruned(),
         false,
         counts(job),

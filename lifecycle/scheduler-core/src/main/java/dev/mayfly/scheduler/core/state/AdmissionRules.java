@@ -3,8 +3,11 @@ package dev.mayfly.scheduler.core.state;
 import dev.mayfly.proto.CancelJob;
 import dev.mayfly.proto.ExpireReservation;
 import dev.mayfly.proto.JobSpec;
+import dev.mayfly.proto.KeyDecision;
 import dev.mayfly.proto.ReleaseReservation;
 import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.proto.Seal;
+import dev.mayfly.proto.SpentKey;
 import dev.mayfly.proto.StageSpec;
 import dev.mayfly.proto.SubmitJob;
 import dev.mayfly.protocol.OutputSites;
@@ -32,19 +35,14 @@ final class AdmissionRules {
           .addStages(StageSpec.newBuilder().setName("remove the output"))
           .build();
 
-  /** How 0.3.0 marked a job whose plan may have come from either of two tries. */
-  private static final String EITHER_INPUT = "?";
-
   private final State state;
   private final Consumer<Change> changes;
   private final Endings endings;
-  private final KeyRules keys;
 
   AdmissionRules(State state, Consumer<Change> changes, Endings endings) {
     this.state = state;
     this.changes = changes;
     this.endings = endings;
-    keys = new KeyRules(state);
   }
 
   Verdict reserve(ReserveJob request, long at) {
@@ -53,19 +51,70 @@ final class AdmissionRules {
       return Verdict.refused(closed.get());
     }
     Verdict verdict =
-        keys.repeatedBy(request)
+        jobOfTry(request)
             .map(earlier -> repeat(earlier, request))
-            .orElseGet(() -> reserveAnew(request, at));
-    if (verdict.refusal() != null && !state.earlierRules) {
+            .orElseGet(() -> follow(request.getDecision(), request, at));
+    if (verdict.refusal() != null) {
       state.closedTries.refused(request, verdict.refusal());
     }
     return verdict;
   }
 
+  /** The job that has already answered this very try of a retried task. */
+  private Optional<Job> jobOfTry(ReserveJob request) {
+    return state.keys.jobs(SubmitKey.of(request)).stream()
+        .filter(job -> request.getRetry() && job.tries.containsKey(request.getTryId()))
+        .findFirst();
+  }
+
+  /** Carries out what the leader has decided, unless the state has moved on meanwhile. */
+  private Verdict follow(KeyDecision decision, ReserveJob request, long at) {
+    if (decision.hasBasis() && !decision.getBasis().equals(state.basisOf(request))) {
+      return Verdict.OVERTAKEN;
+    }
+    return switch (decision.getOutcomeCase()) {
+      case REFUSAL ->
+          Verdict.refused(
+              Reason.valueOf(decision.getRefusal().getReason()),
+              decision.getRefusal().getMessage());
+      case RETURNED -> answer(decision.getReturned(), request);
+      case OUTCOME_NOT_SET ->
+          state
+              .keys
+              .last(SubmitKey.of(request))
+              .filter(job -> job.holdsKeyAgainst(request))
+              .map(earlier -> repeat(earlier, request))
+              .orElseGet(() -> reserveAnew(request, at));
+    };
+  }
+
+  /** A job that has left the history comes back, so that its client can ask about it. */
+  private Verdict answer(SpentKey success, ReserveJob request) {
+    Job job = state.job(success.getJob());
+    if (job == null) {
+      ReserveJob.Builder known =
+          ReserveJob.newBuilder()
+              .setJob(success.getJob())
+              .setAnalyst(success.getAnalyst())
+              .setKey(success.getKey())
+              .setOutput(success.getPath().isEmpty() ? request.getOutput() : success.getPath())
+              .setExpiresAtMs(request.getExpiresAtMs());
+      Seal.Builder seal =
+          Seal.newBuilder().setVersion(success.getVersion()).setAtMs(success.getSealedAtMs());
+      job = Job.recalled(known.build(), success.getKey(), seal.build(), success.getSealedAtMs());
+      job.pruned = state.lineage.of(job).filter(Result::isRemoved).isPresent();
+      state.add(job);
+    } else if (job.stages.isEmpty()) {
+      job.reservation =
+          job.reservation.toBuilder().setExpiresAtMs(request.getExpiresAtMs()).build();
+    }
+    share(job, request);
+    return Verdict.repeat(job);
+  }
+
   private Verdict reserveAnew(ReserveJob request, long at) {
     Optional<Refusal> refusal =
-        keys.problem(request)
-            .or(() -> timeProblem(request, at))
+        timeProblem(request, at)
             .or(() -> PathRules.reservationProblem(state, request))
             .or(() -> state.puts().obstacle(request, at))
             .or(() -> loadProblem(request));
@@ -75,11 +124,8 @@ final class AdmissionRules {
     if (state.job(request.getJob()) != null) {
       return overloaded("a random job id was drawn twice");
     }
-    Job job = new Job(request, at);
-    if (!state.earlierRules) {
-      job.sources = state.lineage.note(state.lineage.readBy(request));
-      job.reservation = request.toBuilder().clearReads().clearRowsTaken().build();
-    }
+    Job job = new Job(request.toBuilder().clearReads().clearDecision().build(), at);
+    job.sources = state.lineage.note(request);
     state.add(job);
     share(job, request);
     if (job.removes()) {
@@ -105,11 +151,8 @@ final class AdmissionRules {
       if (outdated.isPresent()) {
         return Verdict.refused(outdated.get());
       }
-      if (!first.getInputHash().equals(request.getInputHash())) {
-        Optional<Refusal> refusal = takeOver(earlier, request);
-        if (refusal.isPresent()) {
-          return Verdict.refused(refusal.get());
-        }
+      if (!earlier.hasInputOf(request)) {
+        takeOver(earlier, request);
       }
     }
     if (earlier.state == JobState.RESERVED || request.getRetry()) {
@@ -121,31 +164,21 @@ final class AdmissionRules {
   /**
    * Gives a reservation to a try that read other input, so that the log knows what the job reads.
    */
-  private Optional<Refusal> takeOver(Job job, ReserveJob by) {
-    ReserveJob.Builder taken = job.reservation.toBuilder();
-    if (state.earlierRules) {
-      job.reservation = taken.setInputHash(EITHER_INPUT).build();
-      return Optional.empty();
-    }
+  private void takeOver(Job job, ReserveJob by) {
+    ReserveJob.Builder taken = job.reservation.toBuilder().setContested(true);
     // A late copy of a try that was overtaken must not take the job back.
-    if (job.tries.containsKey(by.getTryId()) && !by.getTryId().isEmpty()) {
-      job.reservation = taken.setContested(true).build();
-      return Optional.empty();
+    if (!job.tries.containsKey(by.getTryId()) || by.getTryId().isEmpty()) {
+      taken
+          .setInputHash(by.getInputHash())
+          .setListingHash(by.getListingHash())
+          .setReadsCut(by.getReadsCut())
+          .setNoLoop(by.getNoLoop());
+      if (by.hasJudgedVersion()) {
+        taken.setJudgedVersion(by.getJudgedVersion());
+      }
+      job.sources = state.lineage.note(by);
     }
-    Optional<Refusal> refusal = keys.problem(by);
-    if (refusal.isEmpty()) {
-      job.reservation =
-          taken
-              .setInputHash(by.getInputHash())
-              .setListingHash(by.getListingHash())
-              .setSameAs(by.getSameAs())
-              .setFilesUnsure(by.getFilesUnsure())
-              .setQueryUnsure(by.getQueryUnsure())
-              .setContested(true)
-              .build();
-      job.sources = state.lineage.note(state.lineage.readBy(by));
-    }
-    return refusal;
+    job.reservation = taken.build();
   }
 
   private static void share(Job job, ReserveJob request) {

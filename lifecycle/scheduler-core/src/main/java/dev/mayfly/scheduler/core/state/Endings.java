@@ -75,7 +75,7 @@ final class Endings {
     job.state = how;
     job.endedAtMs = at;
     job.findings = new JobFindings();
-    job.sources = Sources.NONE;
+    job.sources = Lineage.NO_SOURCES;
     if (how != JobState.SUCCEEDED) {
       state.lineage.of(job).ifPresent(result -> result.gone = true);
     }

@@ -45,8 +45,8 @@ public final class Job {
   long badRecords;
   String cancelledBy = "";
 
-  /** What its plan reads, until it ends. */
-  Sources sources = Sources.NONE;
+  /** The numbers of the results that its plan reads, until it ends. */
+  long[] sources = Lineage.NO_SOURCES;
 
   /** The tries that share the reservation, oldest first, and whether each has released it. */
   final SequencedMap<String, Boolean> tries = new LinkedHashMap<>(0);
@@ -54,6 +54,21 @@ public final class Job {
   Job(ReserveJob reservation, long reservedAtMs) {
     this.reservation = reservation;
     this.reservedAtMs = reservedAtMs;
+  }
+
+  /**
+   * A job that succeeded, and is not in the history. Nothing shows which of its objects are dead,
+   * so it counts as swept.
+   */
+  static Job recalled(ReserveJob reservation, String name, Seal seal, long sealedAtMs) {
+    Job job = new Job(reservation, sealedAtMs);
+    job.state = JobState.SUCCEEDED;
+    job.spec = JobSpec.newBuilder().setName(name).build();
+    job.seal = seal;
+    job.submittedAtMs = sealedAtMs;
+    job.endedAtMs = sealedAtMs;
+    job.swept = true;
+    return job;
   }
 
   public String id() {
@@ -75,6 +90,27 @@ public final class Job {
   /** Changes whenever its key starts another job, or another plan takes this one over. */
   public String keyStamp() {
     return id() + ":" + reservation.getInputHash();
+  }
+
+  /** Whether a request under its key joins it, and can start no other job. */
+  public boolean holdsKeyAgainst(ReserveJob request) {
+    if (request.getRetry()) {
+      return !state.ended();
+    }
+    // An abandoned job can never start, so a new try may have its key. A late old one may not.
+    return state != JobState.ABANDONED
+        || request.getTryId().isEmpty()
+        || tries.containsKey(request.getTryId());
+  }
+
+  /** Whether a request was planned on the same input. */
+  public boolean hasInputOf(ReserveJob request) {
+    return reservation.getInputHash().equals(request.getInputHash());
+  }
+
+  /** Whether it had succeeded before a loss was accepted. */
+  public boolean lostItsResult() {
+    return VouchingRules.LOST.equals(failure);
   }
 
   /** Whose its result is: an administrator's job leaves a path with its owner. */

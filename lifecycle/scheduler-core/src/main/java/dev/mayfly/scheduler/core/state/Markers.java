@@ -29,18 +29,6 @@ public final class Markers {
   private boolean accepting;
   private long era;
 
-  /** When a tool last copied the bucket, by the store's clock. Or zero. */
-  private long copiedAtMs;
-
-  boolean wasCopiedSince(long atMs) {
-    return atMs < copiedAtMs;
-  }
-
-  Verdict acceptCopy(long atMs) {
-    copiedAtMs = Math.max(copiedAtMs, atMs);
-    return Verdict.DONE;
-  }
-
   public long storedAtMs() {
     return storedAtMs;
   }
@@ -48,10 +36,6 @@ public final class Markers {
   /** Whether only 0.3.0 or an earlier version has vouched for this log. Those know no receipts. */
   public boolean inherited() {
     return inherited;
-  }
-
-  void inherit() {
-    inherited = true;
   }
 
   /** Whether the acceptance of a loss has begun to change the log, and has not finished. */
@@ -126,8 +110,7 @@ public final class Markers {
             .setStoredAtMs(storedAtMs)
             .setInherited(inherited)
             .setAccepting(accepting)
-            .setEra(era)
-            .setCopiedAtMs(copiedAtMs);
+            .setEra(era);
     for (MarkerKey marker : intended) {
       saved.addIntended(Marker.newBuilder().setCluster(marker.cluster()).setNonce(marker.nonce()));
     }
@@ -141,7 +124,7 @@ public final class Markers {
     inherited = saved.getInherited();
     accepting = saved.getAccepting();
     era = saved.getEra();
-    copiedAtMs = saved.getCopiedAtMs();
+
     saved.getIntendedList().forEach(this::intend);
   }
 }

@@ -33,7 +33,7 @@ final class OutputRules {
     // The look at storage before the reservation may have just missed another job's manifest.
     Optional<Refusal> problem =
         PathRules.problem(job.reservation, seal.getSeen())
-            .or(() -> new AppendRules(state).problem(job.reservation, job.sources, seal.getSeen()));
+            .or(() -> PathRules.overtakenProblem(job.reservation, seal.getSeen()));
     if (problem.isPresent()) {
       endings.failJob(job, problem.get().message(), at);
       return Verdict.REFUSED;
@@ -49,7 +49,7 @@ final class OutputRules {
         newest = Math.max(newest, other.seal.getVersion());
       }
     }
-    problem = PathRules.versionProblem(state, job.reservation, newest);
+    problem = PathRules.versionProblem(job.reservation, newest);
     if (problem.isPresent()) {
       endings.failJob(job, problem.get().message(), at);
       return Verdict.REFUSED;
@@ -63,14 +63,11 @@ final class OutputRules {
             .setManifestFormat(seal.getManifestFormat())
             .setOwner(seal.getOwner())
             .build();
-    if (!state.earlierRules) {
-      state.lineage.loseAbove(job.output(), seal.getSeen().getVersion());
-      job.seal = job.seal.toBuilder().setContent(Sameness.contentOf(job)).build();
-      if (Receipts.isDue(job)) {
-        job.seal = job.seal.toBuilder().setMarker(state.markers().floor()).build();
-      }
-      state.lineage.sealed(job);
+    state.lineage.loseAbove(job.output(), seal.getSeen().getVersion());
+    if (Receipts.isDue(job)) {
+      job.seal = job.seal.toBuilder().setMarker(state.markers().floor()).build();
     }
+    state.lineage.sealed(job);
     changes.accept(new Change.Sealed(job));
     return Verdict.DONE;
   }
@@ -80,6 +77,7 @@ final class OutputRules {
     if (job == null || job.state != JobState.PUBLISHING) {
       return Verdict.REFUSED;
     }
+    state.spentKeys().succeeded(job);
     endings.endJob(job, JobState.SUCCEEDED, at);
     return Verdict.DONE;
   }

@@ -10,7 +10,7 @@ import dev.mayfly.scheduler.api.Refusal.Reason;
 import java.util.Optional;
 
 /** Who may publish at a path, or remove what is there. It is asked at a reservation and a seal. */
-final class PathRules {
+public final class PathRules {
   private PathRules() {}
 
   /** Why a path can't be reserved, if it can't. */
@@ -38,13 +38,13 @@ final class PathRules {
       return Optional.of(
           new Refusal(Reason.OVERLOADED, "'" + request.getOutput() + "' was just removed", 1));
     }
-    return problem(request, newest).or(() -> versionProblem(state, request, newest.getVersion()));
+    return problem(request, newest).or(() -> versionProblem(request, newest.getVersion()));
   }
 
   /** Anyone can store a file with any version in its name. The last is kept for a removal. */
-  static Optional<Refusal> versionProblem(State state, ReserveJob job, long newest) {
+  static Optional<Refusal> versionProblem(ReserveJob job, long newest) {
     long last = job.getRemove() ? ManifestKey.MAX_VERSION : ManifestKey.MAX_VERSION - 1;
-    if (newest < last || state.earlierRules) {
+    if (newest < last) {
       return Optional.empty();
     }
     return refusal(
@@ -130,8 +130,19 @@ final class PathRules {
             .formatted(seen.getFolder(), seen.getFolderOwner(), job.getOutput()));
   }
 
+  /** The leader's decision to run a job may rest on the version that the job would replace. */
+  static Optional<Refusal> overtakenProblem(ReserveJob job, PublishedVersion seen) {
+    if (!job.hasJudgedVersion() || readable(seen) <= job.getJudgedVersion()) {
+      return Optional.empty();
+    }
+    return refusal(
+        Reason.OUTDATED,
+        "the job was to replace %s of '%s', which now holds %s; submit it again"
+            .formatted(version(job.getJudgedVersion()), job.getOutput(), version(readable(seen))));
+  }
+
   /** Publishing on top of any version but the one that the job read would undo that version. */
-  static Optional<Refusal> outdatedProblem(ReserveJob job, long newest) {
+  public static Optional<Refusal> outdatedProblem(ReserveJob job, long newest) {
     if (!job.hasReadVersion() || job.getReadVersion() == newest) {
       return Optional.empty();
     }

@@ -21,7 +21,8 @@ public final class Receipts {
 
   /** Nobody reads a printed result again, and a tombstone speaks for itself. */
   static boolean isDue(Job job) {
-    return !job.removes() && !job.output().startsWith(Layout.PRINTED);
+    return SubmitKey.lasts(job.reservation)
+        || (!job.removes() && !job.output().startsWith(Layout.PRINTED));
   }
 
   /** Where a job's receipt goes, if its seal calls for one. */
@@ -35,13 +36,12 @@ public final class Receipts {
   public static Receipt of(State state, Job job) {
     ReserveJob.Builder request =
         job.reservation.toBuilder().clearFirstTriedAtMs().clearMachineMs().clearSeen().clearTryId();
-    state.lineage.numbered(job.sources.numbers).stream()
+    state.lineage.numbered(job.sources).stream()
         .filter(source -> !source.job.isEmpty())
         .forEach(
             source ->
-                request
-                    .addReads(new ManifestKey(source.path, source.version, source.job).toString())
-                    .addRowsTaken(job.sources.takenFrom(source.number)));
+                request.addReads(
+                    new ManifestKey(source.path, source.version, source.job).toString()));
     return Receipt.newBuilder()
         .setReservation(request)
         .setSeal(job.seal)

@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 
 /** Applies log records to the state. */
 public final class Rules {
-  private static final int LAST_EARLIER_FORMAT = 2;
 
   private final State state;
   private final AdmissionRules admission;
@@ -27,15 +26,6 @@ public final class Rules {
     vouching = new VouchingRules(state, endings);
     output = new OutputRules(state, changes, endings);
     waits = new WaitRules(state);
-  }
-
-  /** Begins an entry of this format. */
-  public void enter(int logFormat) {
-    boolean wereEarlier = state.earlierRules;
-    state.earlierRules = logFormat <= LAST_EARLIER_FORMAT;
-    if (wereEarlier && !state.earlierRules) {
-      EarlierKeys.trace(state);
-    }
   }
 
   /** Applies one record, whole or not at all. */

@@ -27,16 +27,16 @@ public final class Snapshots {
   /** Encodes a state. */
   public static void write(State state, OutputStream out) {
     try {
-      SavedState.newBuilder()
+      state
+          .spentKeys()
+          .save(SavedState.newBuilder())
           .setFormatVersion(FORMAT)
-          .setEarlierRules(state.earlierRules)
           .setLastToken(state.lastToken)
           .setForgottenUntilMs(state.forgottenUntilMs)
           .setJobs(state.jobs().size())
           .setMarkers(state.markers().save())
           .setStamp(state.stamp)
           .addAllPuts(state.puts().save())
-          .addAllSpentKeys(state.keys.spent())
           .addAllResults(state.lineage.save())
           .addAllClosedTries(state.closedTries.all())
           .build()
@@ -63,15 +63,11 @@ public final class Snapshots {
           "the snapshot has format " + saved.getFormatVersion() + ", from a newer Mayfly; upgrade");
     }
     State state = new State();
-    state.earlierRules = saved.getFormatVersion() < FORMAT || saved.getEarlierRules();
     state.lastToken = saved.getLastToken();
     state.markers().load(saved.getMarkers());
-    if (state.earlierRules) {
-      state.markers().inherit();
-    }
     state.stamp = saved.getStamp();
     state.puts().load(saved.getPutsList());
-    saved.getSpentKeysList().forEach(state.keys::spend);
+
     state.lineage.load(saved.getResultsList());
     saved.getClosedTriesList().forEach(state.closedTries::add);
     state.forgottenUntilMs = saved.getForgottenUntilMs();
@@ -88,6 +84,7 @@ public final class Snapshots {
         }
       }
     }
+    state.spentKeys().load(saved);
     return state;
   }
 
@@ -120,8 +117,8 @@ public final class Snapshots {
     job.tries.forEach(
         (id, released) -> saved.addTries(SubmitTry.newBuilder().setId(id).setReleased(released)));
     Arrays.stream(job.tallies).forEach(saved::addTallies);
-    Arrays.stream(job.sources.numbers).forEach(saved::addSources);
-    saved.addAllRowsTaken(job.sources.taken());
+    Arrays.stream(job.sources).forEach(saved::addSources);
+
     if (!job.findings.isEmpty()) {
       saved.setFindings(job.findings.toMessage());
     }
@@ -160,10 +157,7 @@ public final class Snapshots {
     job.findings.load(saved.getFindings());
     job.badRecords = saved.getBadRecords();
     job.cancelledBy = saved.getCancelledBy();
-    job.sources =
-        new Sources(
-            saved.getSourcesList().stream().mapToLong(Long::longValue).toArray(),
-            saved.getRowsTakenList());
+    job.sources = saved.getSourcesList().stream().mapToLong(Long::longValue).toArray();
     saved.getTriesList().forEach(each -> job.tries.put(each.getId(), each.getReleased()));
     job.failure = saved.hasFailure() ? saved.getFailure() : null;
     load(saved.getTalliesList(), job.tallies);

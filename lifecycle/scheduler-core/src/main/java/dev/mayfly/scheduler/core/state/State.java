@@ -1,6 +1,8 @@
 package dev.mayfly.scheduler.core.state;
 
+import dev.mayfly.proto.DecisionBasis;
 import dev.mayfly.proto.LeaseRef;
+import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -23,9 +25,8 @@ public final class State {
 
   final SubmitKeys keys = new SubmitKeys();
   final ClosedTries closedTries = new ClosedTries();
-  final Lineage lineage =
-      new Lineage(
-          this::spendKeyOfAppend, (result, job) -> new Sameness(this).describe(result, job));
+  final Lineage lineage = new Lineage();
+  private final SpentKeys spentKeys = new SpentKeys(this);
   private final Map<String, Lease> leaseByWorker = new LinkedHashMap<>();
   private final Markers markers = new Markers();
 
@@ -35,12 +36,6 @@ public final class State {
 
   /** The random number of the last record that doubted the log or the bucket, or gave up a loss. */
   long stamp;
-
-  /**
-   * Whether the last entry was written by 0.3.0 or earlier. Its records were answered by the rules
-   * of their day, so a rule that has changed since must judge them as it did then.
-   */
-  boolean earlierRules;
 
   /** A submit that was first tried at or before this time may belong to a forgotten job. */
   long forgottenUntilMs;
@@ -64,37 +59,42 @@ public final class State {
     return keys.last(new SubmitKey(analyst, key));
   }
 
-  /** Whether a job has succeeded, and its result has been neither removed nor lost. */
-  public boolean keepsResult(Job job) {
-    return job.state == JobState.SUCCEEDED && lineage.of(job).filter(r -> r.gone).isEmpty();
+  public Lineage lineage() {
+    return lineage;
   }
 
-  /** Whether a request reads the very files and versions that a job has read. */
-  boolean hasSameInput(Job job, ReserveJob request) {
-    return new Sameness(this).hasSameInput(job, request);
+  public SpentKeys spentKeys() {
+    return spentKeys;
+  }
+
+  /** False if the history shows that a result's job was sealed, and has never succeeded. */
+  public boolean wasReported(Result result) {
+    Job job = job(result.job);
+    return job == null || job.state == JobState.SUCCEEDED || job.lostItsResult();
+  }
+
+  /** The newest version at a request's output path. */
+  public PublishedVersion newestAt(ReserveJob request) {
+    return PathRules.newestAt(this, request);
+  }
+
+  /** What a decision about a request rests on, and another record could change. */
+  public DecisionBasis basisOf(ReserveJob request) {
+    Optional<Job> last = keys.last(SubmitKey.of(request));
+    return DecisionBasis.newBuilder()
+        .setKeyStamp(last.map(Job::keyStamp).orElse(""))
+        .setJobState(last.map(job -> job.state.name()).orElse(""))
+        .setNewestVersion(newestAt(request).getVersion())
+        .build();
   }
 
   /** What an analyst's key stands for, given how to describe a job. */
   public KeyStatus statusOf(String analyst, String key, Function<Job, JobStatus> report) {
     Optional<Job> job = jobOf(analyst, key);
-    Optional<Lineage.Result> result =
-        new Sameness(this)
-            .toCompareWith(new SubmitKey(analyst, key))
-            .filter(last -> !Sameness.isKnownByEtags(last));
     return new KeyStatus(
         job.map(Job::keyStamp).orElse(""),
         job.map(report).orElse(null),
-        job.map(Job::requestHash).orElse(null),
-        job.filter(this::keepsResult).isPresent(),
-        job.flatMap(lineage::of).filter(its -> its.appends).isPresent(),
-        result.map(last -> last.listing).orElse(null),
-        result.filter(last -> markers.wasCopiedSince(last.sealedAtMs)).isPresent());
-  }
-
-  private void spendKeyOfAppend(Lineage.Result dropped) {
-    if (dropped.appends && !dropped.gone) {
-      keys.spend(dropped.key, dropped.job);
-    }
+        job.map(Job::requestHash).orElse(null));
   }
 
   /** Returns a task of a job that has not ended. */
@@ -162,11 +162,7 @@ public final class State {
   void forget(Job job) {
     jobs.remove(job.id());
     keys.forget(job);
-    if (earlierRules) {
-      EarlierKeys.forgotten(this, job);
-    } else {
-      closedTries.forgotten(job);
-    }
+    closedTries.forgotten(job);
     forgottenUntilMs = Math.max(forgottenUntilMs, job.firstTriedAtMs());
   }
 

@@ -16,6 +16,10 @@ public record Verdict(Outcome outcome, @Nullable Job job, @Nullable Refusal refu
   static final Verdict FENCED = new Verdict(Outcome.FENCED, null, null);
   static final Verdict REFUSED = new Verdict(Outcome.REFUSED, null, null);
 
+  /** The leader's decision was made for a state that another record has changed since. */
+  public static final Verdict OVERTAKEN =
+      refused(new Refusal(Refusal.Reason.OVERLOADED, "the key or its output keeps changing", 1));
+
   static Verdict done(Job job) {
     return new Verdict(Outcome.DONE, job, null);
   }

@@ -1,11 +1,12 @@
 package dev.mayfly.scheduler.core.state;
 
 import dev.mayfly.proto.AdoptManifest;
+import dev.mayfly.proto.ConfirmKeyMarks;
 import dev.mayfly.proto.JobFailure;
-import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.KeepOutput;
 import dev.mayfly.proto.RecallJob;
 import dev.mayfly.proto.Receipt;
+import dev.mayfly.proto.ReserveJob;
 import dev.mayfly.proto.Seal;
 import dev.mayfly.proto.Vouch;
 import dev.mayfly.scheduler.api.JobState;
@@ -14,7 +15,7 @@ import java.util.Set;
 
 /** The records about markers, and those that bring the log back into line with the bucket. */
 final class VouchingRules {
-  private static final JobFailure LOST =
+  static final JobFailure LOST =
       JobFailure.newBuilder()
           .setMessage("storage lost what this job had published; submit it again")
           .build();
@@ -28,20 +29,12 @@ final class VouchingRules {
   }
 
   Verdict vouch(Vouch vouch, long at) {
-    Verdict verdict = step(vouch, at);
-    if (state.earlierRules) {
-      state.markers().inherit();
-    }
-    return verdict;
-  }
-
-  private Verdict step(Vouch vouch, long at) {
     return switch (vouch.getStepCase()) {
       case INTEND -> state.markers().intend(vouch.getIntend());
       case CONFIRM -> state.markers().confirm(vouch.getConfirm(), vouch.getStoredAtMs());
       case ACCEPTING -> state.markers().setAccepting(vouch.getAccepting());
-      case COPIED_AT_MS -> state.markers().acceptCopy(vouch.getCopiedAtMs());
-      case SUSPECT, KEY_MARKS -> Verdict.DONE;
+      case SUSPECT, COPIED_AT_MS -> Verdict.DONE;
+      case KEY_MARKS -> confirm(vouch.getKeyMarks());
       case ACCEPT_LOSS -> acceptLoss(vouch.getAcceptLoss(), at);
       case KEEP -> keep(vouch.getKeep());
       case RECALL -> recall(vouch.getRecall(), at);
@@ -50,18 +43,18 @@ final class VouchingRules {
     };
   }
 
+  private Verdict confirm(ConfirmKeyMarks written) {
+    if (written.getEra() != state.markers().era()) {
+      return Verdict.REFUSED;
+    }
+    state.spentKeys().confirm(written.getMarksList());
+    return Verdict.DONE;
+  }
+
   /** An unfinished job may have been cancelled in the lost history, or have lost its input. */
   private Verdict acceptLoss(long floor, long at) {
     state.markers().restartAt(floor);
-    // Such a job must not run again, so it counts as pruned.
-    Set<String> used = state.lineage.lostAfterUse();
-    for (Job job : state.jobs()) {
-      if (LOST.equals(job.failure) && used.contains(job.id())) {
-        job.state = JobState.SUCCEEDED;
-        job.failure = null;
-        job.pruned = true;
-      }
-    }
+    state.spentKeys().markAgain();
     for (Job job : List.copyOf(state.activeJobs())) {
       endings.failJob(
           job, "the cluster lost part of its history while this job ran; submit it again", at);
@@ -106,7 +99,7 @@ final class VouchingRules {
     if (job != null && job.state == JobState.SUCCEEDED) {
       return Verdict.REFUSED;
     }
-    Sources sources = state.lineage.note(state.lineage.readBy(receipt.getReservation()));
+    long[] sources = state.lineage.note(receipt.getReservation());
     if (job == null) {
       job = remade(recall, sources, Math.min(at, receipt.getSeal().getAtMs()));
     } else {
@@ -118,26 +111,17 @@ final class VouchingRules {
     return Verdict.DONE;
   }
 
-  /** Nothing shows which of its objects are dead, so it counts as swept. */
-  private Job remade(RecallJob recall, Sources sources, long sealedAt) {
+  private Job remade(RecallJob recall, long[] sources, long sealedAt) {
     Receipt receipt = recall.getReceipt();
-    Job job =
-        new Job(
-            receipt.getReservation().toBuilder()
-                .clearReads()
-                .clearRowsTaken()
-                .setFirstTriedAtMs(sealedAt)
-                .build(),
-            sealedAt);
-    job.state = JobState.SUCCEEDED;
-    job.spec = JobSpec.newBuilder().setName(receipt.getName()).build();
-    job.seal = receipt.getSeal();
-    job.submittedAtMs = sealedAt;
-    job.endedAtMs = sealedAt;
-    job.swept = true;
+    ReserveJob.Builder request =
+        receipt.getReservation().toBuilder()
+            .clearReads()
+            .clearExpiresAtMs()
+            .setFirstTriedAtMs(sealedAt);
+    Job job = Job.recalled(request.build(), receipt.getName(), receipt.getSeal(), sealedAt);
     job.sources = sources;
     noteResult(job);
-    job.sources = Sources.NONE;
+    job.sources = Lineage.NO_SOURCES;
     state.add(job);
     if (recall.getForgotten()) {
       state.forget(job);
@@ -146,15 +130,14 @@ final class VouchingRules {
   }
 
   private void noteResult(Job job) {
-    state.lineage.of(job).ifPresentOrElse(Lineage.Result::stand, () -> state.lineage.sealed(job));
+    state.lineage.of(job).ifPresentOrElse(Result::stand, () -> state.lineage.sealed(job));
+    state.spentKeys().succeeded(job);
   }
 
   private void succeed(Job job, Seal seal, long at) {
     job.seal = seal;
     job.failure = null;
-    if (!state.earlierRules) {
-      noteResult(job);
-    }
+    noteResult(job);
     if (job.state.ended()) {
       job.state = JobState.SUCCEEDED;
     } else {

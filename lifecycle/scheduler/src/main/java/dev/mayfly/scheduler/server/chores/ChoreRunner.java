@@ -119,7 +119,7 @@ public final class ChoreRunner implements AutoCloseable {
         return new Event.Listed(store.head(key).map(ObjectInfo::key).stream().toList());
       }
       case Effect.Get(var key, var mostBytes) -> {
-        return new Event.Got(small(key, mostBytes));
+        return new Event.Got(small(store, key, mostBytes));
       }
       case Effect.ListMarkers(var expected) -> {
         return new Event.Dated(markers(store, expected));
@@ -141,7 +141,7 @@ public final class ChoreRunner implements AutoCloseable {
     return new Event.Done();
   }
 
-  private ByteString small(String key, int mostBytes) throws IOException {
+  static ByteString small(ObjectStore store, String key, int mostBytes) throws IOException {
     try {
       return store.head(key).filter(object -> object.size() <= mostBytes).isPresent()
           ? ByteString.copyFrom(store.get(key))

@@ -18,13 +18,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.LongAccumulator;
 
 /** Finds out which versions at an output path have all their files. Thread-safe. */
 record OutputSurvey(ObjectStore store) {
-  /** The store's clock is not the leader's. */
-  private static final long CLOCKS_DIFFER_MS = 1000;
-
   List<String> paths() throws IOException {
     Set<String> paths = new LinkedHashSet<>();
     store.browse(
@@ -44,11 +40,10 @@ record OutputSurvey(ObjectStore store) {
     List<ManifestKey> whole = new ArrayList<>();
     List<ManifestKey> broken = new ArrayList<>();
     List<ManifestKey> unread = new ArrayList<>();
-    LongAccumulator copiedAtMs = new LongAccumulator(Math::max, 0);
     for (ManifestKey key : new Manifests(store).keys(path).reversed()) {
       if (whole.isEmpty() || key.isTombstone() || wanted.contains(key.job())) {
         try {
-          (key.isTombstone() || hasItsFiles(key, copiedAtMs) ? whole : broken).add(key);
+          (key.isTombstone() || hasItsFiles(key) ? whole : broken).add(key);
         } catch (NotAManifestException | DamagedObjectException mayYetBeRepaired) {
           // It is neither deleted nor published again.
         }
@@ -56,7 +51,7 @@ record OutputSurvey(ObjectStore store) {
         unread.add(key);
       }
     }
-    return new Event.Surveyed(whole, broken, unread, copiedAtMs.get());
+    return new Event.Surveyed(whole, broken, unread);
   }
 
   /** What looks like a manifest may lie in an archive that is none of the cluster's business. */
@@ -68,7 +63,7 @@ record OutputSurvey(ObjectStore store) {
     }
   }
 
-  private boolean hasItsFiles(ManifestKey key, LongAccumulator copiedAtMs) throws IOException {
+  private boolean hasItsFiles(ManifestKey key) throws IOException {
     Manifest manifest = new Manifests(store).read(key);
     Map<String, ObjectInfo> listed =
         store.list(Layout.jobFolder(manifest.job())).stream()
@@ -81,9 +76,6 @@ record OutputSurvey(ObjectStore store) {
               : store.head(file.key()).orElse(null);
       if (found == null || found.size() != file.size()) {
         return false;
-      }
-      if (found.storedAtMs() - CLOCKS_DIFFER_MS > manifest.sealedAt()) {
-        copiedAtMs.accumulate(found.storedAtMs());
       }
     }
     return true;

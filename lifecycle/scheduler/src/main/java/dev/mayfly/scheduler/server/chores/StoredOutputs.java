@@ -4,6 +4,7 @@ import dev.mayfly.manifest.Manifest;
 import dev.mayfly.manifest.Manifests;
 import dev.mayfly.manifest.NotAManifestException;
 import dev.mayfly.proto.PublishedVersion;
+import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.Layout;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.OutputSites;
@@ -58,6 +59,10 @@ public final class StoredOutputs {
   /** Returns the newest version at a path. */
   public PublishedVersion newest(String path) throws IOException {
     return new OutputSites(new StoreShelf(), sharedFolders).newest(path);
+  }
+
+  public KeyMarks.Shelf keyMarks() {
+    return new StoredKeyMarks(store);
   }
 
   /** As {@link OutputSites#look}, and finds an obstacle in a path that this store can't hold. */

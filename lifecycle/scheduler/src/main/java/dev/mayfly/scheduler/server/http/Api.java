@@ -90,6 +90,7 @@ public final class Api implements RequestHandler, AutoCloseable {
             new Route("GET " + JOB, 0, evenBeforeALook(ifSeen(jobs::status))),
             new Route("POST /v1/jobs", ReserveRequest.MOST_BYTES, onLeader(jobs::reserve)),
             new Route("GET /v1/key", 0, onLeader(jobs::key)),
+            new Route("GET /v1/loops", 0, onLeader(_ -> jobs.loops())),
             new Route("POST /v1/key/release", SMALL_BODY, answeredIfCurrent(jobs::release)),
             new Route("PUT " + JOB + "/plan", PLAN_BODY, onLeader(jobs::submit)),
             new Route("POST " + JOB + "/cancel", SMALL_BODY, onLeader(ifSeen(jobs::cancel))),

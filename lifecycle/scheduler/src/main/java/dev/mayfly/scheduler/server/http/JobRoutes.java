@@ -5,6 +5,7 @@ import static dev.mayfly.scheduler.server.http.Call.await;
 import dev.mayfly.proto.JobSpec;
 import dev.mayfly.proto.PublishedVersion;
 import dev.mayfly.protocol.GatewayKeys;
+import dev.mayfly.protocol.KeyMarks;
 import dev.mayfly.protocol.Limits;
 import dev.mayfly.protocol.ManifestKey;
 import dev.mayfly.protocol.OutputSites;
@@ -16,17 +17,18 @@ import dev.mayfly.scheduler.api.JobSource;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.JobStatus;
 import dev.mayfly.scheduler.api.KeyStatus;
+import dev.mayfly.scheduler.api.Loop;
 import dev.mayfly.scheduler.api.OutputPaths;
 import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReleaseRequest;
 import dev.mayfly.scheduler.api.ReserveRequest;
-import dev.mayfly.scheduler.api.RowsTaken;
 import dev.mayfly.scheduler.api.SubmitRequest;
 import dev.mayfly.scheduler.api.Totals;
 import dev.mayfly.scheduler.api.WorkerStatus;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.scheduler.core.SchedulerCore;
+import dev.mayfly.scheduler.core.leader.retries.Loops;
 import dev.mayfly.scheduler.server.chores.StoredOutputs;
 import dev.mayfly.scheduler.server.chores.TimelineArchive;
 import dev.mayfly.scheduler.server.loop.Driver;
@@ -41,8 +43,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the leader answers about jobs and the fleet. Each method blocks its caller. */
 final class JobRoutes {
@@ -54,6 +59,7 @@ final class JobRoutes {
   private final Driver driver;
   private final ReplicatedLog log;
   private final StoredOutputs outputs;
+
   private final TimelineArchive timelines;
   private final LimitPolicy limits;
   private final Supplier<List<String>> silentNodes;
@@ -63,6 +69,7 @@ final class JobRoutes {
     driver = services.driver();
     log = services.log();
     outputs = services.outputs();
+
     timelines = services.timelines();
     limits = services.limits();
     silentNodes = services.silentStorageNodes();
@@ -83,13 +90,41 @@ final class JobRoutes {
         && keyStatus(call, body.key()).job() == null) {
       requireDiskSpace();
     }
+    String analyst = call.caller().analyst();
+    AtomicReference<KeyMarks> marks = new AtomicReference<>(KeyMarks.NONE);
     PublishedVersion seen =
         look(
-            () ->
-                outputs.lookToWrite(body.output(), call.caller().analyst(), body.remove(), false));
+            () -> {
+              marks.set(marksOf(analyst, body));
+              return outputs.lookToWrite(body.output(), analyst, body.remove(), false);
+            });
     long machineMs = System.currentTimeMillis();
     return await(
-        driver.request(number -> new Event.Reserve(number, call.caller(), body, seen, machineMs)));
+        driver.request(
+            number ->
+                new Event.Reserve(
+                    number,
+                    call.caller(),
+                    body,
+                    seen,
+                    machineMs,
+                    Objects.requireNonNull(marks.get()))));
+  }
+
+  /** The log is asked first, since a mark leaves it once the bucket has it. */
+  private KeyMarks marksOf(String analyst, ReserveRequest body) throws IOException {
+    if (!KeyMarks.areDue(body.output(), body.retry(), body.plannedAfter() != null)) {
+      return KeyMarks.NONE;
+    }
+    return KeyMarks.find(
+        analyst,
+        body.key(),
+        await(driver.query(core -> core.state().spentKeys().unmarked(analyst, body.key()))),
+        outputs.keyMarks());
+  }
+
+  Loop.Listing loops() {
+    return read(core -> Loops.list(core.state().lineage()));
   }
 
   private interface Look {
@@ -122,37 +157,41 @@ final class JobRoutes {
     Json.check(
         reads.size() <= ReserveRequest.MOST_READS,
         "reads may have " + ReserveRequest.MOST_READS + " outputs at most");
-    List<RowsTaken> rows = Objects.requireNonNullElse(body.rowsTaken(), List.of());
     Json.check(
-        rows.isEmpty() || rows.size() == reads.size(),
-        "rowsTaken needs one entry for each of reads");
+        body.retry() || (body.onChange() == null && !body.allowLoop()),
+        "onChange and allowLoop need retry");
+    Json.check(!body.retry() || !body.remove(), "a removal can't have retry");
     InputListing listing = body.inputListing();
-    return new ReserveRequest(
-        body.key(),
-        Json.text(body.requestHash(), "requestHash", KEY_CHARACTERS),
-        body.firstTriedAt(),
-        outputPath(body.output()),
-        body.replace() || body.remove(),
-        body.readVersion(),
-        body.tryId() == null ? null : Json.text(body.tryId(), "tryId", KEY_CHARACTERS),
-        body.retry(),
-        body.inputHash() == null ? null : Json.text(body.inputHash(), "inputHash", KEY_CHARACTERS),
-        body.remove(),
-        body.workers(),
-        reads.stream().map(JobRoutes::outputRead).toList(),
-        body.plannedAfter() == null
-            ? null
-            : Json.text(body.plannedAfter(), "plannedAfter", 2 * KEY_CHARACTERS),
-        rows.stream().map(taken -> Json.required(taken, "an entry of rowsTaken")).toList(),
+    Json.check(
         listing == null
-            ? null
-            : new InputListing(
-                Json.text(listing.hash(), "inputListing's hash", KEY_CHARACTERS),
-                listing.sameAs() == null
-                    ? null
-                    : Json.text(listing.sameAs(), "inputListing's sameAs", KEY_CHARACTERS),
-                listing.filesUnsure(),
-                listing.queryUnsure()));
+            || Stream.of(listing.names(), listing.etags())
+                .allMatch(hash -> hash != null && hash.matches(InputListing.HASH)),
+        "inputListing needs names and etags, each of 1 to 64 letters and digits");
+    return ReserveRequest.of(
+            body.key(),
+            Json.text(body.requestHash(), "requestHash", KEY_CHARACTERS),
+            body.firstTriedAt(),
+            outputPath(body.output()))
+        .replace(body.replace() || body.remove())
+        .readVersion(body.readVersion())
+        .tryId(optional(body.tryId(), "tryId", KEY_CHARACTERS))
+        .retry(body.retry())
+        .inputHash(optional(body.inputHash(), "inputHash", KEY_CHARACTERS))
+        .remove(body.remove())
+        .workers(body.workers())
+        .reads(reads.stream().map(JobRoutes::outputRead).toList())
+        .readsCut(body.readsCut())
+        .plannedAfter(optional(body.plannedAfter(), "plannedAfter", 2 * KEY_CHARACTERS))
+        .inputListing(listing)
+        .onChange(body.onChange())
+        .allowLoop(body.allowLoop())
+        .unplanned(optional(body.unplanned(), "unplanned", ReserveRequest.MOST_REASON))
+        .build();
+  }
+
+  private static @Nullable String optional(
+      @Nullable String text, String field, int mostCharacters) {
+    return text == null ? null : Json.text(text, field, mostCharacters);
   }
 
   private static String outputRead(String read) {

@@ -90,7 +90,7 @@ class JobFaultTest {
   }
 
   private String submit(String path) throws InterruptedException {
-    var body = new ReserveRequest(path, "hash", System.currentTimeMillis(), path, false);
+    var body = ReserveRequest.of(path, "hash", System.currentTimeMillis(), path).build();
     String job =
         ask(() ->
                 driver.request(

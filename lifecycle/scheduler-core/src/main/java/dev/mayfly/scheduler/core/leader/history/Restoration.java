@@ -228,13 +228,7 @@ final class Restoration {
   }
 
   private void trust() {
-    Runnable accepted = () -> vouching.log(Vouch.newBuilder().setAccepting(false), this::end);
-    sites.values().stream()
-        .map(site -> site.found.copiedAtMs())
-        .filter(atMs -> atMs > 0)
-        .max(Long::compare)
-        .ifPresentOrElse(
-            atMs -> vouching.log(Vouch.newBuilder().setCopiedAtMs(atMs), accepted), accepted);
+    vouching.log(Vouch.newBuilder().setAccepting(false), this::end);
   }
 
   private void end() {

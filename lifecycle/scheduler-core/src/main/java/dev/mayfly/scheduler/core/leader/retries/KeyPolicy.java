@@ -1,0 +1,230 @@
+package dev.mayfly.scheduler.core.leader.retries;
+
+import static dev.mayfly.protocol.OutputSites.readable;
+
+import dev.mayfly.proto.KeyDecision;
+import dev.mayfly.proto.KeyRefusal;
+import dev.mayfly.proto.ReserveJob;
+import dev.mayfly.protocol.KeyMarks;
+import dev.mayfly.scheduler.api.JobState;
+import dev.mayfly.scheduler.api.OnChange;
+import dev.mayfly.scheduler.api.Refusal;
+import dev.mayfly.scheduler.api.Refusal.Reason;
+import dev.mayfly.scheduler.api.ReserveRequest;
+import dev.mayfly.scheduler.core.leader.retries.KeyHistory.Success;
+import dev.mayfly.scheduler.core.state.Job;
+import dev.mayfly.scheduler.core.state.PathRules;
+import dev.mayfly.scheduler.core.state.Result;
+import dev.mayfly.scheduler.core.state.State;
+import dev.mayfly.scheduler.core.state.SubmitKey;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides one request. A retry applies its work exactly once, or is refused:
+ *
+ * <ol>
+ *   <li>A running job is joined, and a key that has only failed starts again.
+ *   <li>The last success is returned if nothing has changed.
+ *   <li>Anything else is refused, unless the caller has said what a change means.
+ *   <li>A job that replaces a path is refused if it closes an unsound {@linkplain Loops loop}.
+ * </ol>
+ */
+public final class KeyPolicy {
+  /** Above all that an upgrade or an accepted loss can add at once. */
+  private static final int MOST_UNMARKED = 250_000;
+
+  private static final String TABLE =
+      "keep the rows in a table, where INSERT INTO name SELECT ... with --key commits once";
+
+  private final State state;
+  private final ReserveJob request;
+  private final ReserveRequest asked;
+  private final KeyHistory history;
+
+  private KeyPolicy(State state, ReserveJob request, ReserveRequest asked, KeyMarks marks) {
+    this.state = state;
+    this.request = request;
+    this.asked = asked;
+    history = new KeyHistory(state, request, marks);
+  }
+
+  /** Returns the record for a request, with the decision in it if one is needed. */
+  public static ReserveJob decide(
+      State state, ReserveJob request, ReserveRequest asked, KeyMarks marks) {
+    KeyPolicy policy = new KeyPolicy(state, request, asked, marks);
+    return (request.getRetry() ? policy.retry() : policy.plain()).build();
+  }
+
+  /** Without a retry, a key stands for its job, also once that has left the history. */
+  private ReserveJob.Builder plain() {
+    // A job that has come back from beyond the history has no hash to compare.
+    boolean hasJob =
+        lastJob()
+            .filter(job -> job.holdsKeyAgainst(request) && !job.requestHash().isEmpty())
+            .isPresent();
+    Optional<Success> success = hasJob ? Optional.empty() : history.lastSuccess();
+    if (success.isEmpty()) {
+      return asked.unplanned() == null
+          ? whileMarksHaveRoom(request.toBuilder())
+          : nothingToReturn();
+    }
+    if (!request.hasPlannedAfter()) {
+      return refuse(
+          Reason.EXPIRED,
+          since(success.get(), "it has left the job history") + "; give a new key to run again");
+    }
+    if (success.get().lost()) {
+      return refuse(
+          Reason.CONFLICT,
+          since(success.get(), "storage has lost its result")
+              + ". Add --retry --on-change rerun, or give a new key");
+    }
+    return history.hasSameQuery(success.get())
+        ? answer(success.get())
+        : refuse(
+            Reason.CONFLICT,
+            "the submit key '%s' was used for a different request, job %s"
+                .formatted(request.getKey(), success.get().mark().getJob()));
+  }
+
+  private ReserveJob.Builder retry() {
+    Optional<Job> unfinished = lastJob().filter(job -> !job.state().ended());
+    // A reservation has no plan yet, so one that read other input is judged as a new job is.
+    if (unfinished
+        .filter(job -> job.state() != JobState.RESERVED || job.hasInputOf(request))
+        .isPresent()) {
+      return asked.unplanned() == null ? decided(KeyDecision.newBuilder()) : nothingToReturn();
+    }
+    List<Result> inputs = state.lineage().inputsOf(request);
+    Optional<Success> success = history.lastSuccess();
+    if (success.isPresent()) {
+      return after(success.get(), inputs);
+    }
+    if (asked.unplanned() != null) {
+      return nothingToReturn();
+    }
+    // Others may have read the manifest of a job that a loss ended before its success was logged.
+    return outdated()
+        .or(
+            () ->
+                history
+                    .feedback(inputs)
+                    .map(
+                        why ->
+                            refuse(
+                                Reason.CONFLICT,
+                                "the key '%s' can't run again, since %s; give a new key only if its rows are missing"
+                                    .formatted(request.getKey(), why))))
+        .orElseGet(() -> run(inputs, false));
+  }
+
+  private ReserveJob.Builder after(Success success, List<Result> inputs) {
+    if (asked.onChange() == OnChange.KEEP && !success.lost()) {
+      return answer(success);
+    }
+    Optional<String> change =
+        success.lost()
+            ? Optional.of("storage has lost its result")
+            : Optional.ofNullable(asked.unplanned())
+                .map(why -> "its input has changed (" + why + ")")
+                .or(() -> history.change(success, inputs));
+    if (change.isEmpty()) {
+      return answer(success);
+    }
+    Optional<String> noRerun =
+        asked.unplanned() == null
+            ? history.rerunProblem(success, inputs)
+            : Optional.of(success.lost() ? asked.unplanned() : "that input can't be read");
+    return outdated()
+        .orElseGet(
+            () ->
+                asked.onChange() == OnChange.RERUN && noRerun.isEmpty()
+                    ? run(inputs, true)
+                    : refuse(
+                        Reason.CONFLICT,
+                        since(success, change.get()) + ". " + advice(success, noRerun)));
+  }
+
+  private String since(Success success, String change) {
+    return "job %s has succeeded under the key '%s', but %s"
+        .formatted(success.mark().getJob(), request.getKey(), change);
+  }
+
+  /** Names only the options that would be accepted. */
+  private String advice(Success success, Optional<String> noRerun) {
+    String keep = "--on-change keep to leave things as they are";
+    if (noRerun.isPresent()) {
+      return "It can't run again, since %s. %s a new key for rows that are missing, or %s"
+          .formatted(noRerun.get(), success.lost() ? "Give" : "Add " + keep + ", give", TABLE);
+    }
+    boolean needsReplace = !request.getReplace() && readable(state.newestAt(request)) > 0;
+    return "Add %s--on-change rerun%s to run on what is there now"
+        .formatted(success.lost() ? "" : keep + ", or ", needsReplace ? " --replace" : "");
+  }
+
+  /** A plan that has been overtaken is made again before it is judged. */
+  private Optional<ReserveJob.Builder> outdated() {
+    if (asked.unplanned() == null
+        && request.hasPlannedAfter()
+        && !request.getPlannedAfter().equals(lastJob().map(Job::keyStamp).orElse(""))) {
+      return Optional.of(
+          refuse(
+              Reason.OUTDATED,
+              "another try of the key '%s' began while this one was being planned, and may have read newer input"
+                  .formatted(request.getKey())));
+    }
+    return PathRules.outdatedProblem(request, readable(state.newestAt(request)))
+        .map(refusal -> refuse(refusal.reason(), refusal.message()));
+  }
+
+  private ReserveJob.Builder run(List<Result> inputs, boolean again) {
+    long newest = readable(state.newestAt(request));
+    Loops loops = new Loops(state.lineage(), request.getOutput(), inputs);
+    Optional<String> problem =
+        newest > 0 && request.getReplace() && !asked.allowLoop()
+            ? loops.problem(newest)
+            : Optional.empty();
+    if (problem.isPresent()) {
+      return refuse(
+          Reason.CONFLICT,
+          "replacing '%s' could lose or double rows: %s. Make that input again from the newest version, at a path that only one key writes (with --on-change rerun if it has succeeded), or add --allow-loop to answer for it yourself, or %s"
+              .formatted(request.getOutput(), problem.get(), TABLE));
+    }
+    ReserveJob.Builder record = decided(KeyDecision.newBuilder());
+    // No input can have been made from a path that never had a version.
+    record.setNoLoop(loops.areNone() || state.newestAt(request).getVersion() == 0);
+    if (again || !loops.areNone()) {
+      record.setJudgedVersion(newest);
+    }
+    return whileMarksHaveRoom(record);
+  }
+
+  private ReserveJob.Builder whileMarksHaveRoom(ReserveJob.Builder record) {
+    return SubmitKey.lasts(request) && state.spentKeys().unmarkedCount() > MOST_UNMARKED
+        ? record.setNoRoom("storage has yet to take the marks of many keys")
+        : record;
+  }
+
+  private Optional<Job> lastJob() {
+    return state.jobOf(request.getAnalyst(), request.getKey());
+  }
+
+  private ReserveJob.Builder answer(Success success) {
+    return decided(KeyDecision.newBuilder().setReturned(success.mark()));
+  }
+
+  private ReserveJob.Builder nothingToReturn() {
+    return refuse(Reason.NOT_FOUND, "the key '" + request.getKey() + "' needs a plan");
+  }
+
+  private ReserveJob.Builder refuse(Refusal.Reason reason, String message) {
+    return decided(
+        KeyDecision.newBuilder()
+            .setRefusal(KeyRefusal.newBuilder().setReason(reason.name()).setMessage(message)));
+  }
+
+  private ReserveJob.Builder decided(KeyDecision.Builder decision) {
+    return request.toBuilder().setDecision(decision.setBasis(state.basisOf(request)));
+  }
+}

@@ -1,0 +1,111 @@
+package dev.mayfly.system.promises;
+
+import static dev.mayfly.system.fixture.TestCluster.SCHEDULER;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.protocol.KeyMarks;
+import dev.mayfly.protocol.ReceiptKey;
+import dev.mayfly.system.fixture.Command;
+import dev.mayfly.system.fixture.Eventually;
+import dev.mayfly.system.fixture.Folders;
+import dev.mayfly.system.fixture.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The command says what has changed for a retry, and does what its caller then declares. */
+class RetryOptionsTest {
+  private static final String KEEP = "--on-change=keep";
+  private static final String RERUN = "--on-change=rerun";
+
+  @TempDir static Path folder;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws IOException {
+    cluster = TestCluster.start(folder);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void aCleanUpEmptiesADayOnlyIfThatIsAskedFor() throws Exception {
+    String query =
+        "CREATE EXTERNAL TABLE t (n BIGINT, day BIGINT) LOCATION 'raw'; SELECT n FROM t WHERE day"
+            + " <= 2 AND n = 1";
+    store("raw/day=1/a.csv", 1);
+    store("raw/day=2/a.csv", 2);
+    task(query, "part").assertSucceeded();
+    cluster.store().delete(List.of("raw/day=1/a.csv"));
+
+    task(query, "part")
+        .assertFailedWith("it read 2 with 8 bytes", "--on-change keep", "--on-change rerun");
+    task(query, "part", KEEP).assertSucceeded();
+    assertThat(cluster.lines("part")).containsExactly("n", "1");
+    task(query, "part", RERUN).assertSucceeded();
+    assertThat(cluster.lines("part")).doesNotContain("1");
+  }
+
+  @Test
+  void aRemovedNameInBracesHidesNoLateData() throws Exception {
+    store("logs/mon/a.csv", 1);
+    store("logs/tue/a.csv", 2);
+    task(rowsOf("logs/{mon,tue}"), "week").assertSucceeded();
+    cluster.store().delete(List.of("logs/mon/a.csv"));
+    store("logs/tue/late.csv", 3);
+
+    task(rowsOf("logs/{mon,tue}"), "week").assertFailedWith("logs/mon", "--on-change keep");
+  }
+
+  @Test
+  void aKeyOutlastsTheLogAndItsReceipt() throws Exception {
+    store("once/a.csv", 1);
+    String job = task(rowsOf("once"), "marked", "--detach").assertSucceeded().strip();
+    Eventually.until(
+        "the key has its mark",
+        () -> cluster.keys(KeyMarks.PREFIX).stream().anyMatch(key -> key.endsWith(job)));
+    cluster.nodes().kill(SCHEDULER);
+    Folders.delete(cluster.nodes().folder(SCHEDULER));
+    cluster.store().delete(cluster.keys(ReceiptKey.PREFIX));
+    cluster.nodes().start(SCHEDULER);
+    cluster.nodes().leader();
+    Command.run(cluster.folder(), "accept-loss").assertSucceeded();
+
+    task(rowsOf("once"), "marked", RERUN).assertFailedWith(job, "history is not known");
+    cluster.store().delete(List.of("once/a.csv"));
+    assertThat(task(rowsOf("once"), "marked", KEEP).assertSucceeded()).contains(job);
+    assertThat(cluster.keys("marked/")).hasSize(1);
+  }
+
+  @Test
+  void anOptionThatWouldDoNothingIsRefused() throws Exception {
+    Command.run(cluster.folder(), "sql", "SELECT 1", "--output=x", "--key=x", KEEP)
+        .assertFailedWith("--retry");
+    Command.run(cluster.folder(), "sql", "SELECT 1", "--output=x", "--allow-loop")
+        .assertFailedWith("--retry");
+    task("SELECT 1", "x", "--on-change=maybe").assertFailedWith("keep or rerun");
+  }
+
+  private static String rowsOf(String location) {
+    return "CREATE EXTERNAL TABLE t (n BIGINT) LOCATION '" + location + "'; SELECT n FROM t";
+  }
+
+  private static void store(String key, int number) throws IOException {
+    cluster.store().put(key, ("n\n" + number + "\n").getBytes(UTF_8));
+  }
+
+  private static Command task(String query, String output, String... options) throws Exception {
+    Stream<String> always =
+        Stream.of("sql", query, "--output=" + output, "--key=" + output, "--retry", "--replace");
+    return Command.run(cluster.folder(), Stream.concat(always, Stream.of(options)).toArray());
+  }
+}
