@@ -117,6 +117,7 @@ The testers are models.
 
 | Entry | Decision |
 |---|---|
+| [what-a-file-says](what-a-file-says.md) | A file that is not text is no bad record, and two faults of CSV are beyond any reader |
 | [file-readers](file-readers.md) | CSV and Parquet have scanners of our own |
 | [parsing-at-duckdbs-speed](parsing-at-duckdbs-speed.md), [parquet-at-duckdbs-speed](parquet-at-duckdbs-speed.md), [short-parquet-scans](short-parquet-scans.md) | Three rounds of making them as quick as DuckDB's |
 | [trusting-statistics](trusting-statistics.md) | A row group is skipped only on statistics that its writer is known to get right |

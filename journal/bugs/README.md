@@ -23,9 +23,6 @@ Many of these are fixed in part, and the table names the part that is left. Each
 | [A correction that is taken back across a copy runs an old day again](correction-taken-back-across-a-copy-reruns-a-day.md) | Knowing a source by its bytes alone would skip sound nightly tasks | `RepeatedDaysTest.noTaskIsWrongOrRefusedWithoutCause` |
 | [A forgotten copy step of an append of three jobs under 0.3.0 drops later days](old-copy-step-of-0.3.0-drops-later-days.md) | It has the form of any monthly job with an old lookup | `UpgradedKeysTest.butNotWithBoth` |
 | [Kept jobs run again after a move from a store that draws its ETags](copied-bucket-reruns-kept-jobs.md) | Files are compared by their bytes, but only the old store knew how it made ETags | `FingerprintTest.aMismatchProvesNothingIfTheStoreDrawsItsEtags` |
-| [A later CSV header of new names is a row, in a table of text](later-header-swaps-columns-silently.md) | Its bytes are also those of a sound row | `DriftingFilesTest.aLaterHeaderWithOnlyNewNamesIsNoRowInATableOfText`, `DriftingFilesTest.aLaterHeaderWithOnlyNewNamesIsNoBadRecordInATableOfOneTypedColumn`, `DriftingFilesTest.anAppendedRowOfWordsAfterAByteOrderMarkIsNoHeader` |
-| [Stray quotes beside a bad line hide rows that look like JSON or a log](json-in-a-csv-is-taken-for-rows.md) | A stricter rule refused ordinary values, and was undone | `DriftingFilesTest.strayQuotesHideNoRowsOfTextWhenTheLineThatOpensThemIsBadToo` |
-| [A glob that has lost its files reads outputs](empty-export-turns-a-glob-into-an-output.md) | The request is that of a glob which was meant for outputs | `LocationsTest.aGlobWhoseLastFileHasGoneStillLeavesOutAnOutput` |
 | [The log and the bucket go back together, unnoticed](k8-log-and-bucket-go-back-together.md) | Every stored byte is then that of a cluster which was started late | `ChangedDiskTest.aLogAndABucketThatGoBackTogetherAreNoticed` |
 | [A half-done copy that keeps the objects' times is trusted](half-copied-bucket-with-its-times-is-trusted.md) | It equals a bucket from which another tool has deleted files | `ChangedDiskTest.aHalfCopiedBucketIsNoticedThoughItsObjectsKeepTheirTimes` |
 | [A lost job of 0.3.0 shows as succeeded on a backup of another history](better-backup-keeps-a-lost-job-succeeded.md) | Every job now has a receipt, but none can be made for those of 0.3.0 | `ChangedDiskTest.soIsOneThatLeftNoReceiptThoughItsRivalWasPruned` |
@@ -77,6 +74,9 @@ An entry may name more tests than this one.
 
 | Bug | Test |
 |---|---|
+| [A glob or a folder that has lost its files reads outputs](empty-export-turns-a-glob-into-an-output.md) | `LocationsTest.aGlobWhoseLastFileHasGoneStillLeavesOutAnOutput` |
+| [Eleven ways in which 0.4.0 misread or refused a file](../what-a-file-says.md) | `WrappedFilesTest`, `WideValuesTest`, `DeclaredOptionsTest` |
+| [`substr` with a negative start gives the whole text](../trinos-dialect.md#substr) | `TrinoDialectTest` |
 | [`SELECT id0 AS id0` was refused](alias-hides-the-made-up-name-that-it-reads.md) | `NamesAndLabelsTest.anItemMayKeepTheMadeUpNameThatItReads` |
 | [A bare name in the ON of a semi or anti join bound to the wrong table](anti-join-after-using.md) | `RefusalTest` |
 | [A program that job code started in the background outlived its worker](background-child-outlives-its-worker.md) | `WorkerIT.aProgramThatAJobLeftInTheBackgroundEndsWithTheWorker` |

@@ -1,14 +1,12 @@
 # A glob whose last file has gone reads an output that it used to leave out
 
-This is **open**.
-
 **Found by** a tester of [the fix for folders](empty-export-turns-a-table-into-its-outputs.md), a model. 0.3.0 has it too.
 
 **How it showed.** `orders/2027-*` left out an output at `orders/2027-forecast`. A `put --replace` then emptied `orders/2027-01`, and the glob gave the forecast's rows with no notice.
 
 **Cause.** A glob that matches only outputs is a table of outputs. `put` guards whole folders, and `orders/` still had last year's files.
 
-**Why it has no fix.** `put` can't know the globs that people use. The reader sees the same bucket and the same request as for a glob that was meant for outputs, such as `orders/summary-*`.
+**Why no guess mends it.** `put` can't know the globs that people use. The reader sees the same bucket and the same request as for a glob that was meant for outputs, such as `orders/summary-*`.
 
 | Option | Why not |
 |---|---|
@@ -17,4 +15,15 @@ This is **open**.
 
 Neither was built.
 
-**Test.** `LocationsTest.aGlobWhoseLastFileHasGoneStillLeavesOutAnOutput` is marked as expected to fail.
+**Fix.** The two intentions now have two spellings. A wildcard stands for files, and a glob for outputs ends in `/manifest-*`. That breaks `daily/2027-*`, loudly, and the refusal gives the new spelling.
+
+A plain folder had the same fault when another tool, such as an expiry rule, deleted its last file. Asking for `daily/**/manifest-*` there would break nearly every reader of daily
+results. But the scheduler already finds out, before each seal, whether a new output lies among files. It now leaves a mark under `_mayfly/file-folders/`, and a reader that finds only
+outputs in a folder looks for one, with one more listing. I first put the mark inside the folder, where it would cost no request. But `put --replace`, `ls` and the very expiry rule would all have met it there.
+
+The mark could also have spared globs their new spelling. I kept the spelling, since it needs no stored fact, and so also holds for outputs that 0.4.0 published.
+
+**What is left.** A folder has no mark if its outputs were all first published before 0.5.0. `put` still guards its last file, but another tool can delete that. And a folder of outputs to which another tool adds a file
+still becomes a table of files, with a notice.
+
+**Test.** `LocationsTest.aGlobWhoseLastFileHasGoneStillLeavesOutAnOutput`, `soDoesAFolderWhoseFilesAnotherToolHasDeleted` and `StoredOutputsTest.onlyAFolderOfFilesIsMarkedAsOne`.
