@@ -10,6 +10,7 @@ byte order[2],begun;       /* the place that the log gave it */
 bit holds[2],over[2];      /* in the log: it holds its names; it is overtaken */
 bit entry[2],ended[2];     /* its entry in the journal */
 bit open[4];               /* 2*p+k: the upload can still complete */
+bit beaten[4];             /* the other put has changed the key since this upload began */
 bit sent[4],landed[4];     /* the completion or the delete */
 bit noted[2],repairs[2];   /* its note of a delete; it makes the other's entry good */
 byte v[2];                 /* each key: 0 is the old file, 1+p that of put p, and 3 none */
@@ -53,17 +54,19 @@ bit before[2];             /* its first view: the entry had ended */
 #ifdef RESEND
 #define MAY_RESEND(p) true
 #else
-#define MAY_RESEND(p) false
+#define MAY_RESEND(p) MINE(p)
 #endif
 #ifdef ONE_VIEW
 #define OVERLAPPED(p) AT_WORK(p)
 #else
 #define OVERLAPPED(p) (entry[p] && !before[p])
 #endif
+#define BEAT(q,k) beaten[2*q+k]=open[2*q+k] /* on S3 its completion may then store nothing */
 #define STORES(p,k) (WANT(p,k)!=3)
 #define KEY(p,k) \
  :: d_step{ st[p]==changing && STORES(p,k) && !sent[2*p+k] -> sent[2*p+k]=1 } \
- :: d_step{ sent[2*p+k] && open[2*p+k] -> open[2*p+k]=0; landed[2*p+k]=1; v[k]=1+p } \
+ :: d_step{ sent[2*p+k] && open[2*p+k] -> open[2*p+k]=0; landed[2*p+k]=1; v[k]=1+p; BEAT(Q(p),k) } \
+ :: d_step{ sent[2*p+k] && open[2*p+k] && beaten[2*p+k] -> open[2*p+k]=0; beaten[2*p+k]=0 } \
  :: d_step{ st[p]==changing && STORES(p,k) && !open[2*p+k] && !landed[2*p+k] && MAY_RESEND(p) -> open[2*p+k]=1 }
 #define PUT(p) \
  :: d_step{ st[p]==idle -> begun++; order[p]=begun; open[2*p]=1; open[2*p+1]=STORES(p,1); st[p]=sending } \
@@ -76,7 +79,7 @@ bit before[2];             /* its first view: the entry had ended */
  KEY(p,0) KEY(p,1) \
  :: d_step{ st[p]==changing && deleter==p && !sent[2*p+1] -> noted[p]=1 } \
  :: d_step{ st[p]==changing && noted[p] && MAY_DELETE(p) -> sent[2*p+1]=1 } \
- :: d_step{ deleter==p && sent[2*p+1] && !landed[2*p+1] -> landed[2*p+1]=1; v[1]=3 } \
+ :: d_step{ deleter==p && sent[2*p+1] && !landed[2*p+1] -> landed[2*p+1]=1; v[1]=3; BEAT(Q(p),1) } \
  :: d_step{ noted[p] && landed[2*p+1] -> noted[p]=0 } \
  :: d_step{ st[p]==changing && landed[2*p] && landed[2*p+1] && MINE(p) -> st[p]=changed } \
  :: d_step{ st[p]==changed -> ended[p]=1; ended[Q(p)]=(ended[Q(p)] || repairs[p]); holds[p]=0; st[p]=done; \

@@ -21,9 +21,10 @@ import dev.mayfly.scheduler.api.PruneRequest;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.ReserveRequest;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,12 +39,12 @@ public final class MayflyClient implements AutoCloseable {
   private static final Duration QUIET_POLL = Duration.ofSeconds(10);
 
   private final SchedulerApi api;
-  private final S3Store connections;
+  private final RemoteStore connections;
   private final ObjectStore store;
   private final Submitter submitter;
   private final Consumer<String> notices;
 
-  private MayflyClient(SchedulerApi api, S3Store store, Consumer<String> notices) {
+  private MayflyClient(SchedulerApi api, RemoteStore store, Consumer<String> notices) {
     this.notices = notices;
     this.api = api;
     this.connections = store;
@@ -66,13 +67,18 @@ public final class MayflyClient implements AutoCloseable {
     var patience = new RetryLimits(STORAGE_STALL, limits.outage());
     return new MayflyClient(
         new SchedulerApi(profile, limits, notices),
-        new S3Store(StorageSettings.fromEnvironment(profile.environment()), patience),
+        Stores.open(StorageSettings.fromEnvironment(profile.environment()), patience),
         notices);
   }
 
   /** A gateway's client for one user. It shares this one's connections, so close only this one. */
   public MayflyClient actingFor(String token, String gatewaySecret) {
     return new MayflyClient(api.actingFor(token, gatewaySecret), connections, notices);
+  }
+
+  /** The name of the bucket. */
+  public String bucket() {
+    return connections.settings().bucket();
   }
 
   /** The scheduler's routes. */

@@ -1,11 +1,12 @@
 package dev.mayfly.cluster;
 
 import dev.mayfly.client.Profile;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.minio.StorageNodes;
-import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -191,7 +192,7 @@ record Launch(Path folder, ClusterSpec spec) {
 
   private static void ensureBucket(StorageSettings settings, RetryLimits patience)
       throws IOException {
-    try (S3Store store = new S3Store(settings, patience)) {
+    try (RemoteStore store = Stores.open(settings, patience)) {
       store.ensureBucket();
     }
   }

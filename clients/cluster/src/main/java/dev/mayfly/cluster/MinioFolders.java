@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * believes an old one, which can then outvote what the store has acknowledged. So each disk's
  * starts and stops are counted on all disks, and one that knows of fewer than another does is old.
  * So may a copy be, which shows in the time at which its count's file last changed, unless all are
- * copies.
+ * copies. {@link MinioRuns} tells a snapshot of the last run.
  */
 record MinioFolders(List<Path> disks) {
   private static final String STARTS = "mayfly-starts-of-";
@@ -58,6 +58,12 @@ record MinioFolders(List<Path> disks) {
         disks.stream()
             .filter(disk -> Files.exists(disk.resolve(FORMAT)) && works(() -> read(disk, disk)))
             .toList();
+    List<Path> unended = MinioRuns.unended(starting.stream().filter(used::contains).toList());
+    if (unended.size() > 1) {
+      throw new IOException(
+          "MinIO was not started, since these folders are as they were while it ran: %s. Either its machine went down, or they are snapshots, which could bring deleted files back and hide stored ones. Empty a folder that was put back by itself. If none was, or all are from one moment, delete the file %s in each"
+              .formatted(unended, MinioRuns.MARK));
+    }
     Set<Path> old = new HashSet<>();
     Set<Path> copies = new HashSet<>();
     boolean anyIsOriginal = false;
@@ -86,6 +92,7 @@ record MinioFolders(List<Path> disks) {
     } else {
       old.addAll(copies);
     }
+    old.addAll(unended);
     for (Path disk : starting) {
       if (old.contains(disk)) {
         requireOthersSound(disk, old);
@@ -104,6 +111,7 @@ record MinioFolders(List<Path> disks) {
       if (works(() -> changeTime(disk))
           && latestStart(disk).equals(new Start(startOf(disk, disk).number(), changeTime(disk)))) {
         countStart(disk);
+        var _ = works(() -> Files.deleteIfExists(disk.resolve(MinioRuns.MARK)));
       }
     }
   }
@@ -115,8 +123,8 @@ record MinioFolders(List<Path> disks) {
                 any ->
                     !Files.exists(any.resolve(FORMAT)) || (!any.equals(disk) && isHealing(any)))) {
       throw new IOException(
-          "MinIO was not started, since %s is a copy or is older than other storage folders, and could bring deleted files back and hide stored ones. It can't be rebuilt while another is old, empty or healing. Put the current folders back, or restore them all from one backup. To start on them as they are, delete the files %s* in each"
-              .formatted(disk, STARTS));
+          "MinIO was not started, since %s is a copy or is older than other storage folders, and could bring deleted files back and hide stored ones. It can't be rebuilt while another is old, empty or healing. Put the current folders back, or restore them all from one backup. To start on them as they are, delete the files %s* and %s in each"
+              .formatted(disk, STARTS, MinioRuns.MARK));
     }
   }
 

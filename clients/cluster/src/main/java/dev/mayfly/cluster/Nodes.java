@@ -199,7 +199,9 @@ final class Nodes {
     }
     Map<String, String> environment = new HashMap<>(lines.environment(node));
     environment.putAll(variables);
-    return process(node).spawn(command, environment);
+    List<Path> disks = minioDisks(List.of(node));
+    return process(node)
+        .spawn(disks.isEmpty() ? command : MinioRuns.marking(disks, command), environment);
   }
 
   private static boolean listens(Node node) {

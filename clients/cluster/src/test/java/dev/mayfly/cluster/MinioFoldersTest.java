@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -221,18 +220,57 @@ class MinioFoldersTest {
 
   /** A file system's snapshot takes away what came later, and changes no other file. */
   @Test
-  void aSnapshotFromSinceTheLastStartIsOldAfterACrashToo() throws IOException {
+  void aSnapshotFromSinceTheLastStartIsOldAfterACrashToo() throws Exception {
     Path disk = disks.getFirst();
-    for (Path each : disks) {
-      create(each.resolve("stored-later"));
+    Process node = run(List.of(disk));
+    List<Path> snapshot;
+    try (Stream<Path> files = Files.list(disk)) {
+      snapshot = files.toList();
     }
-    Files.delete(disk.resolve("stored-later"));
+    crash(node, List.of(disk));
+    for (Path file : snapshot) {
+      if (!Files.exists(file)) {
+        create(file);
+      }
+    }
     folders.prepare(List.of(disk));
 
-    KnownBug.shows(
-        "minio-node-on-an-old-disk-gives-a-wrong-count",
-        "the old disk",
-        () -> assertThat(disk.resolve(FORMAT)).as("the old disk").doesNotExist());
+    assertThat(disk.resolve(FORMAT)).as("the old disk").doesNotExist();
+  }
+
+  @Test
+  void theDisksOfAProcessThatCrashedAreCurrent() throws Exception {
+    crash(run(disks), disks);
+    folders.prepare(disks);
+
+    assertThat(disks).allMatch(disk -> Files.exists(disk.resolve(FORMAT)));
+  }
+
+  @Test
+  void afterAPowerCutTheOperatorSaysThatNoDiskIsASnapshot() throws IOException {
+    for (Path disk : disks) {
+      create(disk.resolve(MinioRuns.MARK));
+    }
+    assertThatThrownBy(() -> folders.prepare(disks))
+        .hasMessageContaining("delete the file " + MinioRuns.MARK);
+    for (Path disk : disks) {
+      Files.delete(disk.resolve(MinioRuns.MARK));
+    }
+    folders.prepare(disks);
+
+    assertThat(disks).allMatch(disk -> Files.exists(disk.resolve(FORMAT)));
+  }
+
+  private static Process run(List<Path> own) throws IOException {
+    Process node =
+        new ProcessBuilder(MinioRuns.marking(own, List.of("sh", "-c", "echo; exec cat"))).start();
+    assertThat(node.getInputStream().read()).isEqualTo('\n');
+    return node;
+  }
+
+  private static void crash(Process node, List<Path> own) throws Exception {
+    node.destroyForcibly().waitFor();
+    assertThat(MinioRuns.unended(own)).isEmpty();
   }
 
   private void backUp() throws IOException {

@@ -1,5 +1,6 @@
 package dev.mayfly.storage;
 
+import dev.mayfly.storage.environment.Variables;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;

@@ -1,10 +1,12 @@
 package dev.mayfly.storage;
 
-import dev.mayfly.storage.signing.SigV4;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -20,7 +22,7 @@ public final class MemoryStore implements ObjectStore {
 
   @Override
   public String put(String key, byte[] bytes) throws IOException {
-    String etag = '"' + SigV4.sha256Hex(bytes).substring(0, 32) + '"';
+    String etag = '"' + hash(bytes) + '"';
     objects.put(
         Keys.check(key), new Stored(new ObjectInfo(key, bytes.length, etag), bytes.clone()));
     return etag;
@@ -109,5 +111,13 @@ public final class MemoryStore implements ObjectStore {
       throw new NoSuchObjectException(key);
     }
     return stored;
+  }
+
+  private static String hash(byte[] bytes) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes), 0, 16);
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
   }
 }

@@ -90,6 +90,13 @@ public interface ObjectStore {
     return false;
   }
 
+  /**
+   * Throws unless a listing has left nothing out. A store whose listings can be believed does
+   * nothing. On MinIO it takes several requests, so it is for the listings that decide a job's
+   * rows.
+   */
+  default void verifyListing(String prefix, List<ObjectInfo> listed) throws IOException {}
+
   /** Deletes objects. A missing one is no error. */
   void delete(List<String> keys) throws IOException;
 

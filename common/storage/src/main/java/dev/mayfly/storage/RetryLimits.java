@@ -3,7 +3,7 @@ package dev.mayfly.storage;
 import java.time.Duration;
 
 /**
- * How long an {@link S3Store} keeps trying.
+ * How long a {@link RemoteStore} keeps trying.
  *
  * @param stall the silence after which a request goes elsewhere. It doubles with each stall of one
  *     request, up to eight times, so that an overloaded store is not buried in retries.

@@ -1,5 +1,6 @@
 package dev.mayfly.storage;
 
+import dev.mayfly.storage.environment.Variables;
 import dev.mayfly.storage.http.Tls;
 import java.net.URI;
 import java.util.ArrayList;

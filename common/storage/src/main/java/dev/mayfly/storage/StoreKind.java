@@ -1,5 +1,6 @@
 package dev.mayfly.storage;
 
+import dev.mayfly.storage.environment.Variables;
 import java.util.Locale;
 import java.util.Map;
 

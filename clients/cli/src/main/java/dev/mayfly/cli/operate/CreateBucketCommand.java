@@ -2,9 +2,10 @@ package dev.mayfly.cli.operate;
 
 import dev.mayfly.cli.Subcommand;
 import dev.mayfly.client.Profile;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.minio.StorageNodes;
-import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 
@@ -15,7 +16,7 @@ public final class CreateBucketCommand extends Subcommand {
   protected boolean run() throws IOException {
     StorageSettings settings =
         StorageSettings.fromEnvironment(Profile.read(folder()).environment());
-    try (S3Store store = new S3Store(settings)) {
+    try (RemoteStore store = Stores.open(settings)) {
       store.ensureBucket();
     }
     var _ = StorageNodes.requireSyncing(settings);

@@ -68,6 +68,7 @@ public final class DoctorCommand extends ReportingCommand {
         check("api " + url.getAuthority(), () -> member(settled(client, url)));
       }
       StorageSettings bucket = StorageSettings.fromEnvironment(profile.environment());
+      StoreTrial.costlyKind(bucket).ifPresent(terminal()::note);
       List<String> silent = StorageNodes.silent(bucket);
       if (bucket.kind() == StoreKind.MINIO && silent.isEmpty()) {
         check("storage disks", () -> disks(bucket));
@@ -167,14 +168,8 @@ public final class DoctorCommand extends ReportingCommand {
               + String.join(", ", silent)
               + "; wake or kill a frozen node, since MinIO's writes wait for it");
     }
-    String key = TrialJob.newPath();
-    client.store().put(key, new byte[] {1});
-    int length = client.store().get(key).length;
-    client.store().delete(List.of(key));
-    if (length != 1) {
-      throw new IOException("an object of 1 byte came back with " + length);
-    }
-    return "wrote, read and deleted an object";
+    new StoreTrial(client.store(), TrialJob.newPath() + "/").run();
+    return "its writes, reads, listings, uploads and deletes are as Mayfly needs";
   }
 
   private static String agreement(MayflyClient client) throws IOException {

@@ -58,6 +58,7 @@ public final class InitCommand extends Subcommand {
             .map(Secrets::existingStore)
             .orElseGet(
                 () -> Secrets.newStore(ownStore, StoreKind.fromEnvironment(System.getenv())));
+    StoreTrial.costlyKind(storage).ifPresent(terminal()::note);
     List<String> hosts = new ArrayList<>();
     if (schedulers.stream().anyMatch(url -> "https".equals(url.getScheme()))) {
       Stream.concat(schedulers.stream(), ownStore.stream()).map(URI::getHost).forEach(hosts::add);

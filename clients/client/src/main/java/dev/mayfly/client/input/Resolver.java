@@ -300,7 +300,9 @@ record Resolver(
 
   /** Leaves out the empty objects that stand for folders, and uncommitted or removed output. */
   private List<ObjectInfo> files(String prefix) throws IOException {
-    return ManifestKey.withoutRemoved(store.list(prefix), ObjectInfo::key).stream()
+    List<ObjectInfo> listed = store.list(prefix);
+    store.verifyListing(prefix, listed);
+    return ManifestKey.withoutRemoved(listed, ObjectInfo::key).stream()
         .filter(object -> !object.key().endsWith("/") && !object.key().startsWith(Layout.ROOT))
         .toList();
   }

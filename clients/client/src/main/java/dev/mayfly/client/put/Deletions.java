@@ -16,8 +16,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
 
 /**
- * Deletes keys that may be put again. No store can be told to ignore a late try of a delete, so the
- * bucket names the keys for as long as one could arrive, and nothing is put there meanwhile.
+ * Deletes keys that may be put again. No store can be told to spare a newer file of the same bytes
+ * from a late try of a delete, so the bucket names the keys for as long as one could arrive, and
+ * nothing is put there meanwhile.
  */
 final class Deletions {
   private static final String FOLDER = KeyList.FOLDER + "deleting/";

@@ -123,7 +123,28 @@ public final class PutCommit implements UnseenUploads.Guard {
     confirm();
   }
 
+  /**
+   * On S3, a predecessor's change can void an upload that began before it, and the completion still
+   * succeeds. An upload that begins during the turn has no such rival.
+   */
   private void requireStored(Map<String, String> etags, List<String> deleted) throws IOException {
+    List<String> lost = unchanged(etags, deleted);
+    if (!lost.isEmpty() && etags.keySet().containsAll(lost)) {
+      Map<String, String> newer = replacement.commitAgain(lost, this);
+      stamp.mark();
+      lost = unchanged(newer, deleted);
+    }
+    if (!lost.isEmpty()) {
+      confirm();
+      throw new IOException(
+          "storage has lost this put's change of %s, or another tool has undone it; run the put again"
+              .formatted(lost.getFirst()));
+    }
+  }
+
+  /** The keys at which storage does not show this put's change. */
+  private List<String> unchanged(Map<String, String> etags, List<String> deleted)
+      throws IOException {
     List<String> keys = Stream.concat(etags.keySet().stream(), deleted.stream()).toList();
     List<ObjectInfo> objects =
         keys.size() > UnseenUploads.SMALL_TRANSFERS
@@ -133,14 +154,7 @@ public final class PutCommit implements UnseenUploads.Guard {
                 .toList();
     Map<String, String> found = new HashMap<>();
     objects.forEach(object -> found.put(object.key(), object.etag()));
-    for (String key : keys) {
-      if (!Objects.equals(found.get(key), etags.get(key))) {
-        confirm();
-        throw new IOException(
-            "storage has lost this put's change of %s, or another tool has undone it; run the put again"
-                .formatted(key));
-      }
-    }
+    return keys.stream().filter(key -> !Objects.equals(found.get(key), etags.get(key))).toList();
   }
 
   private void record(Set<String> before, Set<String> now) throws IOException {

@@ -140,11 +140,27 @@ public final class UnseenUploads implements Closeable {
         return key;
       } catch (LostUploadException e) {
         discardLost(key, sends, e);
-        guard.beforeSendingAgain();
-        send(key, Objects.requireNonNull(firstSends.get(key)).content());
-        guard.sentAgain(staged(key));
+        sendAgain(key, guard);
       }
     }
+  }
+
+  /** Sends and completes keys whose completions left no object, and returns every key's ETag. */
+  Map<String, String> commitAgain(List<String> keys, Guard guard) throws IOException {
+    Parallel.map(
+        keys,
+        Parallel.TRANSFERS,
+        key -> {
+          sendAgain(key, guard);
+          return commit(key, guard);
+        });
+    return etags;
+  }
+
+  private void sendAgain(String key, Guard guard) throws IOException {
+    guard.beforeSendingAgain();
+    send(key, Objects.requireNonNull(firstSends.get(key)).content());
+    guard.sentAgain(staged(key));
   }
 
   /** Discards what was not committed, even on an interrupted thread. */

@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -186,7 +187,7 @@ class BucketStateTest {
   }
 
   @Test
-  void aPutFailsIfStorageHasLostItsFirstFileByItsEnd() throws IOException {
+  void aPutSendsAFileAgainThatStorageHasLostByItsEnd() throws IOException {
     ObjectStore restored =
         new ForwardingStore(store) {
           @Override
@@ -196,7 +197,21 @@ class BucketStateTest {
           }
         };
     put("t/old.csv", "t/older.csv");
-    assertThatThrownBy(() -> Uploads.put(restored, folder("new.csv"), "t", Uploads.Others.DELETE))
+    Uploads.put(restored, folder("new.csv"), "t", Uploads.Others.DELETE);
+    assertThat(store.list("t/")).extracting(ObjectInfo::key).containsExactly("t/new.csv");
+  }
+
+  @Test
+  void andFailsIfItIsLostAgain() {
+    ObjectStore losing =
+        new ForwardingStore(store) {
+          @Override
+          public Optional<ObjectInfo> head(String key) throws IOException {
+            behind.delete(List.of("t/new.csv"));
+            return super.head(key);
+          }
+        };
+    assertThatThrownBy(() -> Uploads.put(losing, folder("new.csv"), "t", Uploads.Others.DELETE))
         .hasMessageContaining("lost this put's change of t/new.csv");
   }
 

@@ -8,8 +8,9 @@ import com.sun.net.httpserver.HttpServer;
 import dev.mayfly.api.task.InputFile;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -85,8 +86,8 @@ class ManagedTablesTest {
     server.start();
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     store.put("lake/t/a.parquet", new byte[1]);
-    try (S3Store denying =
-        new S3Store(
+    try (RemoteStore denying =
+        Stores.open(
             new StorageSettings(List.of(endpoint), "bucket", new Credentials("a", "b", null)))) {
       ManagedTables.refuse(denying, "lake/t/", store.list(""), store.list(""));
       assertThat(denials).hasPositiveValue();

@@ -15,6 +15,9 @@ public final class Endpoint {
   /** Short, because servers and NAT gateways drop idle connections, some of them silently. */
   private static final long MAX_IDLE_NANOS = 15_000_000_000L;
 
+  /** S3 closes a connection after about five idle seconds. */
+  private static final long RECENT_NANOS = 2_000_000_000L;
+
   private static final long AVOID_AFTER_ERROR_NANOS = 500_000_000L;
 
   /** Finding out that a paused server is still paused costs a request its whole stall deadline. */
@@ -50,6 +53,13 @@ public final class Endpoint {
 
   int port() {
     return uri.getPort() >= 0 ? uri.getPort() : isSecure() ? 443 : 80;
+  }
+
+  /** Takes only a connection that is too young for the server to have closed. */
+  public synchronized @Nullable HttpConnection takeRecent() {
+    return hasIdle() && System.nanoTime() - idle.getFirst().idleSinceNanos < RECENT_NANOS
+        ? idle.removeFirst()
+        : null;
   }
 
   public synchronized @Nullable HttpConnection takeIdle() {

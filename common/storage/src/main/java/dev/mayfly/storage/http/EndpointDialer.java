@@ -1,7 +1,5 @@
 package dev.mayfly.storage.http;
 
-import dev.mayfly.storage.RetryLimits;
-import dev.mayfly.storage.StorageSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -17,21 +15,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens connections to endpoints, trying every address of a name. Thread-safe. */
 public final class EndpointDialer {
-  private final StorageSettings settings;
+  private final Tls trust;
+  private final int endpoints;
   private final Proxy proxy;
   private final boolean nearStore;
   private @Nullable SSLContext tls;
 
-  public EndpointDialer(StorageSettings settings, RetryLimits patience) {
-    nearStore = patience.repeatsLate();
-    this.settings = settings;
-    this.proxy = proxy(settings.proxy());
+  public EndpointDialer(Tls trust, @Nullable String proxy, int endpoints, boolean nearStore) {
+    this.trust = trust;
+    this.proxy = proxy(proxy);
+    this.endpoints = endpoints;
+    this.nearStore = nearStore;
   }
 
   /** Fails if the endpoint needs a truststore that can't be read, which no retry would cure. */
   public synchronized void prepare(Endpoint endpoint) throws IOException {
     if (tls == null && endpoint.isSecure()) {
-      tls = settings.tls().serviceContext();
+      tls = trust.serviceContext();
     }
   }
 
@@ -65,7 +65,7 @@ public final class EndpointDialer {
         socket.setSoTimeout(retries.stallMillis());
         socket.connect(
             addresses.get(Math.floorMod(first + tried, addresses.size())),
-            retries.connectMillis(!last || settings.endpoints().size() > 1));
+            retries.connectMillis(!last || endpoints > 1));
         endpoint.addressTurn = first + tried;
         return socket;
       } catch (IOException e) {
@@ -87,7 +87,7 @@ public final class EndpointDialer {
           .map(address -> new InetSocketAddress(address, endpoint.port()))
           .toList();
     } catch (UnknownHostException e) {
-      if (settings.proxy() == null) {
+      if (proxy.equals(Proxy.NO_PROXY)) {
         throw e;
       }
       // The proxy may know the name.

@@ -1,6 +1,5 @@
 package dev.mayfly.storage.http;
 
-import dev.mayfly.storage.RetryLimits;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
@@ -19,7 +18,7 @@ public final class Liveness {
   /** The silence after which an endpoint is asked whether it is there. */
   static final long SUSPECT_NANOS = 500_000_000;
 
-  private static final RetryLimits PROBE = new RetryLimits(Duration.ofMillis(750), Duration.ZERO);
+  private static final Duration PROBE = Duration.ofMillis(750);
 
   private final EndpointDialer dialer;
   private final UnaryOperator<Endpoint> another;
@@ -83,7 +82,7 @@ public final class Liveness {
 
   /** Any reply will do, so the request is not signed. */
   private void ask(Endpoint endpoint, @Nullable HttpConnection idle) throws IOException {
-    Retries once = new Retries(PROBE);
+    Retries once = new Retries(PROBE, Duration.ZERO);
     String head = "OPTIONS * HTTP/1.1\r\nhost: " + endpoint.uri.getRawAuthority() + "\r\n\r\n";
     HttpConnection connection = idle == null ? dialer.connect(endpoint, once) : idle;
     try {

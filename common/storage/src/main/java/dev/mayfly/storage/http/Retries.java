@@ -1,10 +1,10 @@
 package dev.mayfly.storage.http;
 
-import dev.mayfly.storage.RetryLimits;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.SocketTimeoutException;
 import java.security.cert.CertificateException;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** The failures of one request so far, and the decision to try again. Used by one thread. */
@@ -16,13 +16,15 @@ public final class Retries {
   private static final long MAX_PAUSE_MILLIS = 2_000;
   private static final int MAX_DOUBLINGS = 3;
 
-  private final RetryLimits patience;
+  private final Duration stall;
+  private final Duration total;
   private final long startNanos = System.nanoTime();
   private int failures;
   private int stalls;
 
-  public Retries(RetryLimits patience) {
-    this.patience = patience;
+  public Retries(Duration stall, Duration total) {
+    this.stall = stall;
+    this.total = total;
   }
 
   public int failures() {
@@ -30,7 +32,7 @@ public final class Retries {
   }
 
   public int stallMillis() {
-    return (int) patience.stall().toMillis() << Math.min(stalls, MAX_DOUBLINGS);
+    return (int) stall.toMillis() << Math.min(stalls, MAX_DOUBLINGS);
   }
 
   /**
@@ -54,7 +56,7 @@ public final class Retries {
     endpoint.failed(stalled);
     stalls += stalled ? 1 : 0;
     long elapsedMillis = (System.nanoTime() - startNanos) / 1_000_000;
-    if (++failures >= MIN_TRIES && elapsedMillis >= patience.total().toMillis()) {
+    if (++failures >= MIN_TRIES && elapsedMillis >= total.toMillis()) {
       throw new IOException(
           "storage failed "
               + failures

@@ -1,7 +1,5 @@
 package dev.mayfly.storage.http;
 
-import dev.mayfly.storage.StoreKind;
-
 /**
  * How long a transfer that is slow but moving can look silent. A busy store shares its speed among
  * all its clients, and that can change in an instant, so no speed measured earlier says how long
@@ -39,10 +37,11 @@ public final class SlowTransfers {
    * worth a second copy. That is sooner than {@link #arrivalMillis} only on evidence.
    *
    * @param lastMillis how long its last {@link #MOST_HIDDEN_BYTES} took to leave
+   * @param storeKeepsUp whether the store has bandwidth to spare, as Amazon S3 has
    */
-  public static long likelyArrivalMillis(int bodyBytes, long lastMillis, StoreKind kind) {
-    if (kind == StoreKind.S3) {
-      // It has bandwidth to spare, so only this machine holds bytes. Linux doubles the buffer.
+  public static long likelyArrivalMillis(int bodyBytes, long lastMillis, boolean storeKeepsUp) {
+    if (storeKeepsUp) {
+      // Only this machine holds bytes. Linux doubles the buffer.
       return Math.min(bodyBytes, 2 * SEND_BUFFER_BYTES) / OWN_LINK_BYTES_PER_MILLI;
     }
     // Once the buffers are full, bytes leave only as fast as the store takes them.

@@ -1,6 +1,6 @@
 package dev.mayfly.storage.http;
 
-import dev.mayfly.storage.Variables;
+import dev.mayfly.storage.environment.Variables;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -2,8 +2,7 @@ package dev.mayfly.storage.minio;
 
 import dev.mayfly.storage.LostUploadException;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.s3.S3Request;
-import dev.mayfly.storage.s3.S3Transport;
+import dev.mayfly.storage.s3.S3Delete;
 import dev.mayfly.storage.s3.S3Upload;
 import java.io.IOException;
 
@@ -13,7 +12,7 @@ import java.io.IOException;
  * copy among them and one on a node that is down then bring it back. Its forced delete skips that
  * look, but is never sent: a late try of it would remove a folder that has since taken the name.
  */
-public final class CutOffDelete {
+final class CutOffDelete {
   private static final int MOST_ROUNDS = 5;
 
   private CutOffDelete() {}
@@ -22,19 +21,16 @@ public final class CutOffDelete {
    * Replaces the object by an empty one, which every disk that answers then has, and deletes that.
    * Returns false if a try failed, and so may yet take effect.
    */
-  public static boolean finish(S3Transport transport, String key, ObjectStore.Gate gate)
-      throws IOException {
+  static boolean finish(MinioQuorum quorum, String key, ObjectStore.Gate gate) throws IOException {
     for (int round = 1; round <= MOST_ROUNDS; round++) {
       // An upload completes only once, so no late try of it can bring the empty object back.
-      try (S3Upload empty = new S3Upload(transport, key, gate)) {
+      try (S3Upload empty = new S3Upload(quorum.transport, key, gate)) {
         empty.stage();
         var _ = empty.commit();
       } catch (LostUploadException tryAgain) {
         continue;
       }
-      S3Request delete = S3Request.delete(key, gate);
-      transport.call(delete);
-      if (delete.sends.get() == 1) {
+      if (new S3Delete(quorum.transport, gate, quorum::ofDelete).one(key)) {
         return round == 1;
       }
     }

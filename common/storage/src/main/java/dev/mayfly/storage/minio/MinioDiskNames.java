@@ -2,12 +2,16 @@ package dev.mayfly.storage.minio;
 
 import dev.mayfly.storage.http.Reply;
 import dev.mayfly.storage.http.Retries;
+import dev.mayfly.storage.s3.AtOnce;
 import dev.mayfly.storage.s3.S3Request;
 import dev.mayfly.storage.s3.S3Transport;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
@@ -32,13 +36,30 @@ final class MinioDiskNames {
    * ends in a slash too, since a disk keeps it as a folder.
    */
   static Set<String> startingWith(
-      S3Transport transport, String prefix, MinioDisks disks, Retries retries) throws IOException {
-    String bucket = transport.settings.bucket();
-    Set<String> paths =
-        inspect(transport, bucket, prefix.replaceAll("[*\\[\\\\]", "?") + "*", retries);
+      MinioQuorum quorum, String prefix, MinioDisks disks, Retries retries) throws IOException {
+    Set<String> names = matching(quorum, List.of(literally(prefix) + "*"), disks, () -> retries);
+    names.removeIf(name -> !name.startsWith(prefix) || !name.endsWith("/"));
+    return names;
+  }
+
+  /** A pattern that matches a name, and perhaps a few more. */
+  static String literally(String name) {
+    return name.replaceAll("[*\\[\\\\]", "?");
+  }
+
+  /** The paths within the bucket that match any of the patterns on any disk. */
+  static Set<String> matching(
+      MinioQuorum quorum, List<String> patterns, MinioDisks disks, Supplier<Retries> retries)
+      throws IOException {
+    String bucket = quorum.settings.bucket();
+    Set<String> paths = ConcurrentHashMap.newKeySet();
+    var _ =
+        AtOnce.failing(
+            patterns,
+            pattern -> paths.addAll(inspect(quorum.transport, bucket, pattern, retries.get())));
     // A disk that does not answer is left out in silence.
     Set<String> roots = new HashSet<>();
-    for (String path : inspect(transport, SYSTEM, FORMAT, retries)) {
+    for (String path : inspect(quorum.transport, SYSTEM, FORMAT, retries.get())) {
       if (path.endsWith(SYSTEM + "/" + FORMAT)) {
         roots.add(path.substring(0, path.lastIndexOf(SYSTEM)) + bucket + "/");
       }
@@ -49,7 +70,7 @@ final class MinioDiskNames {
     Set<String> names = new TreeSet<>();
     for (String root : roots) {
       paths.stream()
-          .filter(path -> path.startsWith(root + prefix) && path.endsWith("/"))
+          .filter(path -> path.startsWith(root))
           .forEach(path -> names.add(path.substring(root.length())));
     }
     return names;
@@ -59,9 +80,11 @@ final class MinioDiskNames {
   private static Set<String> inspect(
       S3Transport transport, String volume, String pattern, Retries retries) throws IOException {
     S3Request request =
-        S3Request.minioAdmin("inspect-data").parameter("volume", volume).parameter("file", pattern);
-    request.workMillis = WORK_MILLIS;
-    request.isSentOnce = true;
+        StorageNodes.adminRequest("inspect-data")
+            .parameter("volume", volume)
+            .parameter("file", pattern)
+            .allowingMillis(WORK_MILLIS)
+            .sentOnce();
     Set<String> paths = new HashSet<>();
     try (Reply reply = transport.stream(request, retries);
         var archive = new ZipInputStream(new SealedReply(reply))) {

@@ -56,7 +56,7 @@ record MinioDisks(List<ErasureSet> sets, SortedMap<String, Boolean> nodes) {
   }
 
   static S3Request request() {
-    return S3Request.minioAdmin("storageinfo");
+    return StorageNodes.adminRequest("storageinfo");
   }
 
   /** Empty if the answer is not MinIO's. */

@@ -2,19 +2,18 @@ package dev.mayfly.storage.minio;
 
 import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.http.Endpoint;
 import dev.mayfly.storage.http.Retries;
 import dev.mayfly.storage.s3.AtOnce;
 import dev.mayfly.storage.s3.KeyRefusals;
 import dev.mayfly.storage.s3.LifecycleRule;
-import dev.mayfly.storage.s3.Listing;
+import dev.mayfly.storage.s3.ListingPages;
 import dev.mayfly.storage.s3.S3Exception;
 import dev.mayfly.storage.s3.S3Request;
-import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.storage.s3.S3Transport;
 import dev.mayfly.storage.s3.Xml;
 import java.io.IOException;
-import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
@@ -22,10 +21,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -45,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * used, and each object that a rule may have expired is then looked up. For a key that may not read
  * the rules, that is each object which version 2 leaves out.
  */
-public final class MinioListing {
+final class MinioListing {
   private static final String TAG = "[minio_cache:v2,";
   private static final String QUORUM_KEY = "_mayfly/quorum";
   private static final Pattern DOTS = Pattern.compile("(?U)(^|/)\\s*\\.\\.?\\s*\\z");
@@ -53,9 +49,6 @@ public final class MinioListing {
   /** The engine's own objects, and manifests, of which readers take a path's newest. */
   private static final Pattern HARMLESS_IF_DELETED =
       Pattern.compile("^_mayfly/|/manifest-\\d{10}-[^/]*\\.json\\z");
-
-  /** Each has a chance of one in the number of nodes to belong to a given one. */
-  private static final int MOST_PREFIXES = 8;
 
   /** More nodes than this may form several erasure sets. */
   private static final int SMALLEST_SET = 4;
@@ -66,11 +59,6 @@ public final class MinioListing {
   /** A store refuses requests from a clock that is further off. */
   private static final Duration CLOCK_SKEW = Duration.ofMinutes(15);
 
-  /** Describes an object, if it exists. */
-  public interface Finder {
-    Optional<ObjectInfo> head(String key) throws IOException;
-  }
-
   /**
    * What a request showed, apart from its objects.
    *
@@ -78,12 +66,18 @@ public final class MinioListing {
    * @param next its own marker for the rest, or "" if it gave none
    */
   private record Page(
-      String last, boolean truncated, String next, boolean disksAreAway, Endpoint source) {}
+      String last,
+      boolean truncated,
+      String next,
+      boolean disksAreAway,
+      boolean mayShowDeleted,
+      Endpoint source) {}
 
   private final S3Transport transport;
   private final String prefix;
   private final String quorumBucket;
-  private final Finder finder;
+  private final MinioQuorum quorum;
+  private final ObjectStore plain;
   private final NavigableMap<String, ObjectInfo> found = new ConcurrentSkipListMap<>(Keys::compare);
 
   /**
@@ -97,24 +91,31 @@ public final class MinioListing {
 
   private boolean rulesAreHidden;
 
-  public MinioListing(S3Transport transport, String prefix, String quorumBucket, Finder finder) {
-    this.transport = transport;
+  /** {@code plain} is the same bucket with no safeguards. */
+  MinioListing(MinioQuorum quorum, ObjectStore plain, String prefix, String quorumBucket) {
+    this.quorum = quorum;
+    this.transport = quorum.transport;
+    this.plain = plain;
     this.prefix = prefix;
     this.quorumBucket = quorumBucket;
-    this.finder = finder;
   }
 
-  public List<ObjectInfo> firstPage() throws IOException {
-    S3Request request = request(prefix, "");
-    var _ = fetch(request);
-    return request.mayShowDeleted ? withoutTheGone() : List.copyOf(found.values());
+  List<ObjectInfo> firstPage() throws IOException {
+    return fetch(request(prefix, "")).mayShowDeleted()
+        ? withoutTheGone()
+        : List.copyOf(found.values());
   }
 
-  public List<ObjectInfo> all() throws IOException {
+  List<ObjectInfo> all() throws IOException {
     Page first = fetch(request(prefix, ""));
     if (first.truncated() && !first.next().contains(TAG)) {
       // Only another store gives such a marker, and its pages can be believed.
-      return new Listing(transport, prefix).all();
+      return plain.list(prefix);
+    }
+    if (quorum.mayNotCount()) {
+      throw new IOException(
+          "MinIO ends some listings early while a node is away, and this key may not ask whether"
+              + " one is; give it admin:StorageInfo and admin:InspectData");
     }
     if (walk(prefix) || first.disksAreAway()) {
       walkElsewhere(first.source());
@@ -124,7 +125,7 @@ public final class MinioListing {
     }
     if (rulesAreHidden) {
       Set<String> leftOut = new HashSet<>(found.keySet());
-      new Listing(transport, prefix).all().forEach(unexpired -> leftOut.remove(unexpired.key()));
+      plain.list(prefix).forEach(unexpired -> leftOut.remove(unexpired.key()));
       doubtful.addAll(leftOut);
     }
     return withoutTheGone();
@@ -137,7 +138,7 @@ public final class MinioListing {
 
   /** Returns whether the object exists. */
   private boolean lookUp(String key) throws IOException {
-    Optional<ObjectInfo> object = finder.head(key);
+    Optional<ObjectInfo> object = plain.head(key);
     object.ifPresent(current -> found.put(key, current));
     return object.isPresent();
   }
@@ -164,14 +165,10 @@ public final class MinioListing {
    * be used, this waits for the node.
    */
   private void walkElsewhere(Endpoint source) throws IOException {
-    String bucket = transport.settings.bucket();
+    String bucket = quorum.settings.bucket();
     for (Retries retries = transport.newRetries(); ; ) {
-      Optional<MinioDisks> counted = transport.quorum.disks();
-      MinioDisks disks = counted.isPresent() ? counted.get() : guessDisks();
-      if (counted.isEmpty()) {
-        walkByTrial();
-      }
-      if (disks.nodes().isEmpty()) {
+      MinioDisks disks = quorum.disks().orElse(null);
+      if (disks == null || disks.nodes().isEmpty()) {
         return;
       }
       List<String> kept =
@@ -185,7 +182,7 @@ public final class MinioListing {
       }
       Set<String> names;
       try {
-        names = MinioDiskNames.startingWith(transport, prefix, disks, retries);
+        names = MinioDiskNames.startingWith(quorum, prefix, disks, retries);
       } catch (IOException e) {
         retries.afterFailure(
             source,
@@ -201,18 +198,6 @@ public final class MinioListing {
     }
   }
 
-  /** For a key that may not ask, each endpoint is taken for a node. */
-  private MinioDisks guessDisks() throws IOException {
-    SortedMap<String, Boolean> nodes = new TreeMap<>();
-    if (transport.nodes() > 1) {
-      List<String> down = transport.downEndpoints();
-      for (URI uri : transport.settings.endpoints()) {
-        nodes.put(uri.getAuthority(), !down.contains(uri.toString()));
-      }
-    }
-    return new MinioDisks(List.of(), nodes);
-  }
-
   /** Lists each prefix that is a little longer and begins one of the names. */
   private void listBranches(Set<String> names) throws IOException {
     Set<String> branches = new TreeSet<>();
@@ -221,7 +206,7 @@ public final class MinioListing {
       branchTo(name.replaceFirst("__XLDIR__/$", "/")).ifPresent(branches::add);
     }
     for (String branch : branches) {
-      new MinioListing(transport, branch, quorumBucket, finder)
+      new MinioListing(quorum, plain, branch, quorumBucket)
           .all()
           .forEach(object -> found.put(object.key(), object));
     }
@@ -234,24 +219,6 @@ public final class MinioListing {
         .mapToObj(at -> name.substring(0, name.offsetByCodePoints(at, 1)))
         .filter(branch -> branch.startsWith(prefix) && !DOTS.matcher(branch).find())
         .findFirst();
-  }
-
-  /**
-   * For a key that may not ask which nodes are away. The folder above is walked only for a listing
-   * that has several keys, since most are empty and it may be the whole bucket.
-   */
-  private void walkByTrial() throws IOException {
-    int folder = prefix.lastIndexOf('/', prefix.length() - 2) + 1;
-    for (String within : shorterPrefixes().stream().limit(MOST_PREFIXES).toList()) {
-      boolean isShorter = within.length() < prefix.length();
-      if (isShorter
-          && ((within.length() <= folder && found.size() < 2) || !walkIfAllowed(within))) {
-        return;
-      }
-      if (hasKeeper(within)) {
-        return;
-      }
-    }
   }
 
   /** From the prefix itself to the empty one. */
@@ -275,13 +242,6 @@ public final class MinioListing {
     }
   }
 
-  /** Only the walk without a cap repeats its id, and only if there are keys for a second page. */
-  private boolean hasKeeper(String within) throws IOException {
-    String id = UUID.randomUUID().toString();
-    S3Request probe = request(within, prefix + TAG + "return:,id:" + id + "]");
-    return fetch(probe.parameter("max-keys", "1")).next().contains(id);
-  }
-
   /**
    * Lists a folder after a key until a page is empty. From a marker in {@code web/}, MinIO would
    * first count all of {@code web-eu/} again. So such a folder is finished by itself, and the rest
@@ -294,7 +254,7 @@ public final class MinioListing {
       if (crowded.isPresent()) {
         lookBeyond(crowded.get() + "/", after);
         after = crowded.get() + "0";
-        finder.head(after).ifPresent(object -> found.put(object.key(), object));
+        plain.head(after).ifPresent(object -> found.put(object.key(), object));
       }
       String reached = fetch(request(within, after)).last();
       if (Keys.compare(reached, after) <= 0) {
@@ -314,10 +274,7 @@ public final class MinioListing {
   }
 
   private S3Request request(String within, String marker) {
-    S3Request request = S3Store.underPrefix(within);
-    request.quorumKeys = quorumKeys();
-    request.quorumBucket = quorumBucket;
-    request.listsObjects = true;
+    S3Request request = ListingPages.underPrefix(within);
     return marker.isEmpty() ? request : request.parameter("marker", marker);
   }
 
@@ -328,25 +285,27 @@ public final class MinioListing {
   }
 
   private Page fetch(S3Request request) throws IOException {
-    S3Transport.Answer answer = transport.call(request);
+    var check = quorum.new ListingCheck(quorumBucket, quorumKeys());
+    S3Transport.Answer answer = transport.call(request.checkedBy(check));
     String page = answer.text();
-    boolean encoded = S3Store.isUrlEncoded(page);
+    boolean encoded = ListingPages.isUrlEncoded(page);
     String last = "";
     for (String entry : Xml.all(page, "Contents")) {
-      ObjectInfo object = Listing.objectOf(entry, encoded);
+      ObjectInfo object = ListingPages.objectOf(entry, encoded);
       if (object.key().startsWith(prefix)) {
         last = object.key();
         ObjectInfo earlier = found.put(last, object);
-        if ((request.mayShowDeleted && !HARMLESS_IF_DELETED.matcher(last).find())
+        if ((check.mayShowDeleted && !HARMLESS_IF_DELETED.matcher(last).find())
             || (earlier == null ? mayHaveExpired(last, entry) : !earlier.equals(object))) {
           doubtful.add(last);
         }
       }
     }
-    boolean truncated = S3Store.isTruncated(page);
+    boolean truncated = ListingPages.isTruncated(page);
     boolean hasNext = truncated && !Xml.text(page, "NextMarker").isEmpty();
-    String next = hasNext ? S3Store.key(page, "NextMarker", encoded) : "";
-    return new Page(last, truncated, next, request.disksWereAway, answer.reply().endpoint);
+    String next = hasNext ? ListingPages.key(page, "NextMarker", encoded) : "";
+    return new Page(
+        last, truncated, next, check.disksWereAway, check.mayShowDeleted, answer.reply().endpoint);
   }
 
   private boolean mayHaveExpired(String key, String entry) throws IOException {

@@ -1,5 +1,7 @@
 package dev.mayfly.storage.minio;
 
+import dev.mayfly.storage.RetryLimits;
+import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.http.Endpoint;
 import dev.mayfly.storage.http.Reply;
 import dev.mayfly.storage.http.Retries;
@@ -7,6 +9,7 @@ import dev.mayfly.storage.s3.AtOnce;
 import dev.mayfly.storage.s3.S3Exception;
 import dev.mayfly.storage.s3.S3Request;
 import dev.mayfly.storage.s3.S3Transport;
+import dev.mayfly.storage.s3.TryCheck;
 import dev.mayfly.storage.s3.Xml;
 import java.io.IOException;
 import java.util.List;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * too soon after a restart. A quorum is not always enough to list, so a listing also needs the
  * node's count of its disks, if this key may ask for that. Thread-safe.
  */
-public final class MinioQuorum {
+final class MinioQuorum {
   /** A listing rests on a check that is at most this old, while every disk is there. */
   private static final long TRUSTED_NANOS = 1_000_000_000L;
 
@@ -41,12 +44,6 @@ public final class MinioQuorum {
   private static final String WRITE_HEALTH = "minio/health/cluster";
   private static final String READ_HEALTH = WRITE_HEALTH + "/read";
 
-  /** Sends a request to one endpoint, once. */
-  public interface Asker {
-    S3Transport.Answer call(Endpoint endpoint, S3Request request, Retries retries)
-        throws IOException;
-  }
-
   private record Confirmed(List<String> keys, long atNanos) {
     boolean covers(List<String> wanted) {
       return keys.containsAll(wanted) && System.nanoTime() - atNanos <= TRUSTED_NANOS;
@@ -58,13 +55,41 @@ public final class MinioQuorum {
   private volatile @Nullable Count count;
   private volatile boolean disksAreAway;
   private volatile long insistsFromNanos = System.nanoTime();
-  private final Asker asker;
+  private volatile boolean isAnotherStore;
+  private volatile boolean mayNotCount;
+
+  final StorageSettings settings;
+  final S3Transport transport;
+
   private final boolean severalNodes;
   private final Map<Endpoint, Confirmed> confirmed = new ConcurrentHashMap<>();
 
-  public MinioQuorum(Asker asker, boolean severalNodes) {
-    this.asker = asker;
-    this.severalNodes = severalNodes;
+  MinioQuorum(StorageSettings settings, RetryLimits limits) {
+    this.settings = settings;
+    severalNodes = settings.endpoints().size() > 1;
+    transport = new S3Transport(settings, limits, this::ofLookUp);
+  }
+
+  /** A false miss of the engine's own object redoes committed work, so it is worth an upload. */
+  private TryCheck ofLookUp(String key) {
+    return new ListingCheck(
+        settings.bucket(), key.startsWith("_mayfly/") ? List.of(key) : List.of());
+  }
+
+  /** Whether MinIO has denied this key the count of its disks. */
+  boolean mayNotCount() {
+    return mayNotCount;
+  }
+
+  /** Whether the store has shown that it has no health check of MinIO's. */
+  boolean isAnotherStore() {
+    return isAnotherStore;
+  }
+
+  /** Has the next listing count the disks. */
+  void expireCount() {
+    Count last = count;
+    count = last == null ? null : new Count(last.disks(), System.nanoTime() - COUNT_NANOS - 1);
   }
 
   /** As they were last counted. Empty if they never were, or this key may not ask. */
@@ -72,50 +97,70 @@ public final class MinioQuorum {
     return Optional.ofNullable(count).flatMap(Count::disks);
   }
 
-  /** As the latest listing found. */
-  boolean disksAreAway() {
-    return disksAreAway;
+  /** A delete counts only at a node that could write each of these keys, before and after it. */
+  TryCheck ofDelete(List<String> keys) {
+    return new TryCheck() {
+      @Override
+      public void before(Endpoint endpoint, Retries retries) throws IOException {
+        if (severalNodes) {
+          var _ = health(endpoint, WRITE_HEALTH, false, retries);
+        }
+        require(endpoint, settings.bucket(), keys, retries);
+      }
+
+      @Override
+      public void after(Reply reply, Retries retries) throws IOException {
+        require(reply.endpoint, settings.bucket(), keys, retries);
+      }
+    };
   }
 
-  /** Throws if the endpoint may not have the request. */
-  public void before(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
-    request.mayShowDeleted = request.listsObjects && !insists(retries);
-    if (request.quorumKeys.isEmpty()) {
-      return;
+  /** A page counts only at a node that reaches every set, and could write each of some keys. */
+  final class ListingCheck implements TryCheck {
+    private final String bucket;
+    private final List<String> keys;
+
+    /** Set once it is answered: whether that node lacked any disk. */
+    boolean disksWereAway;
+
+    /** Whether this try has given up waiting for a node that can write. */
+    boolean mayShowDeleted;
+
+    /** Whether this try went ahead on the quorum that an earlier request found. */
+    private boolean restsOnOldCheck;
+
+    ListingCheck(String bucket, List<String> keys) {
+      this.bucket = bucket;
+      this.keys = keys;
     }
-    if (request.isDelete()) {
-      if (severalNodes) {
-        var _ = health(endpoint, WRITE_HEALTH, false, retries);
+
+    @Override
+    public void before(Endpoint endpoint, Retries retries) throws IOException {
+      mayShowDeleted = !insists(retries);
+      if (keys.isEmpty() || mayShowDeleted) {
+        return;
       }
-      require(endpoint, request, retries);
-    } else if (!request.mayShowDeleted) {
       Confirmed last = confirmed.get(endpoint);
-      request.restsOnOldCheck =
-          !disksAreAway
-              && !request.disksWereAway
-              && last != null
-              && last.covers(request.quorumKeys);
-      if (!request.restsOnOldCheck) {
-        require(endpoint, request, retries);
+      restsOnOldCheck = !disksAreAway && !disksWereAway && last != null && last.covers(keys);
+      if (!restsOnOldCheck) {
+        require(endpoint, bucket, keys, retries);
       }
     }
-  }
 
-  /** Throws if the endpoint's success does not stand, since its peers may have gone meanwhile. */
-  public void after(Reply reply, S3Request request, Retries retries) throws IOException {
-    if (!request.listsObjects) {
-      if (!request.quorumKeys.isEmpty()) {
-        require(reply.endpoint, request, retries);
+    @Override
+    public void after(Reply reply, Retries retries) throws IOException {
+      // A proxy may hide the server's name, so every store is asked for its health once.
+      if (isAnotherStore && !severalNodes && !reply.header("server").startsWith("MinIO")) {
+        return;
       }
-    } else if (severalNodes || reply.header("server").startsWith("MinIO")) {
       // A node that can't reach a set fails most listings, and now and then just leaves it out.
-      request.disksWereAway = judgeListing(reply.endpoint, !request.mayShowDeleted, retries);
-      if (request.mayShowDeleted) {
+      disksWereAway = judgeListing(reply.endpoint, !mayShowDeleted, retries);
+      if (mayShowDeleted) {
         insistsFromNanos = System.nanoTime() + GIVEN_UP_NANOS;
       }
-      disksAreAway = request.disksWereAway;
-      if (request.disksWereAway && request.restsOnOldCheck) {
-        request.restsOnOldCheck = false;
+      disksAreAway = disksWereAway;
+      if (disksWereAway && restsOnOldCheck) {
+        restsOnOldCheck = false;
         throw new IOException("a disk has gone since the node's quorum was checked");
       }
     }
@@ -129,6 +174,7 @@ public final class MinioQuorum {
       throws IOException {
     // It asks whether every set could still be written without this node.
     Optional<Reply> maintenance = health(endpoint, WRITE_HEALTH, true, retries);
+
     if (maintenance.isEmpty()) {
       return false;
     }
@@ -157,11 +203,14 @@ public final class MinioQuorum {
   /** Empty if this key may not ask. */
   private Optional<MinioDisks> disksOf(Endpoint endpoint, Retries retries) throws IOException {
     try {
-      return MinioDisks.parse(ask(endpoint, MinioDisks.request(), retries).text());
+      String answer = ask(endpoint, MinioDisks.request(), retries).text();
+      mayNotCount = false;
+      return MinioDisks.parse(answer);
     } catch (S3Exception refusal) {
       if (refusal.isPassing()) {
         throw refusal;
       }
+      mayNotCount = true;
       return Optional.empty();
     }
   }
@@ -174,45 +223,46 @@ public final class MinioQuorum {
   /** Throws if the node fails the check. Empty if the store is not MinIO. */
   private Optional<Reply> health(Endpoint endpoint, String path, boolean without, Retries retries)
       throws IOException {
-    S3Request health = new S3Request("GET", path);
-    health.ownPath = "/" + path;
+    S3Request health = new S3Request("GET", path).atPath("/" + path);
     try {
-      return Optional.of(
+      Reply reply =
           ask(endpoint, without ? health.parameter("maintenance", "true") : health, retries)
-              .reply());
+              .reply();
+      isAnotherStore = false;
+      return Optional.of(reply);
     } catch (S3Exception refusal) {
       if (refusal.status() == 503) {
         throw new IOException("the node reaches too few of the store's disks", refusal);
       }
+      isAnotherStore = !refusal.isPassing();
       return Optional.empty();
     }
   }
 
   private S3Transport.Answer ask(Endpoint endpoint, S3Request request, Retries retries)
       throws IOException {
-    request.isSentOnce = true;
-    return asker.call(endpoint, request, retries);
+    return transport.callOnce(endpoint, request.sentOnce(), retries);
   }
 
-  private void require(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
+  private void require(Endpoint endpoint, String bucket, List<String> keys, Retries retries)
+      throws IOException {
     long askedAt = System.nanoTime();
     confirmed.remove(endpoint);
-    List<String> keys = request.quorumKeys;
+
     // The checks only read the retries, so they may share them.
-    var _ = AtOnce.failing(keys, key -> check(endpoint, request.quorumBucket, key, retries));
+    var _ = AtOnce.failing(keys, key -> check(endpoint, bucket, key, retries));
     confirmed.put(endpoint, new Confirmed(keys, askedAt));
     insistsFromNanos = askedAt;
   }
 
   /** Returns whether the node began an upload. Only its lack of disks is a failure. */
-  private boolean check(Endpoint endpoint, @Nullable String bucket, String key, Retries retries)
+  private boolean check(Endpoint endpoint, String bucket, String key, Retries retries)
       throws IOException {
     try {
-      S3Request begin = new S3Request("POST", key).parameter("uploads", "");
-      begin.ownPath = bucket == null ? null : "/" + bucket + "/" + key;
+      String path = "/" + bucket + "/" + key;
+      S3Request begin = new S3Request("POST", key).parameter("uploads", "").atPath(path);
       String id = Xml.required(ask(endpoint, begin, retries).text(), "UploadId");
-      S3Request abort = new S3Request("DELETE", key).parameter("uploadId", id);
-      abort.ownPath = begin.ownPath;
+      S3Request abort = new S3Request("DELETE", key).parameter("uploadId", id).atPath(path);
       var _ = ask(endpoint, abort, retries);
       return true;
     } catch (S3Exception refusal) {

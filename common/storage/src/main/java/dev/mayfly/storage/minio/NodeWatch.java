@@ -127,9 +127,7 @@ public final class NodeWatch implements AutoCloseable {
       String id = Xml.required(transport.call(begin).text(), "UploadId");
       try {
         S3Request send = new S3Request("PUT", key).parameter("partNumber", "1");
-        send.parameter("uploadId", id).body = part;
-        send.bodyLength = part.length;
-        transport.call(send);
+        transport.call(send.parameter("uploadId", id).filler(part));
       } finally {
         S3Upload.abort(transport, key, id);
       }

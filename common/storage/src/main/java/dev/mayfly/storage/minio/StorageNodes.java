@@ -3,9 +3,9 @@ package dev.mayfly.storage.minio;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.http.Reply;
+import dev.mayfly.storage.s3.ListingPages;
 import dev.mayfly.storage.s3.S3Exception;
 import dev.mayfly.storage.s3.S3Request;
-import dev.mayfly.storage.s3.S3Store;
 import dev.mayfly.storage.s3.S3Transport;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,7 +47,7 @@ public final class StorageNodes {
    * @return whether that could be asked, which takes MinIO and a key with {@code admin:ServerInfo}
    */
   public static boolean requireSyncing(StorageSettings settings) throws IOException {
-    String info = askMinio(settings, S3Request.minioAdmin("info"));
+    String info = askMinio(settings, adminRequest("info"));
     List<String> careless = new ArrayList<>();
     String[] servers = info.split("(?=\\{\"state\":)", -1);
     for (String server : servers) {
@@ -95,6 +95,12 @@ public final class StorageNodes {
     return freeBytes < Math.min(ENOUGH_FREE_BYTES, totalBytes / ENOUGH_FREE_SHARE);
   }
 
+  /** Asks MinIO about itself, which takes an administrator's right. */
+  static S3Request adminRequest(String question) {
+    String path = "minio/admin/v3/" + question;
+    return new S3Request("GET", path).atPath("/" + path).withSignedBody();
+  }
+
   /** Empty if the store is not MinIO, or this key may not ask. */
   private static String askMinio(StorageSettings settings, S3Request question) throws IOException {
     if (settings.kind().isTrusted()) {
@@ -102,7 +108,8 @@ public final class StorageNodes {
     }
     S3Transport transport = new S3Transport(settings, PATIENT);
     try {
-      Reply bucket = transport.call(S3Store.listing("_mayfly/").parameter("max-keys", "1")).reply();
+      Reply bucket =
+          transport.call(ListingPages.listing("_mayfly/").parameter("max-keys", "1")).reply();
       boolean isMinio = transport.nodes() > 1 || bucket.header("server").startsWith("MinIO");
       return isMinio ? transport.call(question).text() : "";
     } catch (S3Exception refused) {

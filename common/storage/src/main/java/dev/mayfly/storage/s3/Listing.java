@@ -2,7 +2,6 @@ package dev.mayfly.storage.s3;
 
 import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.ObjectInfo;
-import dev.mayfly.storage.http.Reply;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -20,9 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists a prefix on a store whose pages can be believed. Each page names the next, so a long
  * listing is cut into stretches of keys that are listed at once. The cuts are guesses from the keys
- * seen so far: a bad one costs a request, never a key. MinIO needs a {@link MinioListing} instead.
+ * seen so far: a bad one costs a request, never a key.
  */
-public final class Listing {
+final class Listing {
   private static final int WIDTH = 24;
 
   /** The keys above {@code after} and up to {@code last}, from a page's token on. */
@@ -37,7 +36,7 @@ public final class Listing {
   private final S3Transport transport;
   private final String prefix;
 
-  public Listing(S3Transport transport, String prefix) {
+  Listing(S3Transport transport, String prefix) {
     this.transport = transport;
     this.prefix = prefix;
   }
@@ -46,7 +45,7 @@ public final class Listing {
     return fetch(new Stretch("", null, null)).objects();
   }
 
-  public List<ObjectInfo> all() throws IOException {
+  List<ObjectInfo> all() throws IOException {
     Page first = fetch(new Stretch("", null, null));
     List<ObjectInfo> objects = new ArrayList<>(first.objects());
     if (first.rest() != null) {
@@ -103,35 +102,26 @@ public final class Listing {
   }
 
   private S3Request request(Stretch stretch) {
-    S3Request request = S3Store.listing(prefix);
+    S3Request request = ListingPages.listing(prefix);
     if (stretch.token() != null) {
       return request.parameter("continuation-token", stretch.token());
     }
     return stretch.after().isEmpty() ? request : request.parameter("start-after", stretch.after());
   }
 
-  public static ObjectInfo objectOf(String entry, boolean encoded) throws IOException {
-    long size = Reply.number(Xml.required(entry, "Size"), 10);
-    return new ObjectInfo(
-        S3Store.key(entry, "Key", encoded),
-        size,
-        Xml.text(entry, "ETag"),
-        Xml.text(entry, "LastModified"));
-  }
-
   private Page fetch(Stretch stretch) throws IOException {
     String page = transport.call(request(stretch)).text();
-    boolean encoded = S3Store.isUrlEncoded(page);
+    boolean encoded = ListingPages.isUrlEncoded(page);
     List<ObjectInfo> objects = new ArrayList<>();
     for (String entry : Xml.all(page, "Contents")) {
-      ObjectInfo object = objectOf(entry, encoded);
+      ObjectInfo object = ListingPages.objectOf(entry, encoded);
       if (stretch.endsBefore(object.key())) {
         return new Page(objects, null);
       } else if (Keys.compare(object.key(), stretch.after()) > 0) {
         objects.add(object);
       }
     }
-    if (!S3Store.isTruncated(page)) {
+    if (!ListingPages.isTruncated(page)) {
       return new Page(objects, null);
     }
     String token = Xml.required(page, "NextContinuationToken");

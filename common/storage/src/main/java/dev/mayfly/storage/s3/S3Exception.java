@@ -36,6 +36,11 @@ public final class S3Exception extends IOException {
     return is("AccessDenied") || is("InvalidObjectState");
   }
 
+  /** Whether the store has turned the request away, so that it can't take effect later. */
+  boolean isTurnedAway() {
+    return is("SlowDown") || is("ExpiredToken") || is("RequestTimeTooSkewed");
+  }
+
   /** Whether the same request may succeed later or elsewhere. */
   public boolean isPassing() {
     return switch (code) {

@@ -10,16 +10,13 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores an object in one request, without ever overwriting it with a copy of itself. MinIO undoes
- * an overwrite whose connection closes by deleting the object, and so would lose what it had
+ * Stores an object in one request, without ever overwriting it with a copy of itself. Some stores
+ * undo an overwrite whose connection closes by deleting the object, and so would lose what they had
  * acknowledged to an earlier try, a late request's twin, or another leader.
  */
 final class S3Put {
   /** Marks an object as one call's, for when the reply that stored it is lost. */
   static final String MARK_HEADER = "x-amz-meta-mayfly-upload";
-
-  /** What lies elsewhere is a manifest, which any leader may write again, even a deposed one. */
-  private static final String WORKING_FOLDER = "_mayfly/";
 
   private S3Put() {}
 
@@ -38,17 +35,6 @@ final class S3Put {
       throws IOException {
     String key = create.key;
     String mark = newMark();
-    // MinIO ignores the condition while the object lacks a read quorum. A listing still shows it,
-    // or waits, and a read of what is listed waits for that quorum.
-    if (!transport.kind.isTrusted()
-        && transport.nodes() > 1
-        && !key.startsWith(WORKING_FOLDER)
-        && transport.isListed(key)) {
-      Optional<String> stored = etagIfHolds(transport, key, null, bytes, length);
-      if (stored.isPresent()) {
-        return stored.get();
-      }
-    }
     create.data(bytes, length).header(S3Request.IF_ABSENT, "*").header(MARK_HEADER, mark);
     create.inquiry =
         new LateWrite.Inquiry(

@@ -9,7 +9,6 @@ import dev.mayfly.storage.signing.UrlText;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.CRC32C;
@@ -25,50 +24,37 @@ public final class S3Request {
   final String key;
 
   final Map<String, String> headers = new HashMap<>();
-  public final AtomicInteger sends = new AtomicInteger();
+  final AtomicInteger sends = new AtomicInteger();
   String query = "";
-  public byte[] body = new byte[0];
-  public int bodyLength;
+  byte[] body = new byte[0];
+  int bodyLength;
   boolean isSetting;
 
-  /** The request counts on MinIO only at a node that could write each of these keys. */
-  public List<String> quorumKeys = List.of();
+  TryCheck check = TryCheck.NONE;
 
-  /** The bucket of those keys, if it is not the request's. */
-  public @Nullable String quorumBucket;
-
-  /** Whether it lists objects, and so counts on MinIO only at a node that reaches every set. */
-  public boolean listsObjects;
-
-  /** Set once a listing is answered: whether that MinIO node lacked any disk. */
-  public boolean disksWereAway;
-
-  /** Whether this try of a listing has given up waiting for a node that can write. */
-  public boolean mayShowDeleted;
+  /** The sends that the store has said it will not carry out. */
+  int turnedAway;
 
   /** Whether the store has answered any try with an error that may pass. */
   boolean wasPutOff;
 
-  /** Whether this try of a listing went ahead on the quorum that an earlier request found. */
-  public boolean restsOnOldCheck;
-
   /**
    * Whether it gets no copies, because no other node may answer it, or its silence has a meaning.
    */
-  public boolean isSentOnce;
+  boolean isSentOnce;
 
   /** For a write that is asked about when it is late. */
   LateWrite.@Nullable Inquiry inquiry;
 
   /** If set, the path that it has in place of the bucket's. */
-  public @Nullable String ownPath;
+  @Nullable String ownPath;
 
   ObjectStore.Gate gate = ObjectStore.Gate.OPEN;
 
   String payloadHash = SigV4.UNSIGNED_PAYLOAD;
 
   /** The time that the store may need, beyond the stall deadline, before it starts to answer. */
-  public long workMillis;
+  long workMillis;
 
   public S3Request(String method, String key) {
     this.method = method;
@@ -81,8 +67,8 @@ public final class S3Request {
   }
 
   /**
-   * Whether two copies may be under way at once, and the slower be cut off. On MinIO, parts and
-   * completions may not, since the slower one could undo the other.
+   * Whether two copies may be under way at once, and the slower be cut off. On a store that is not
+   * trusted, parts and completions may not, since the slower one could undo the other.
    */
   boolean mayRace(StoreKind kind) {
     if (isSentOnce) {
@@ -111,30 +97,42 @@ public final class S3Request {
     return headers.containsKey(IF_ABSENT);
   }
 
-  public boolean isDelete() {
+  boolean isDelete() {
     return method.equals("DELETE") || query.equals("delete=");
   }
 
-  /** Deletes one object. */
-  public static S3Request delete(String key, ObjectStore.Gate gate) {
-    S3Request request = new S3Request("DELETE", key);
-    request.quorumKeys = List.of(key);
-    request.gate = gate;
-    return request;
+  public S3Request checkedBy(TryCheck judge) {
+    check = judge;
+    return this;
+  }
+
+  /** Forbids copies. */
+  public S3Request sentOnce() {
+    isSentOnce = true;
+    return this;
+  }
+
+  /** Sends it to a path outside the bucket. */
+  public S3Request atPath(String path) {
+    ownPath = path;
+    return this;
+  }
+
+  /** Signs the hash of its body, which is otherwise left out. */
+  public S3Request withSignedBody() {
+    payloadHash = SigV4.sha256Hex(body);
+    return this;
+  }
+
+  public S3Request allowingMillis(long work) {
+    workMillis = work;
+    return this;
   }
 
   /** Reads one of the bucket's settings, such as {@code lifecycle}. */
   static S3Request setting(String name) {
     S3Request request = new S3Request("GET", "").parameter(name, "");
     request.isSetting = true;
-    return request;
-  }
-
-  /** Asks MinIO about itself, which takes an administrator's key. */
-  public static S3Request minioAdmin(String question) {
-    S3Request request = new S3Request("GET", "minio/admin/v3/" + question);
-    request.ownPath = "/" + request.key;
-    request.payloadHash = SigV4.sha256Hex(request.body);
     return request;
   }
 
@@ -158,6 +156,13 @@ public final class S3Request {
     bodyLength = length;
     byte[] checksum = ByteBuffer.allocate(4).putInt((int) crc.getValue()).array();
     return header("x-amz-checksum-crc32c", Base64.getEncoder().encodeToString(checksum));
+  }
+
+  /** Sets bytes that need no checksum, since they will be discarded. */
+  public S3Request filler(byte[] bytes) {
+    body = bytes;
+    bodyLength = bytes.length;
+    return this;
   }
 
   S3Request xml(String root, CharSequence content) {

@@ -16,7 +16,6 @@ import dev.mayfly.storage.http.Reply;
 import dev.mayfly.storage.http.Retries;
 import dev.mayfly.storage.http.SlowTransfers;
 import dev.mayfly.storage.http.Watchdog;
-import dev.mayfly.storage.minio.MinioQuorum;
 import dev.mayfly.storage.signing.SigV4;
 import dev.mayfly.storage.signing.UrlText;
 import java.io.IOException;
@@ -34,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -47,8 +47,9 @@ public final class S3Transport {
   final RetryLimits patience;
   final StoreKind kind;
 
-  public final MinioQuorum quorum;
-  public final StorageSettings settings;
+  final StorageSettings settings;
+
+  private final Function<String, TryCheck> lookUpChecks;
 
   private final SigV4 signer;
   private final EndpointDialer dialer;
@@ -73,12 +74,20 @@ public final class S3Transport {
   public record Answer(Reply reply, String text) {}
 
   public S3Transport(StorageSettings settings, RetryLimits patience) {
-    this.quorum = new MinioQuorum(this::callOnce, settings.endpoints().size() > 1);
+    this(settings, patience, _ -> TryCheck.NONE);
+  }
+
+  /** {@code lookUpChecks} judges the listing that settles whether a key is really missing. */
+  public S3Transport(
+      StorageSettings settings, RetryLimits patience, Function<String, TryCheck> lookUpChecks) {
+    this.lookUpChecks = lookUpChecks;
     this.settings = settings;
     this.patience = patience;
     this.kind = settings.kind();
     this.signer = new SigV4(settings.credentials(), settings.region(), "s3");
-    this.dialer = new EndpointDialer(settings, patience);
+    this.dialer =
+        new EndpointDialer(
+            settings.tls(), settings.proxy(), settings.endpoints().size(), patience.repeatsLate());
     this.liveness = new Liveness(dialer, this::choose);
     for (URI uri : settings.endpoints()) {
       endpoints.add(new Endpoint(uri));
@@ -86,7 +95,7 @@ public final class S3Transport {
   }
 
   public Retries newRetries() {
-    return new Retries(patience);
+    return new Retries(patience.stall(), patience.total());
   }
 
   RequestCounts requests() {
@@ -192,18 +201,15 @@ public final class S3Transport {
       Endpoint endpoint = choose(refuser);
       dialer.prepare(endpoint);
       try {
-        if (!kind.isTrusted()) {
-          quorum.before(endpoint, request, retries);
-        }
+        request.check.before(endpoint, retries);
         Reply reply = race(endpoint, request, retries);
         Answer answer = interpret(request, reply, streamed);
-        if (!kind.isTrusted()) {
-          quorum.after(reply, request, retries);
-        }
+        request.check.after(reply, retries);
         reply.endpoint.succeeded();
         return answer;
       } catch (S3Exception e) {
-        if (e.isPassing()) {
+        request.turnedAway += e.isTurnedAway() ? 1 : 0;
+        if (e.isPassing() || mayPassOnceSignedAgain(e, retries)) {
           request.wasPutOff = true;
           retrying.add(request);
           retries.afterFailure(endpoint, e);
@@ -211,7 +217,7 @@ public final class S3Transport {
           // "Missing" makes the scheduler redo committed work, so one node's word is not enough.
           refuser = endpoint;
         } else if (e.is("NoSuchKey") && endpoints.size() > 1 && isListed(request.key)) {
-          // MinIO may deny an object that half of its nodes lack until it has healed, yet lists it.
+          // A store may deny an object that half of its nodes lack, yet list it.
           retries.afterFailure(endpoint, e);
         } else {
           throw e;
@@ -223,19 +229,26 @@ public final class S3Transport {
     }
   }
 
-  private Answer callOnce(Endpoint endpoint, S3Request request, Retries retries)
-      throws IOException {
+  /**
+   * A file of keys may be renewed a little late, and a process may stand still between signing and
+   * sending. A wrong clock is not corrected, since the wait after an unanswered delete rests on it.
+   */
+  private boolean mayPassOnceSignedAgain(S3Exception refusal, Retries retries) {
+    return (refusal.is("ExpiredToken") && settings.credentials().file() != null)
+        || (refusal.is("RequestTimeTooSkewed") && retries.failures() == 0);
+  }
+
+  /** Sends a request to one endpoint, with no check and no retry. */
+  public Answer callOnce(Endpoint endpoint, S3Request request, Retries retries) throws IOException {
     return interpret(request, race(endpoint, request, retries), false);
   }
 
-  boolean isListed(String key) throws IOException {
-    S3Request request = S3Store.listing(key).parameter("max-keys", "1");
-    request.listsObjects = true;
-    // A false miss of the engine's own object redoes committed work, so it is worth an upload.
-    request.quorumKeys = key.startsWith("_mayfly/") ? List.of(key) : List.of();
-    String page = call(request).text();
+  /** Whether a listing shows exactly this key. */
+  public boolean isListed(String key) throws IOException {
+    S3Request request = ListingPages.listing(key).parameter("max-keys", "1");
+    String page = call(request.checkedBy(lookUpChecks.apply(key))).text();
     for (String entry : Xml.all(page, "Contents")) {
-      if (S3Store.key(entry, "Key", S3Store.isUrlEncoded(page)).equals(key)) {
+      if (ListingPages.key(entry, "Key", ListingPages.isUrlEncoded(page)).equals(key)) {
         return true;
       }
     }
@@ -250,9 +263,10 @@ public final class S3Transport {
     }
     try (reply) {
       String text = reply.text();
-      // Completing an upload answers 200 at once, and reports a later failure in the body.
-      boolean completion = request.method.equals("POST") && !request.key.isEmpty();
-      if (!success || (completion && text.contains("<Error>"))) {
+      // S3 may answer 200 at once, and report a later failure in the body. Inside the result of a
+      // batch of deletes, an error is only one key's.
+      boolean posted = request.method.equals("POST");
+      if (!success || (posted && text.contains("<Error>") && !text.contains("<DeleteResult"))) {
         String what = request.method + " s3://" + settings.bucket() + "/" + request.key;
         String region = reply.header("x-amz-bucket-region");
         boolean elsewhere = !region.isEmpty() && reply.status / 100 == 3;
@@ -261,7 +275,7 @@ public final class S3Transport {
       }
       // S3 may cut the XML of a 200 short, and half a listing would pass for a whole one.
       boolean listing = request.method.equals("GET") && request.key.isEmpty() && !request.isSetting;
-      if ((completion || listing) && !text.strip().endsWith("Result>")) {
+      if ((posted || listing) && !Xml.isWholeResult(text)) {
         throw new IOException("the reply is not a whole result from an S3 server");
       }
       return new Answer(reply, text);
@@ -386,7 +400,7 @@ public final class S3Transport {
     boolean races = patience.repeatsLate() && request.mayRace(kind);
     boolean mayCopy = races && attempt.number() < MOST_COPIES;
     long drainMillis =
-        SlowTransfers.likelyArrivalMillis(request.bodyLength, lastMillis, kind)
+        SlowTransfers.likelyArrivalMillis(request.bodyLength, lastMillis, kind == StoreKind.S3)
             + request.workMillis / USUAL_SPEED_UP;
     long dueNanos = System.nanoTime() + drainMillis * 1_000_000;
     long lateMillis = (long) lateness.limitMillis(System.nanoTime()) * attempt.number();

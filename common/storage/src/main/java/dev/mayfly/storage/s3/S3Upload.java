@@ -31,7 +31,7 @@ public final class S3Upload extends ObjectStore.Upload {
   private final String key;
   private final ObjectStore.Gate gate;
   private final String mark = S3Put.newMark();
-  private final StringBuilder partList = new StringBuilder();
+  private final PartList partList = new PartList();
   private byte[] buffer = new byte[8 << 10];
   private int buffered;
   private int parts;
@@ -217,13 +217,8 @@ public final class S3Upload extends ObjectStore.Upload {
     } catch (IOException e) {
       throw transport.kind.isTrusted() ? e : afterAllTries(part, e);
     }
-    partList
-        .append("<Part>")
-        .append(Xml.element("PartNumber", parts))
-        .append(Xml.element("ETag", etag));
-    partList.append(
-        Xml.element("ChecksumCRC32C", part.headers.getOrDefault("x-amz-checksum-crc32c", "")));
-    partList.append("</Part>");
+    partList.add(
+        etag, part.headers.getOrDefault("x-amz-checksum-crc32c", ""), part.sends.get() > 1);
     if (sent != null) {
       sent.add(bytes, length);
     }
@@ -242,21 +237,37 @@ public final class S3Upload extends ObjectStore.Upload {
   private String complete(String id) throws IOException {
     S3Request complete = new S3Request("POST", key).parameter("uploadId", id);
     complete.gate = gate;
-    complete.xml("CompleteMultipartUpload", partList).workMillis =
+    complete.xml("CompleteMultipartUpload", partList.xml()).workMillis =
         sentBytes / COMPLETION_BYTES_PER_MILLI;
     if (!transport.kind.isTrusted()) {
       complete.workMillis += COMPLETION_STALLS * transport.patience.stall().toMillis();
     }
+    String etag;
     try {
-      return Xml.text(transport.call(complete).text(), "ETag");
+      etag = Xml.text(transport.call(complete).text(), "ETag");
     } catch (S3Exception e) {
+      if (e.is("InvalidPart")
+          && transport.kind.isTrusted()
+          && partList.adoptStoredEtags(transport, key, id)) {
+        return complete(id);
+      }
       if (complete.sends.get() == 1 || !(e.is("NoSuchUpload") || e.is("InvalidPart"))) {
         throw explained(e);
+      }
+      if (!transport.kind.isTrusted()) {
+        throw new LostUploadException(key, e);
       }
       return storedEtag().orElseThrow(() -> new LostUploadException(key, e));
     } catch (IOException e) {
       throw afterAllTries(complete, e);
     }
+    // Ceph's gateway leaves the ETag out.
+    if (etag.isEmpty()) {
+      return storedEtag()
+          .orElseThrow(
+              () -> new LostUploadException(key, new IOException("another object has its key")));
+    }
+    return etag;
   }
 
   /**
@@ -281,12 +292,11 @@ public final class S3Upload extends ObjectStore.Upload {
         : refusal;
   }
 
-  /** The ETag of what an earlier try of the completion stored, if that can be trusted. */
+  /** The ETag of the stored object, if this upload made it. */
   private Optional<String> storedEtag() throws IOException {
     try {
       return Optional.of(transport.call(new S3Request("HEAD", key)).reply())
-          .filter(
-              reply -> transport.kind.isTrusted() && reply.header(S3Put.MARK_HEADER).equals(mark))
+          .filter(reply -> reply.header(S3Put.MARK_HEADER).equals(mark))
           .map(reply -> reply.header("etag"));
     } catch (S3Exception refused) {
       return Optional.empty();

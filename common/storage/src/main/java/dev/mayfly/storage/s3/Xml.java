@@ -26,6 +26,14 @@ public final class Xml {
     return xml.append("</").append(name).append('>').toString();
   }
 
+  /** Whether a reply ends with the end of its root, which may be an empty element. */
+  static boolean isWholeResult(String xml) {
+    String last = xml.substring(xml.lastIndexOf('<') + 1).strip();
+    return last.startsWith("/")
+        ? last.endsWith("Result>")
+        : last.startsWith("DeleteResult") && last.endsWith("/>");
+  }
+
   /** Whether XML 1.0 can carry the text. */
   static boolean canHold(String text) {
     return text.chars().allMatch(c -> c >= ' ' && c < 0xFFFE);

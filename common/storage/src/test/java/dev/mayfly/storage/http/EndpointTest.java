@@ -8,7 +8,7 @@ import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -37,7 +37,7 @@ class EndpointTest {
       dead.bind(anyPort);
       List<URI> nodes = List.of(uri(live.getAddress().getPort()), uri(dead.getLocalPort()));
       var settings = new StorageSettings(nodes, "bucket", new Credentials("a", "s"));
-      try (var store = new S3Store(settings.withKind(StoreKind.S3), PATIENCE)) {
+      try (var store = Stores.open(settings.withKind(StoreKind.S3), PATIENCE)) {
         store.put("k", new byte[1]);
       }
     } finally {

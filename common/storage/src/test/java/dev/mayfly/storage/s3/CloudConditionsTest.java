@@ -8,8 +8,10 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.connect.Stores;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -71,7 +73,7 @@ class CloudConditionsTest {
 
   @Test
   void aRolesSessionTokenIsSentAndSigned() throws IOException {
-    try (S3Store store = store()) {
+    try (RemoteStore store = store()) {
       store.get("k");
     }
     assertSignedBy("role", "to/ken+==");
@@ -84,7 +86,7 @@ class CloudConditionsTest {
     assertThatThrownBy(this::store).hasMessageContaining(file.toString());
     String keys = "AWS_ACCESS_KEY_ID=%s\nAWS_SECRET_ACCESS_KEY=s\nAWS_SESSION_TOKEN=%s\n";
     Files.writeString(file, keys.formatted("first", "one=="));
-    try (S3Store store = store()) {
+    try (RemoteStore store = store()) {
       store.get("k");
       assertSignedBy("first", "one==");
       Files.writeString(file, keys.formatted("second", "two=="));
@@ -100,11 +102,37 @@ class CloudConditionsTest {
   @Test
   void aRefusalBeforeALargeBodyIsReportedInsteadOfTheBrokenPipe() {
     handler = exchange -> reply(exchange, 400, "<Error><Code>ExpiredToken</Code></Error>");
-    try (S3Store store = store()) {
+    try (RemoteStore store = store()) {
       assertThatThrownBy(() -> store.put("k", new byte[32 << 20]))
           .hasMessageContaining("ExpiredToken");
     }
     assertThat(seen).hasSize(1);
+  }
+
+  @Test
+  void aRequestOutlastsAFileOfKeysThatIsRenewedLate(@TempDir Path folder) throws IOException {
+    String keys = "AWS_ACCESS_KEY_ID=a\nAWS_SECRET_ACCESS_KEY=s\nAWS_SESSION_TOKEN=";
+    Path file = Files.writeString(folder.resolve("keys"), keys + "old");
+    environment.put("MAYFLY_STORAGE_CREDENTIALS_FILE", file.toString());
+    handler =
+        exchange -> {
+          boolean isOld =
+              "old".equals(exchange.getRequestHeaders().getFirst("x-amz-security-token"));
+          Files.writeString(file, keys + "new");
+          reply(exchange, isOld ? 400 : 200, isOld ? "<Code>ExpiredToken</Code>" : "data");
+        };
+    try (RemoteStore store = store()) {
+      assertThat(store.get("k")).asString(UTF_8).isEqualTo("data");
+    }
+  }
+
+  @Test
+  void aSignatureThatIsTooOldIsMadeAgainOnce() {
+    handler = exchange -> reply(exchange, 403, "<Code>RequestTimeTooSkewed</Code>");
+    try (RemoteStore store = store()) {
+      assertThatThrownBy(() -> store.get("k")).hasMessageContaining("RequestTimeTooSkewed");
+    }
+    assertThat(seen).hasSize(2);
   }
 
   @Test
@@ -114,7 +142,7 @@ class CloudConditionsTest {
           exchange.getResponseHeaders().add("x-amz-bucket-region", "eu-west-1");
           reply(exchange, 301, "<Error><Code>PermanentRedirect</Code></Error>");
         };
-    try (S3Store store = store()) {
+    try (RemoteStore store = store()) {
       assertThatThrownBy(() -> store.get("k"))
           .hasMessageContainingAll("PermanentRedirect", "eu-west-1");
     }
@@ -129,7 +157,7 @@ class CloudConditionsTest {
             reply(exchange, 200, "data");
           }
         };
-    try (S3Store store = store()) {
+    try (RemoteStore store = store()) {
       List<InputStream> reads = new ArrayList<>();
       for (int i = 0; i < 8; i++) {
         reads.add(store.read("k", 0, 4, null));
@@ -147,7 +175,7 @@ class CloudConditionsTest {
     try (ServerSocket proxy = new ServerSocket(0, 1, LOOPBACK)) {
       Future<Integer> port = inBackground(() -> relayOnce(proxy));
       environment.put("MAYFLY_STORAGE_PROXY", "127.0.0.1:" + proxy.getLocalPort());
-      try (S3Store store = store()) {
+      try (RemoteStore store = store()) {
         assertThat(store.get("k")).asString(UTF_8).isEqualTo("data");
         assertThat(store.get("k")).asString(UTF_8).isEqualTo("data");
       }
@@ -184,8 +212,8 @@ class CloudConditionsTest {
         .contains("Credential=" + accessKey + "/", ";x-amz-security-token");
   }
 
-  private S3Store store() {
-    return new S3Store(
+  private RemoteStore store() {
+    return Stores.open(
         StorageSettings.fromEnvironment(environment),
         new RetryLimits(Duration.ofSeconds(2), Duration.ZERO));
   }

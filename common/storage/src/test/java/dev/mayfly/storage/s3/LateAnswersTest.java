@@ -8,9 +8,11 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.http.Endpoint;
 import dev.mayfly.storage.http.EndpointDialer;
 import dev.mayfly.storage.http.Lateness;
@@ -52,7 +54,7 @@ class LateAnswersTest {
   private final List<String> bodies = new CopyOnWriteArrayList<>();
   private HttpServer server;
   private StorageSettings settings;
-  private S3Store store;
+  private RemoteStore store;
 
   @BeforeEach
   void start() throws IOException {
@@ -67,7 +69,7 @@ class LateAnswersTest {
     server.start();
     URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     settings = new StorageSettings(List.of(uri), "bucket", new Credentials("a", "s"));
-    store = new S3Store(settings, PATIENCE);
+    store = Stores.open(settings, PATIENCE);
   }
 
   @AfterEach
@@ -147,7 +149,7 @@ class LateAnswersTest {
             reply(exchange, part ? 200 : 404, part ? "" : "<Code>NoSuchUpload</Code>");
           }
         });
-    try (var trusting = new S3Store(settings.withKind(kind), PATIENCE);
+    try (var trusting = Stores.open(settings.withKind(kind), PATIENCE);
         ObjectStore.Upload upload = trusting.upload("large")) {
       upload.write(new byte[8 << 20]);
       upload.stage();
@@ -160,11 +162,9 @@ class LateAnswersTest {
   @Test
   void aLargeWriteIsAwaitedForAsLongAsItsOwnSpeedCallsFor() {
     int part = ObjectStore.Upload.PART_BYTES;
-    assertThat(SlowTransfers.likelyArrivalMillis(part, 70, StoreKind.BUNDLED)).isLessThan(500);
-    assertThat(SlowTransfers.likelyArrivalMillis(part, 4_000, StoreKind.BUNDLED))
-        .isGreaterThan(12_000);
-    assertThat(SlowTransfers.likelyArrivalMillis(3 << 20, 0, StoreKind.BUNDLED))
-        .isGreaterThan(30_000);
+    assertThat(SlowTransfers.likelyArrivalMillis(part, 70, false)).isLessThan(500);
+    assertThat(SlowTransfers.likelyArrivalMillis(part, 4_000, false)).isGreaterThan(12_000);
+    assertThat(SlowTransfers.likelyArrivalMillis(3 << 20, 0, false)).isGreaterThan(30_000);
   }
 
   private static void reply(HttpExchange exchange, int status, String body) throws IOException {
@@ -275,8 +275,8 @@ class LateAnswersTest {
     }
   }
 
-  private S3Store hasty(Duration stall) {
-    return new S3Store(settings, new RetryLimits(stall, Duration.ZERO).repeatingLate());
+  private RemoteStore hasty(Duration stall) {
+    return Stores.open(settings, new RetryLimits(stall, Duration.ZERO).repeatingLate());
   }
 
   /** Takes a body in turns, with a pause after each. */
@@ -304,8 +304,8 @@ class LateAnswersTest {
         endpoint.addressTurn = turn;
         List<InetSocketAddress> addresses = List.of(dead, server.getAddress(), dead);
         try (Socket socket =
-            new EndpointDialer(settings, PATIENCE)
-                .reach(endpoint, addresses, new Retries(PATIENCE))) {
+            new EndpointDialer(settings.tls(), null, 1, true)
+                .reach(endpoint, addresses, new Retries(PATIENCE.stall(), PATIENCE.total()))) {
           assertThat(socket.getPort()).isEqualTo(server.getAddress().getPort());
           assertThat(endpoint.addressTurn % 3).isOne();
         }

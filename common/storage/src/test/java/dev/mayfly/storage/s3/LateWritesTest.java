@@ -8,8 +8,10 @@ import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -36,7 +38,7 @@ class LateWritesTest {
   private volatile HttpHandler onQuestion = _ -> {};
   private volatile int heldWrite;
   private HttpServer server;
-  private S3Store store;
+  private RemoteStore store;
 
   @BeforeEach
   void start() throws IOException {
@@ -45,7 +47,7 @@ class LateWritesTest {
     server.start();
     URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     store =
-        new S3Store(
+        Stores.open(
             new StorageSettings(List.of(uri), "bucket", new Credentials("a", "s")),
             new RetryLimits(Duration.ofSeconds(2), Duration.ZERO).repeatingLate());
   }

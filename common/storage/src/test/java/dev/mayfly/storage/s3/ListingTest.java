@@ -10,6 +10,7 @@ import dev.mayfly.storage.Keys;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.signing.UrlText;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -47,8 +48,8 @@ class ListingTest {
     server.start();
     URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     var settings = new StorageSettings(List.of(uri), "b", new Credentials("a", "s"));
-    try (var store = new S3Store(settings.withKind(StoreKind.S3));
-        var careful = new S3Store(settings)) {
+    try (var store = Stores.open(settings.withKind(StoreKind.S3));
+        var careful = Stores.open(settings)) {
       assertThat(careful.list("t/").stream().map(ObjectInfo::key).toList())
           .isEqualTo(List.copyOf(keys));
       assertThat(store.list("t/").stream().map(ObjectInfo::key).toList())
@@ -74,7 +75,8 @@ class ListingTest {
   }
 
   private void answer(HttpExchange exchange) throws IOException {
-    if (exchange.getRequestMethod().equals("POST")) {
+    if (exchange.getRequestMethod().equals("POST")
+        || exchange.getRequestURI().getPath().startsWith("/minio/")) {
       try (exchange) {
         exchange.sendResponseHeaders(403, -1);
       }

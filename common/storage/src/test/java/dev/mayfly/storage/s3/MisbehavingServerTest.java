@@ -11,10 +11,12 @@ import dev.mayfly.storage.LostUploadException;
 import dev.mayfly.storage.NoSuchObjectException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RequestCounts;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -67,9 +69,10 @@ class MisbehavingServerTest {
   private volatile String mark = "";
   private volatile String serverName = "AmazonS3";
   private volatile boolean mayOnlyRead;
+  private volatile boolean hasHealthChecks;
   private StoreKind kind = StoreKind.S3;
   private HttpServer server;
-  private S3Store store;
+  private RemoteStore store;
 
   @BeforeEach
   void start() throws IOException {
@@ -126,7 +129,7 @@ class MisbehavingServerTest {
         Collections.nCopies(4, new Scripted(status, "<Error><Code>" + code + "</Code></Error>")));
     var settings = store.settings().withKind(StoreKind.MINIO);
     try (var brief =
-        new S3Store(settings, new RetryLimits(Duration.ofSeconds(10), Duration.ZERO))) {
+        Stores.open(settings, new RetryLimits(Duration.ofSeconds(10), Duration.ZERO))) {
       assertThatThrownBy(brief.upload("k")::stage)
           .hasMessageContaining(code)
           .matches(failure -> failure instanceof LostUploadException == isLost);
@@ -239,6 +242,7 @@ class MisbehavingServerTest {
     beCareful();
     mayOnlyRead = true;
     serverName = name;
+    hasHealthChecks = true;
     int[] ports = new int[endpoints];
     Arrays.fill(ports, server.getAddress().getPort());
     String whole =
@@ -280,7 +284,7 @@ class MisbehavingServerTest {
     ok(NOTHING);
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     try (var patient =
-        new S3Store(new StorageSettings(List.of(endpoint), "bucket", new Credentials("a", "s")))) {
+        Stores.open(new StorageSettings(List.of(endpoint), "bucket", new Credentials("a", "s")))) {
       assertThat(patient.listSome("")).isEmpty();
       assertThat(script).isEmpty();
     }
@@ -451,6 +455,10 @@ class MisbehavingServerTest {
   private void answer(HttpExchange exchange) throws IOException {
     try (exchange) {
       exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+      if (!hasHealthChecks && exchange.getRequestURI().getPath().startsWith("/minio/")) {
+        exchange.sendResponseHeaders(403, -1);
+        return;
+      }
       connections.add(exchange.getRemoteAddress());
       seen.add(exchange.getRequestMethod());
       paths.add(exchange.getRequestURI().getPath());
@@ -475,10 +483,10 @@ class MisbehavingServerTest {
     }
   }
 
-  private S3Store client(Duration stall, int... ports) {
+  private RemoteStore client(Duration stall, int... ports) {
     List<URI> endpoints =
         IntStream.of(ports).mapToObj(port -> URI.create("http://127.0.0.1:" + port)).toList();
-    return new S3Store(
+    return Stores.open(
         new StorageSettings(endpoints, "bucket", new Credentials("a", "s")).withKind(kind),
         new RetryLimits(stall, Duration.ZERO));
   }

@@ -24,9 +24,9 @@ import dev.mayfly.scheduler.server.metrics.Metrics;
 import dev.mayfly.scheduler.server.workers.WorkerPort;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.http.Tls;
 import dev.mayfly.storage.minio.NodeWatch;
-import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -114,7 +114,7 @@ final class Scheduler implements AutoCloseable {
 
   /** Returns what names the store's silent nodes while this member leads. */
   private Supplier<List<String>> watchNodes(ObjectStore store) {
-    return store instanceof S3Store s3
+    return store instanceof RemoteStore s3
         ? own(NodeWatch.start(s3.settings(), () -> running.isDone() && running.join().leads()))
             ::silent
         : List::of;

@@ -1,8 +1,9 @@
 package dev.mayfly.scheduler.server;
 
 import dev.mayfly.http.LogRotation;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.util.Map;
 import org.slf4j.LoggerFactory;
@@ -28,7 +29,7 @@ public final class SchedulerMain {
         return;
       }
       Map<String, String> environment = System.getenv();
-      S3Store store = new S3Store(StorageSettings.fromEnvironment(environment));
+      RemoteStore store = Stores.open(StorageSettings.fromEnvironment(environment));
       Scheduler scheduler = Scheduler.start(options, environment, store, SchedulerMain::halt);
       System.out.println("ready " + scheduler.url());
     } catch (CommandLine.ParameterException | IllegalArgumentException e) {

@@ -6,7 +6,7 @@ import dev.mayfly.protocol.WorkerIds;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.worker.lease.Identity;
 import dev.mayfly.worker.runner.Console;
 import dev.mayfly.worker.runner.TaskThread;
@@ -66,7 +66,7 @@ public final class Worker implements AutoCloseable {
     Worker worker =
         new Worker(
             environment,
-            new S3Store(
+            Stores.open(
                 StorageSettings.fromEnvironment(environment), RetryLimits.DEFAULT.repeatingLate()),
             console);
     worker.coldSinceMs = processStartMs();

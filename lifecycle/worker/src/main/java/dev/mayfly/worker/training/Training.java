@@ -19,8 +19,9 @@ import dev.mayfly.proto.ToWorker;
 import dev.mayfly.proto.Yield;
 import dev.mayfly.protocol.Invocation;
 import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.worker.lambda.RuntimeLoop;
 import dev.mayfly.worker.lambda.Scratch;
 import dev.mayfly.worker.runner.Console;
@@ -104,7 +105,7 @@ public final class Training {
         LoopbackScheduler scheduler = new LoopbackScheduler(tls)) {
       Map<String, String> environment = new HashMap<>(bucket.settings().toEnvironment());
       environment.putAll(keys == null ? Map.of() : keys.environment());
-      S3Store client = new S3Store(StorageSettings.fromEnvironment(environment));
+      RemoteStore client = Stores.open(StorageSettings.fromEnvironment(environment));
       try (Worker worker = new Worker(environment, client, console)) {
         Invocation invocation = new Invocation("training", List.of(scheduler.address()));
         api.invoke(invocation.toJson(), Duration.ofMinutes(10));

@@ -9,9 +9,10 @@ import dev.mayfly.api.task.ObjectWriter;
 import dev.mayfly.proto.Grant;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.worker.Scripted;
 import dev.mayfly.worker.training.Grants;
 import java.io.IOException;
@@ -48,7 +49,7 @@ class RefusedWritesTest {
               out.finish(1);
             });
     Grant grant = new Grants(new MemoryStore(), "job").of(writes, 0, 1).build();
-    try (S3Store store = new S3Store(settings, RetryLimits.DEFAULT);
+    try (RemoteStore store = Stores.open(settings, RetryLimits.DEFAULT);
         Sandbox sandbox = new Sandbox(store, getClass().getClassLoader(), scratch, 100 << 20);
         TaskAttempt attempt = new TaskAttempt(sandbox, grant, "w", WriteTurns.AT_ONCE)) {
       attempt.restore();

@@ -3,7 +3,7 @@ package dev.mayfly.storage.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +33,7 @@ final class AbandonedUploadsTest {
   static Path leave(Path folder, String key, int bytes, Duration ago) throws IOException {
     Path parts;
     try (var server = Fixtures.server(folder, "{}");
-        var store = new S3Store(Fixtures.settings(server.uri()))) {
+        var store = Stores.open(Fixtures.settings(server.uri()))) {
       ObjectStore.Upload upload = store.upload(key);
       upload.write(new byte[bytes]);
       upload.stage();

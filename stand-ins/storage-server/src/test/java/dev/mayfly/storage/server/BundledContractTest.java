@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.server.faults.FaultInjector;
 import dev.mayfly.storage.server.faults.FaultProfile;
 import dev.mayfly.storage.server.faults.S3Limits;
@@ -26,12 +27,12 @@ import org.junit.jupiter.api.io.TempDir;
 class BundledContractTest extends StoreContract {
   @TempDir Path folder;
   StorageServer server;
-  S3Store store;
+  RemoteStore store;
 
   @BeforeEach
   void start() throws IOException {
     server = Fixtures.server(folder, "{}");
-    store = new S3Store(Fixtures.settings(server.uri()));
+    store = Stores.open(Fixtures.settings(server.uri()));
   }
 
   @AfterEach
@@ -49,7 +50,7 @@ class BundledContractTest extends StoreContract {
   void onlyTheBytesThatLeftAreCounted(@TempDir Path own) throws Exception {
     int size = 64 << 20;
     try (var counting = Fixtures.server(own, "{}");
-        var client = new S3Store(Fixtures.settings(counting.uri()))) {
+        var client = Stores.open(Fixtures.settings(counting.uri()))) {
       client.put("k", new byte[size]);
       try (var in = client.read("k", 0, size, null)) {
         in.skipNBytes(16 << 20);
@@ -69,7 +70,7 @@ class BundledContractTest extends StoreContract {
     try (var slow =
             StorageServer.start(
                 own, Fixtures.KEYS, StorageServer.options("127.0.0.1", 0), limited);
-        var client = new S3Store(Fixtures.settings(slow.uri()))) {
+        var client = Stores.open(Fixtures.settings(slow.uri()))) {
       slow.createBucket(Fixtures.BUCKET);
       client.put("k", bytes);
       long began = System.nanoTime();
@@ -105,7 +106,7 @@ class BundledContractTest extends StoreContract {
             new StorageSettings(at, Fixtures.BUCKET, new Credentials("tester", "wrong")))
         .forEach(
             (code, settings) -> {
-              try (S3Store other = new S3Store(settings)) {
+              try (RemoteStore other = Stores.open(settings)) {
                 assertThatThrownBy(() -> other.get("k")).hasMessageContaining(code);
                 assertThatThrownBy(() -> other.head("k")).hasMessageContaining(code);
               }

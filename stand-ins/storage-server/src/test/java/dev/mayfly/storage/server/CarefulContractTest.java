@@ -1,8 +1,9 @@
 package dev.mayfly.storage.server;
 
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StoreKind;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
@@ -13,12 +14,12 @@ import org.junit.jupiter.api.io.TempDir;
 class CarefulContractTest extends StoreContract {
   @TempDir static Path folder;
   static StorageServer server;
-  static S3Store store;
+  static RemoteStore store;
 
   @BeforeAll
   static void start() throws IOException {
     server = Fixtures.server(folder, "{}");
-    store = new S3Store(Fixtures.settings(server.uri()).withKind(StoreKind.MINIO));
+    store = Stores.open(Fixtures.settings(server.uri()).withKind(StoreKind.MINIO));
   }
 
   @AfterAll

@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StoreKind;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -32,13 +33,13 @@ class DamageOnTheWayTest {
   private static final byte[] MARK = {(byte) 0xF5};
 
   private interface Request<T> {
-    T send(S3Store far) throws IOException;
+    T send(RemoteStore far) throws IOException;
   }
 
   @TempDir static Path folder;
   private static AutoCloseable server;
   private static URI endpoint;
-  private static S3Store store;
+  private static RemoteStore store;
 
   @Parameter StoreKind kind;
 
@@ -53,7 +54,7 @@ class DamageOnTheWayTest {
       StorageServer bundled = Fixtures.server(folder.resolve("bundled"), "{}");
       server = bundled;
       endpoint = bundled.uri();
-      store = new S3Store(Fixtures.settings(endpoint));
+      store = Stores.open(Fixtures.settings(endpoint));
     }
   }
 
@@ -127,7 +128,7 @@ class DamageOnTheWayTest {
         MARK, DamageOnTheWayTest::threeFlips, far -> read(far, key, etag, offset, length));
   }
 
-  private static byte[] read(S3Store far, String key, String etag, int offset, int length)
+  private static byte[] read(RemoteStore far, String key, String etag, int offset, int length)
       throws IOException {
     try (InputStream in = far.read(key, offset, length, etag)) {
       return in.readAllBytes();
@@ -136,7 +137,7 @@ class DamageOnTheWayTest {
 
   private <T> T through(byte[] text, IntUnaryOperator bits, Request<T> request) throws IOException {
     try (var relay = new FlippingRelay(endpoint, text, bits);
-        var far = new S3Store(Fixtures.settings(relay.uri()).withKind(kind), Fixtures.BRIEF)) {
+        var far = Stores.open(Fixtures.settings(relay.uri()).withKind(kind), Fixtures.BRIEF)) {
       T answer = request.send(far);
       assertThat(relay.sightings()).isPositive();
       return answer;

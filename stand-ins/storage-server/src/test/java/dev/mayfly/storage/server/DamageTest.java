@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.ObjectChangedException;
 import dev.mayfly.storage.ObjectStore;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.RemoteStore;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.signing.SigV4;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,12 +26,12 @@ import org.junit.jupiter.api.io.TempDir;
 class DamageTest {
   @TempDir Path folder;
   private StorageServer server;
-  private S3Store store;
+  private RemoteStore store;
 
   @BeforeEach
   void start() throws IOException {
     server = Fixtures.server(folder, "{}");
-    store = new S3Store(Fixtures.settings(server.uri()), Fixtures.BRIEF);
+    store = Stores.open(Fixtures.settings(server.uri()), Fixtures.BRIEF);
   }
 
   @AfterEach

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RetryLimits;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.server.faults.FaultProfile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FaultyContractTest extends StoreContract {
   @TempDir static Path folder;
   static StorageServer server;
-  static S3Store store;
+  static RemoteStore store;
 
   @BeforeAll
   static void start() throws IOException {
@@ -33,7 +34,7 @@ class FaultyContractTest extends StoreContract {
             folder.resolve("shared"),
             "{\"slowDown\":0.1,\"lostReply\":0.2,\"stall\":0.02,\"jitter\":\"1ms\"}");
     store =
-        new S3Store(
+        Stores.open(
             Fixtures.settings(server.uri()),
             new RetryLimits(Duration.ofMillis(300), Duration.ofMinutes(2)));
   }
@@ -55,13 +56,13 @@ class FaultyContractTest extends StoreContract {
     Path own = folder.resolve("reads");
     byte[] bytes = Fixtures.random(100_000);
     try (var sound = Fixtures.server(own, "{}");
-        var writer = new S3Store(Fixtures.settings(sound.uri()))) {
+        var writer = Stores.open(Fixtures.settings(sound.uri()))) {
       writer.put("k", bytes);
     }
     for (String fault : List.of("lostReply", "stall")) {
       try (var cutting = Fixtures.server(own, "{\"" + fault + "\":1}");
           var reader =
-              new S3Store(
+              Stores.open(
                   Fixtures.settings(cutting.uri()),
                   new RetryLimits(Duration.ofMillis(100), Duration.ofMinutes(1)));
           InputStream in = reader.read("k", 0, bytes.length, null)) {
@@ -75,7 +76,7 @@ class FaultyContractTest extends StoreContract {
   void aLateWriteLandsAfterItsWriterGaveUp() throws Exception {
     try (var late =
             Fixtures.server(folder.resolve("late"), "{\"lateWrite\":1,\"lateBy\":\"300ms\"}");
-        var client = new S3Store(Fixtures.settings(late.uri()), Fixtures.BRIEF)) {
+        var client = Stores.open(Fixtures.settings(late.uri()), Fixtures.BRIEF)) {
       assertThatThrownBy(() -> client.put("k", new byte[] {9}))
           .hasMessageContaining("storage failed");
       while (client.head("k").isEmpty()) {
@@ -89,7 +90,7 @@ class FaultyContractTest extends StoreContract {
   void aLateTryOfAStagedUploadNeverUndoesALaterOne() throws Exception {
     try (var late =
             Fixtures.server(folder.resolve("again"), "{\"lateWrite\":0.3,\"lateBy\":\"300ms\"}");
-        var client = new S3Store(Fixtures.settings(late.uri()))) {
+        var client = Stores.open(Fixtures.settings(late.uri()))) {
       for (int i = 0; i < 60; i++) {
         try (ObjectStore.Upload upload = client.upload("k" + i / 3)) {
           // The third has the first one's bytes, and so its ETag.

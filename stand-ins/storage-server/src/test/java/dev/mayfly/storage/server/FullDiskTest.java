@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,7 +80,7 @@ final class FullDiskTest {
               }
             });
     try (var server = Fixtures.server(disk, "{}");
-        var store = new S3Store(Fixtures.settings(server.uri()), Fixtures.BRIEF)) {
+        var store = Stores.open(Fixtures.settings(server.uri()), Fixtures.BRIEF)) {
       assertThatThrownBy(() -> store.put("body", new byte[70 * MIB]))
           .isInstanceOf(IOException.class);
       assertThatThrownBy(() -> Fixtures.upload(store, "parts", new byte[70 * MIB]))
@@ -95,7 +95,7 @@ final class FullDiskTest {
   private static void repeatAKilledPut(Path disk) throws Exception {
     AbandonedUploadsTest.leave(disk, "t/a", 40 * MIB, Duration.ofMinutes(11));
     try (var server = Fixtures.server(disk, "{}");
-        var store = new S3Store(Fixtures.settings(server.uri()))) {
+        var store = Stores.open(Fixtures.settings(server.uri()))) {
       assertThat(store.unfinishedUploads("t/")).hasSize(1);
       Fixtures.upload(store, "t/a", new byte[20 * MIB]);
     }
@@ -103,7 +103,7 @@ final class FullDiskTest {
 
   private static void fillAndDelete(Path disk) throws IOException {
     try (var server = Fixtures.server(disk, "{}");
-        var store = new S3Store(Fixtures.settings(server.uri()), Fixtures.BRIEF)) {
+        var store = Stores.open(Fixtures.settings(server.uri()), Fixtures.BRIEF)) {
       store.put("_mayfly/jobs/old/a", new byte[3 << 20]);
       assertThatThrownBy(
               () -> {

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.mayfly.storage.StoreKind;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -36,7 +36,7 @@ class HealingNodeTest {
     node.start();
     URI uri = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
     var settings = Fixtures.settings(uri, uri).withKind(StoreKind.MINIO);
-    try (var store = new S3Store(settings, Fixtures.BRIEF)) {
+    try (var store = Stores.open(settings, Fixtures.BRIEF)) {
       Throwable refusal = catchThrowable(() -> store.listSome("sales/"));
       assertThat(counts.get()).isPositive();
       assertThat(refusal).hasMessageContaining("still healing");

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpServer;
 import dev.mayfly.storage.ObjectStore;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.signing.SigV4;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -40,7 +40,7 @@ class LateDeleteTest {
   void aDeleteThatWasTakenInTimeRemovesNothingOnceItHasExpired(@TempDir Path folder)
       throws Exception {
     try (StorageServer server = Fixtures.server(folder, "{}");
-        var store = new S3Store(Fixtures.settings(server.uri()));
+        var store = Stores.open(Fixtures.settings(server.uri()));
         var socket = new Socket(server.uri().getHost(), server.uri().getPort())) {
       Instant expires = Instant.now().plus(LEFT);
       socket.getOutputStream().write(head(server.uri(), expires.minus(VALIDITY)));
@@ -64,7 +64,8 @@ class LateDeleteTest {
         "/",
         exchange -> {
           signed.addAll(exchange.getRequestHeaders().getOrDefault(SigV4.DATE_HEADER, List.of()));
-          exchange.sendResponseHeaders(200, -1);
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write("<DeleteResult/>".getBytes(UTF_8));
           exchange.close();
         });
     server.start();
@@ -77,7 +78,7 @@ class LateDeleteTest {
           }
         };
     URI uri = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    try (var store = new S3Store(Fixtures.settings(uri))) {
+    try (var store = Stores.open(Fixtures.settings(uri))) {
       var _ = store.deleteCleanly(List.of("a.csv"), pausing);
     } finally {
       server.stop(0);

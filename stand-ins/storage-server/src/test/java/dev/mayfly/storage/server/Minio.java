@@ -6,10 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.signing.SigV4;
 import dev.mayfly.storage.signing.UrlText;
 import dev.mayfly.testports.TestPorts;
@@ -49,7 +50,7 @@ final class Minio {
   }
 
   /** Starts one node or several, and returns a client of their bucket. */
-  S3Store startAll(int nodes) throws IOException {
+  RemoteStore startAll(int nodes) throws IOException {
     Fixtures.require("minio");
     while (endpoints.size() < nodes) {
       endpoints.add(URI.create("http://127.0.0.1:" + TestPorts.reserve()));
@@ -60,8 +61,8 @@ final class Minio {
       start(node);
     }
     awaitStarted();
-    S3Store store =
-        new S3Store(Fixtures.settings(endpoints.toArray(URI[]::new)).withKind(StoreKind.MINIO));
+    RemoteStore store =
+        Stores.open(Fixtures.settings(endpoints.toArray(URI[]::new)).withKind(StoreKind.MINIO));
     store.ensureBucket();
     return store;
   }
@@ -144,14 +145,17 @@ final class Minio {
     return keysWith(Stream.of(actions).map(action -> statement.replace("%s", action)));
   }
 
-  /** Temporary keys that may list one folder, and nothing else. */
+  /** Temporary keys that may list one folder and count the disks, and nothing else. */
   Credentials keysThatMayOnlyList(String folder) throws IOException, InterruptedException {
     String statement =
         """
         {"Effect":"Allow","Action":["s3:ListBucket"],"Resource":["arn:aws:s3:::*"],
         "Condition":{"StringLike":{"s3:prefix":["%s*"]}}}\
         """;
-    return keysWith(Stream.of(statement.replace("%s", folder)));
+    return keysWith(
+        Stream.of(
+            statement.replace("%s", folder),
+            "{\"Effect\":\"Allow\",\"Action\":[\"admin:StorageInfo\"]}"));
   }
 
   private Credentials keysWith(Stream<String> statements) throws IOException, InterruptedException {
@@ -202,7 +206,7 @@ final class Minio {
   /** Waits until each node's writes reach all disks, which takes seconds after any has started. */
   void awaitEveryDisk() throws IOException, InterruptedException {
     for (URI endpoint : endpoints) {
-      try (S3Store node = new S3Store(Fixtures.settings(endpoint))) {
+      try (RemoteStore node = Stores.open(Fixtures.settings(endpoint))) {
         while (!reachesEveryDisk(node)) {
           Thread.sleep(200);
         }
@@ -210,7 +214,7 @@ final class Minio {
     }
   }
 
-  private boolean reachesEveryDisk(S3Store node) throws IOException {
+  private boolean reachesEveryDisk(RemoteStore node) throws IOException {
     String key = "probes/" + UUID.randomUUID();
     node.put(key, new byte[1]);
     return IntStream.range(0, endpoints.size()).allMatch(disk -> Files.exists(stored(disk, key)));

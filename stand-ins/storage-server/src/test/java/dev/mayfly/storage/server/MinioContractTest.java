@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.minio.StorageNodes;
-import dev.mayfly.storage.s3.S3Store;
-import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
@@ -34,7 +34,7 @@ import software.amazon.awssdk.services.s3.model.LifecycleRule;
 class MinioContractTest extends StoreContract {
   @TempDir static Path folder;
   static Minio minio;
-  static S3Store store;
+  static RemoteStore store;
 
   @BeforeAll
   static void start() throws IOException {
@@ -71,10 +71,10 @@ class MinioContractTest extends StoreContract {
   void aKeyThatMayNotReadTheRulesListsNoExpiredObject() throws Exception {
     List<String> live = List.of("limited/day0/a", "limited/day2/a");
     putAll(Stream.concat(numbered("limited/day1/", 1_100), live.stream()).toList());
-    Credentials keys = minio.keysThatMayOnly("s3:ListBucket", "s3:GetObject");
+    Credentials keys = minio.keysThatMayOnly("s3:ListBucket", "s3:GetObject", "admin:StorageInfo");
     expire("limited/day1/");
 
-    try (var limited = new S3Store(new StorageSettings(minio.endpoints, Fixtures.BUCKET, keys))) {
+    try (var limited = Stores.open(new StorageSettings(minio.endpoints, Fixtures.BUCKET, keys))) {
       assertThat(Fixtures.keys(limited, "limited/")).isEqualTo(live);
     }
   }
@@ -146,15 +146,24 @@ class MinioContractTest extends StoreContract {
   }
 
   @Test
-  void aFileDoesNotHideTheFolderOfItsName() throws IOException {
-    putAll(List.of("hiding/a.csv/x.csv"));
-    putAll(List.of("hiding/a.csv"));
-    List<String> listed = Fixtures.keys(store, "hiding/");
-
-    KnownBug.shows(
-        "k3-minio-file-hides-a-folder",
-        "hiding/a.csv/x.csv",
-        () -> assertThat(listed).contains("hiding/a.csv/x.csv"));
+  void aListingInWhichAFileHidesAFolderIsRefused() throws IOException {
+    List<String> files =
+        List.of("README", "day=1/a.csv", "day=1/[*]\\ é.csv", "day=2/a.csv", "day=2/late/b.csv");
+    putAll(files.stream().map("hiding/"::concat).toList());
+    for (String file : files) {
+      for (String below : List.of("/x.csv", "/y/x.csv", "/y/z/w/x.csv")) {
+        String hidden = "hiding/" + file + below;
+        putAll(List.of(hidden));
+        for (String prefix : List.of("hiding/", "hid", "hiding/" + file)) {
+          var listed = store.list(prefix);
+          assertThatThrownBy(() -> store.verifyListing(prefix, listed))
+              .as(hidden)
+              .hasMessageContaining("leaves 'hiding/" + file + below.substring(0, 2));
+        }
+        store.delete(List.of(hidden));
+        store.verifyListing("hiding/", store.list("hiding/"));
+      }
+    }
   }
 
   @Test

@@ -2,7 +2,8 @@ package dev.mayfly.storage.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.RemoteStore;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -18,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MinioNodeLossTest {
   @TempDir Path folder;
   private Minio minio;
-  private S3Store store;
+  private RemoteStore store;
 
   @BeforeEach
   void start() throws IOException {
@@ -39,7 +40,7 @@ class MinioNodeLossTest {
     minio.killAndEmpty(node);
     Minio.writeAndCheck(store, "", 8, 16);
     minio.start(node);
-    try (var emptied = new S3Store(Fixtures.settings(minio.endpoints.get(node)))) {
+    try (var emptied = Stores.open(Fixtures.settings(minio.endpoints.get(node)))) {
       emptied.ensureBucket();
     }
     Minio.writeAndCheck(store, "", 16, 24);

@@ -1,17 +1,20 @@
 package dev.mayfly.storage.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.LostUploadException;
 import dev.mayfly.storage.ObjectInfo;
 import dev.mayfly.storage.ObjectStore;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.minio.NodeWatch;
 import dev.mayfly.storage.minio.StorageNodes;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.signing.SigV4;
 import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.net.URI;
@@ -38,7 +41,7 @@ final class MinioNodesTest {
   private static final String NESTED = "x/c/";
 
   private Minio minio;
-  private S3Store store;
+  private RemoteStore store;
 
   @BeforeEach
   void prepare(@TempDir Path folder) {
@@ -91,26 +94,24 @@ final class MinioNodesTest {
 
     assertThat(Fixtures.keys(store, NESTED)).containsExactly(NESTED + "day=9/0");
     assertThat(Fixtures.keys(store, "g/")).containsExactly("g/day=9/0");
-    for (StorageSettings limited : List.of(mayOnlyRead, mayAlsoCount)) {
-      try (var client = new S3Store(limited);
-          var brief = new S3Store(limited, Fixtures.BRIEF)) {
-        assertThat(Fixtures.keys(client, NESTED)).containsExactly(NESTED + "day=9/0");
-        for (String prefix : List.of("g/", "")) {
-          assertThatThrownBy(() -> brief.list(prefix))
-              .hasMessageContainingAll(
-                  minio.endpoints.get(1).getAuthority() + " is away", "admin:InspectData");
-        }
+    try (var client = Stores.open(mayAlsoCount);
+        var brief = Stores.open(mayAlsoCount, Fixtures.BRIEF)) {
+      assertThat(Fixtures.keys(client, NESTED)).containsExactly(NESTED + "day=9/0");
+      for (String prefix : List.of("g/", "")) {
+        assertThatThrownBy(() -> brief.list(prefix))
+            .hasMessageContainingAll(
+                minio.endpoints.get(1).getAuthority() + " is away", "admin:InspectData");
       }
+      assertThatThrownBy(() -> client.verifyListing(NESTED, client.list(NESTED)))
+          .hasMessageContaining("admin:InspectData");
     }
-    // One address stands for all nodes, as a load balancer's does.
-    var front = minio.endpoints.subList(0, 1);
-    try (var unableToAsk =
-        new S3Store(new StorageSettings(front, Fixtures.BUCKET, mayOnlyRead.credentials()))) {
-      List<String> listed = Fixtures.keys(unableToAsk, "");
-      KnownBug.shows(
-          "minio-leftovers-cut-a-listing-short",
-          "without admin:StorageInfo",
-          () -> assertThat(listed).as("without admin:StorageInfo").contains("g/day=9/0"));
+    store.verifyListing("g/", store.list("g/"));
+    // One address may stand for all nodes, as a load balancer's does.
+    for (List<URI> front : List.of(minio.endpoints, minio.endpoints.subList(0, 1))) {
+      try (var unableToAsk =
+          Stores.open(new StorageSettings(front, Fixtures.BUCKET, mayOnlyRead.credentials()))) {
+        assertThatThrownBy(() -> unableToAsk.list("")).hasMessageContaining("admin:StorageInfo");
+      }
     }
   }
 
@@ -121,8 +122,8 @@ final class MinioNodesTest {
     List<String> live = put(store, NESTED);
     var limited =
         new StorageSettings(minio.endpoints, Fixtures.BUCKET, minio.keysThatMayOnlyList(NESTED));
-    try (var client = new S3Store(limited);
-        var brief = new S3Store(limited, Fixtures.BRIEF)) {
+    try (var client = Stores.open(limited);
+        var brief = Stores.open(limited, Fixtures.BRIEF)) {
       assertThat(Fixtures.keys(client, NESTED)).isEqualTo(live);
       minio.kill(1);
 
@@ -181,7 +182,7 @@ final class MinioNodesTest {
     assertThat(Fixtures.keys(store, "sales/")).isEqualTo(keys);
     minio.kill(3);
     var nodes = Fixtures.settings(minio.endpoints.subList(0, 3).toArray(URI[]::new));
-    try (var brief = new S3Store(nodes.withKind(StoreKind.MINIO), Fixtures.BRIEF)) {
+    try (var brief = Stores.open(nodes.withKind(StoreKind.MINIO), Fixtures.BRIEF)) {
       assertThatThrownBy(() -> brief.list("sales/"))
           .hasMessageContaining("3 of an erasure set's 5");
     }
@@ -274,7 +275,7 @@ final class MinioNodesTest {
     List<String> live = put(store, "t/");
     minio.leave(0, live.getFirst(), "t/deleted", 1);
     var first = minio.endpoints.subList(0, 1);
-    try (var home = new S3Store(new StorageSettings(first, "home", Fixtures.KEYS))) {
+    try (var home = Stores.open(new StorageSettings(first, "home", Fixtures.KEYS))) {
       home.ensureBucket();
       minio.stopAll();
       minio.start(0);
@@ -295,7 +296,7 @@ final class MinioNodesTest {
     store.put("t/a", new byte[1]);
     try (var relay = new ReplayingRelay(minio.endpoints.getFirst());
         var client =
-            new S3Store(Fixtures.settings(relay.uri(), relay.uri()).withKind(StoreKind.MINIO))) {
+            Stores.open(Fixtures.settings(relay.uri(), relay.uri()).withKind(StoreKind.MINIO))) {
       var _ = client.deleteAgain(List.of("t/a"), ObjectStore.Gate.OPEN);
       store.put("t/a/inside", new byte[1]);
       assertThat(relay.replay()).contains("204 No Content");
@@ -332,7 +333,7 @@ final class MinioNodesTest {
     start(4);
     minio.kill(0);
     var patience = new RetryLimits(Duration.ofSeconds(5), Duration.ofSeconds(15));
-    try (var client = new S3Store(store.settings(), patience)) {
+    try (var client = Stores.open(store.settings(), patience)) {
       ObjectStore.Upload begun = client.upload("begun");
       begun.begin();
       begun.write(1);
@@ -354,29 +355,50 @@ final class MinioNodesTest {
     start(5);
     byte[] bytes = Fixtures.random(100);
     List<String> keys = List.of("out/repeated", "out/late");
-    for (String key : keys) {
-      store.put(key, bytes);
-      missOnTwoDisks(key);
+    store.put("out/repeated", bytes);
+    try (var relay = new ReplayingRelay(minio.endpoints.getFirst());
+        var late =
+            Stores.open(Fixtures.settings(relay.uri(), relay.uri()).withKind(StoreKind.MINIO))) {
+      late.put("out/late", bytes);
+      for (String key : keys) {
+        missOnTwoDisks(key);
+      }
+      minio.kill(3);
+      minio.kill(4);
+      Files.createFile(minio.stored(0, "out/late"));
+      assertThat(relay.replay()).contains("HTTP/1.1");
     }
-    minio.kill(3);
-    minio.kill(4);
     var nodes = Fixtures.settings(minio.endpoints.subList(0, 3).toArray(URI[]::new));
-    // A client without safeguards sends what one with them would have had on its way.
-    try (var careful = new S3Store(nodes.withKind(StoreKind.MINIO), Fixtures.BRIEF);
-        var late = new S3Store(nodes, Fixtures.BRIEF)) {
+    try (var careful = Stores.open(nodes.withKind(StoreKind.MINIO), Fixtures.BRIEF)) {
       failToWrite(careful, "out/repeated", bytes);
-      failToWrite(late, "out/late", bytes);
     }
 
-    assertThat(minio.stored(2, "out/repeated/xl.meta")).as("its third copy").exists();
-    KnownBug.shows(
-        "k11-minio-skips-a-condition",
-        "its third copy",
-        () -> assertThat(minio.stored(2, "out/late/xl.meta")).as("its third copy").exists());
+    for (String key : keys) {
+      assertThat(minio.stored(2, key + "/xl.meta")).as("its third copy").exists();
+    }
+  }
+
+  /** A deposed leader stands still just before its completion. */
+  @Test
+  void aWriteThatIsOnItsWayIsEndedBeforeAnotherIsAcknowledged() throws Exception {
+    start(4);
+    byte[] bytes = Fixtures.random(100);
+    ObjectStore.Upload paused = store.upload("out/manifest");
+    paused.write(bytes);
+    paused.stage();
+    String notes = "_mayfly/writing/" + SigV4.sha256Hex("out/manifest".getBytes(UTF_8)) + "/";
+    store.put(notes + paused.id(), new byte[0]);
+    String etag = store.put("out/manifest", bytes);
+
+    assertThatThrownBy(paused::commit).hasMessageContaining("NoSuchUpload");
+    String modified = store.list("out/").getFirst().modified();
+    assertThat(store.put("out/manifest", bytes)).isEqualTo(etag);
+    assertThat(store.list("out/").getFirst().modified()).isEqualTo(modified);
+    assertThat(store.list(notes)).isEmpty();
   }
 
   /** One disk refuses the write's last step, as one does whose request is cut off just then. */
-  private void failToWrite(S3Store writer, String key, byte[] bytes) throws IOException {
+  private void failToWrite(RemoteStore writer, String key, byte[] bytes) throws IOException {
     Files.createFile(minio.stored(0, key));
     assertThatThrownBy(() -> writer.put(key, bytes)).isInstanceOf(IOException.class);
   }
@@ -429,7 +451,7 @@ final class MinioNodesTest {
     var write =
         new FutureTask<>(
             () -> {
-              try (var client = new S3Store(Fixtures.settings(node))) {
+              try (var client = Stores.open(Fixtures.settings(node))) {
                 return client.put("large/" + UUID.randomUUID(), new byte[1 << 20]);
               }
             });
@@ -437,7 +459,7 @@ final class MinioNodesTest {
     return write;
   }
 
-  private static List<String> put(S3Store store, String prefix) throws IOException {
+  private static List<String> put(RemoteStore store, String prefix) throws IOException {
     List<String> keys = IntStream.range(0, 8).mapToObj(number -> prefix + number).toList();
     for (String key : keys) {
       store.put(key, new byte[1]);

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.mayfly.storage.StorageSettings;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.http.Tls;
-import dev.mayfly.storage.s3.S3Store;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -41,7 +41,7 @@ class ProcessTest {
   void keepsEveryAcknowledgedObjectThroughAKill() throws Exception {
     var acknowledged = new ConcurrentLinkedQueue<Integer>();
     var enough = new CountDownLatch(100);
-    try (var store = new S3Store(Fixtures.settings(start("unlimited")), Fixtures.BRIEF);
+    try (var store = Stores.open(Fixtures.settings(start("unlimited")), Fixtures.BRIEF);
         var threads = Executors.newFixedThreadPool(4)) {
       List<Future<?>> writers = new ArrayList<>();
       for (int writer = 0; writer < 4; writer++) {
@@ -61,7 +61,7 @@ class ProcessTest {
       writers.forEach(
           writer -> assertThatThrownBy(writer::get).hasMessageContaining("storage failed"));
     }
-    try (var store = new S3Store(Fixtures.settings(start("unlimited")))) {
+    try (var store = Stores.open(Fixtures.settings(start("unlimited")))) {
       List<String> keys = Fixtures.keys(store, "");
       assertThat(keys.stream().map(Integer::valueOf).toList()).containsAll(acknowledged);
       for (String key : keys) {
@@ -73,7 +73,7 @@ class ProcessTest {
 
   @Test
   void aWriteThatTheDiskRefusesLeavesTheOldObject() throws Exception {
-    try (var store = new S3Store(Fixtures.settings(start("1024")), Fixtures.BRIEF)) {
+    try (var store = Stores.open(Fixtures.settings(start("1024")), Fixtures.BRIEF)) {
       store.put("k", new byte[] {1});
       assertThatThrownBy(() -> store.put("k", new byte[3 << 20]))
           .hasMessageContaining("disk failed");
@@ -105,14 +105,14 @@ class ProcessTest {
         Map.of(Tls.KEYSTORE, keystore, Tls.TRUSTSTORE, keystore, Tls.PASSWORD, "password"));
     URI uri = start("unlimited");
     environment.put("MAYFLY_STORAGE_ENDPOINTS", uri.toString());
-    try (var store = new S3Store(StorageSettings.fromEnvironment(environment));
-        var distrustful = new S3Store(Fixtures.settings(uri))) {
+    try (var store = Stores.open(StorageSettings.fromEnvironment(environment));
+        var distrustful = Stores.open(Fixtures.settings(uri))) {
       store.put("k", Fixtures.random(1_000_000));
       assertThat(store.get("k")).isEqualTo(Fixtures.random(1_000_000));
       assertThatThrownBy(() -> distrustful.get("k")).hasMessageContaining("not trusted");
     }
     environment.put("MAYFLY_STORAGE_ENDPOINTS", "https://localhost:" + uri.getPort());
-    try (var misnamed = new S3Store(StorageSettings.fromEnvironment(environment))) {
+    try (var misnamed = Stores.open(StorageSettings.fromEnvironment(environment))) {
       assertThatThrownBy(() -> misnamed.get("k")).hasMessageContaining("not trusted");
     }
   }

@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StoreKind;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.testports.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,7 +33,7 @@ class SeveralSetsTest {
       """;
 
   private HttpServer node;
-  private S3Store store;
+  private RemoteStore store;
 
   @BeforeEach
   void start() throws IOException {
@@ -40,7 +41,7 @@ class SeveralSetsTest {
     node.createContext("/", SeveralSetsTest::answer);
     node.start();
     URI uri = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
-    store = new S3Store(Fixtures.settings(uri, uri).withKind(StoreKind.MINIO), Fixtures.BRIEF);
+    store = Stores.open(Fixtures.settings(uri, uri).withKind(StoreKind.MINIO), Fixtures.BRIEF);
   }
 
   @AfterEach

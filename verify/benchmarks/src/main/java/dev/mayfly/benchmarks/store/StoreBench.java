@@ -3,8 +3,9 @@ package dev.mayfly.benchmarks.store;
 import dev.mayfly.benchmarks.harness.Report;
 import dev.mayfly.client.Parallel;
 import dev.mayfly.client.Profile;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -61,7 +62,7 @@ public final class StoreBench implements Callable<Integer> {
     if (endpoints != null) {
       settings.put(StorageSettings.PREFIX + "_ENDPOINTS", endpoints);
     }
-    try (S3Store store = new S3Store(StorageSettings.fromEnvironment(settings))) {
+    try (RemoteStore store = Stores.open(StorageSettings.fromEnvironment(settings))) {
       if (name == null) {
         lead(new Board(store));
       } else {

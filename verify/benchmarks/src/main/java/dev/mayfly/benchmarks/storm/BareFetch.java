@@ -2,8 +2,9 @@ package dev.mayfly.benchmarks.storm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.worker.runner.Console;
 import dev.mayfly.worker.session.Worker;
 import java.io.FileDescriptor;
@@ -26,7 +27,7 @@ final class BareFetch {
   public static void main(String[] arguments) throws IOException, InterruptedException {
     String api = "http://".concat(System.getenv("AWS_LAMBDA_RUNTIME_API"));
     URI next = URI.create(api.concat("/2018-06-01/runtime/invocation/next"));
-    S3Store store = new S3Store(StorageSettings.fromEnvironment(System.getenv()));
+    RemoteStore store = Stores.open(StorageSettings.fromEnvironment(System.getenv()));
     Console console = new Console(new FileOutputStream(FileDescriptor.out));
     try (Worker _ = new Worker(System.getenv(), store, console);
         InputStream invocation = next.toURL().openConnection(Proxy.NO_PROXY).getInputStream()) {

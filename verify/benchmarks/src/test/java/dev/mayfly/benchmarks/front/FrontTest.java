@@ -8,8 +8,9 @@ import dev.mayfly.benchmarks.pool.Dimension;
 import dev.mayfly.benchmarks.pool.Format;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectInfo;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.storage.server.StorageServer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -30,7 +31,7 @@ class FrontTest {
 
   @AutoClose private final StorageServer server;
   @AutoClose private final Front front;
-  @AutoClose private final S3Store store;
+  @AutoClose private final RemoteStore store;
 
   FrontTest(@TempDir Path folder) throws IOException {
     server = StorageServer.start(folder, KEYS);
@@ -38,7 +39,7 @@ class FrontTest {
     List<URI> nodes = List.of(server.uri());
     front =
         new Front(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, () -> nodes);
-    store = new S3Store(new StorageSettings(List.of(front.uri()), "bucket", KEYS));
+    store = Stores.open(new StorageSettings(List.of(front.uri()), "bucket", KEYS));
   }
 
   @Test
@@ -107,7 +108,7 @@ class FrontTest {
     byte[] bytes = new byte[1_000_000];
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try (var slow = new Front(address, null, Throttle.shared(4e6), () -> List.of(server.uri()));
-        var client = new S3Store(new StorageSettings(List.of(slow.uri()), "bucket", KEYS))) {
+        var client = Stores.open(new StorageSettings(List.of(slow.uri()), "bucket", KEYS))) {
       long start = System.nanoTime();
       client.put("state", bytes);
       assertThat(client.get("state")).hasSameSizeAs(bytes);

@@ -22,8 +22,9 @@ import dev.mayfly.protocol.Tickets;
 import dev.mayfly.scheduler.api.JobState;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.StorageSettings;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import dev.mayfly.system.fixture.Counting;
 import dev.mayfly.system.fixture.RunningJob;
 import dev.mayfly.system.fixture.SchedulerPorts;
@@ -231,7 +232,7 @@ class AccessTest {
             Secrets.BUCKET,
             new Credentials("mayfly", "wrong"));
 
-    try (S3Store stranger = new S3Store(wrong)) {
+    try (RemoteStore stranger = Stores.open(wrong)) {
       assertThatThrownBy(() -> stranger.put("planted", new byte[1])).hasMessageContaining("403");
     }
     assertThat(cluster.keys("planted")).isEmpty();

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -81,6 +82,29 @@ class PutTest {
       Command.run(cluster.folder(), "put", local, "in").assertSucceeded();
       Command.run(cluster.folder(), query).assertSucceeded();
       assertThat(cluster.lines("sum")).containsExactly("total", "3");
+    }
+  }
+
+  /** The later put has sent its file when the earlier one deletes that name, which S3 lets win. */
+  @Test
+  void aPutWhoseUploadAnEarlierChangeMadeVoidSendsItAgain() throws Exception {
+    Path quirk =
+        Files.writeString(folder.resolve("s3.json"), "{\"quirks\": [\"uploadsOrderedByStart\"]}");
+    try (TestCluster cluster = TestCluster.start(folder, spec -> spec.storageProfile(quirk));
+        HttpProxy storage = new HttpProxy()) {
+      Path profile = SlowLink.profileThrough(storage, cluster);
+      AtomicInteger parts = new AtomicInteger();
+      storage.follow(
+          request -> {
+            if (request.matches("PUT .*in/a.csv.partNumber=.*") && parts.incrementAndGet() == 1) {
+              cluster.store().delete(List.of("in/a.csv"));
+            }
+            return HttpProxy.Fate.PASS;
+          });
+
+      putOnly("a.csv", Files.createDirectory(folder.resolve("local")), profile).assertSucceeded();
+      assertThat(parts).hasValue(2);
+      assertThat(cluster.keys("in/")).containsExactly("in/a.csv");
     }
   }
 

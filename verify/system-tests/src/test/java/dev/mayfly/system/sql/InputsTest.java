@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.mayfly.manifest.Manifest;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.system.fixture.Command;
 import dev.mayfly.system.fixture.TestCluster;
 import java.io.IOException;
@@ -55,7 +55,7 @@ class InputsTest {
   @Test
   void logsAreReadInTheBucketWhereTheyLand() throws Exception {
     try (TestCluster cluster = TestCluster.start(folder)) {
-      S3Store landing = (S3Store) cluster.store().bucket("landing");
+      RemoteStore landing = (RemoteStore) cluster.store().bucket("landing");
       landing.ensureBucket();
       landing.put("clicks/dt=2027-01-04/a", "{\"p\":{\"n\":5}}{\"p\":{\"n\":6}}".getBytes(UTF_8));
       landing.put("clicks/dt=2027-01-05/a", "never read".getBytes(UTF_8));

@@ -10,10 +10,11 @@ import dev.mayfly.protocol.JobFindings;
 import dev.mayfly.scheduler.core.Effect;
 import dev.mayfly.scheduler.core.Event;
 import dev.mayfly.storage.Credentials;
+import dev.mayfly.storage.RemoteStore;
 import dev.mayfly.storage.RetryLimits;
 import dev.mayfly.storage.StorageSettings;
 import dev.mayfly.storage.StoreKind;
-import dev.mayfly.storage.s3.S3Store;
+import dev.mayfly.storage.connect.Stores;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -33,7 +34,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(60)
 class RefusedPathsTest {
   private HttpServer server;
-  private S3Store store;
+  private RemoteStore store;
   private volatile int status;
   private volatile String code;
 
@@ -44,7 +45,7 @@ class RefusedPathsTest {
     server.start();
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     store =
-        new S3Store(
+        Stores.open(
             new StorageSettings(List.of(endpoint), "bucket", new Credentials("key", "secret"))
                 .withKind(StoreKind.S3),
             new RetryLimits(Duration.ofSeconds(20), Duration.ofMillis(200)));

@@ -1,10 +1,14 @@
 package dev.mayfly.storage.server.faults;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.mayfly.http.Exchange;
 import dev.mayfly.http.Response;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,6 +51,15 @@ public final class FaultInjector {
     this.seed = new SplittableRandom(seed).nextLong();
   }
 
+  /** Those of the profile, and S3's own if the store has its limits. */
+  public Set<Quirk> quirks() {
+    Set<Quirk> all = new HashSet<>(profile.quirks());
+    if (limits != null) {
+      all.addAll(Set.of(Quirk.UPLOADS_ORDERED_BY_START, Quirk.REMEMBERED_UPLOADS));
+    }
+    return all;
+  }
+
   /** How often each fault has fired. */
   public Map<String, Long> fired() {
     return new TreeMap<>(fired);
@@ -56,7 +69,8 @@ public final class FaultInjector {
   public void serve(Exchange exchange, Pending operation) {
     long number = requests.incrementAndGet();
     SplittableRandom random = new SplittableRandom(seed + number);
-    RequestFault fault = draw(random.nextDouble(), operation.isWrite());
+    RequestFault fault =
+        draw(random.nextDouble(), operation.isWrite(), exchange.method().equals("POST"));
     if (fault != null) {
       fired.merge(fault.label(), 1L, Long::sum);
       LOG.info(
@@ -91,12 +105,16 @@ public final class FaultInjector {
         : Objects.requireNonNullElse(exchange.query("prefix"), "");
   }
 
-  private @Nullable RequestFault draw(double lot, boolean write) {
+  private @Nullable RequestFault draw(double lot, boolean write, boolean post) {
     double threshold = 0;
     for (RequestFault fault : RequestFault.values()) {
       threshold += profile.rates().getOrDefault(fault, 0.0);
       if (lot < threshold) {
-        return fault == RequestFault.LATE_WRITE && !write ? null : fault;
+        return switch (fault) {
+          case LATE_WRITE -> write ? fault : null;
+          case ERROR_IN_SUCCESS, CUT_XML -> post ? fault : null;
+          case SLOW_DOWN, STALL, LOST_REPLY -> fault;
+        };
       }
     }
     return null;
@@ -106,6 +124,15 @@ public final class FaultInjector {
     switch (fault) {
       case null -> operation.run(response -> exchange.respond(paced(response)));
       case SLOW_DOWN -> exchange.respond(operation.refuse());
+      case ERROR_IN_SUCCESS -> {
+        Response refusal = operation.refuse();
+        exchange.respond(new Response(200, refusal.headers(), refusal.body()));
+      }
+      case CUT_XML -> {
+        var _ = operation.refuse();
+        exchange.respond(
+            Response.of(200, "application/xml", "<?xml version=\"1.0\"?>\n".getBytes(UTF_8)));
+      }
       case STALL -> operation.run(response -> stall(exchange, response));
       case LOST_REPLY -> operation.run(response -> lose(exchange, response));
       case LATE_WRITE -> {

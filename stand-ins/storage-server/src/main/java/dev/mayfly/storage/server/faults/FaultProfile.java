@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -25,15 +26,22 @@ public record FaultProfile(
     Duration jitter,
     Map<RequestFault, Double> rates,
     Duration stallFor,
-    Duration lateBy) {
+    Duration lateBy,
+    Set<Quirk> quirks) {
   public static final FaultProfile NONE =
       new FaultProfile(
-          Duration.ZERO, Duration.ZERO, Map.of(), Duration.ofSeconds(30), Duration.ofSeconds(5));
+          Duration.ZERO,
+          Duration.ZERO,
+          Map.of(),
+          Duration.ofSeconds(30),
+          Duration.ofSeconds(5),
+          Set.of());
 
   private static final Set<String> DURATIONS = Set.of("latency", "jitter", "stallFor", "lateBy");
 
   public FaultProfile {
     rates = Map.copyOf(rates);
+    quirks = Set.copyOf(quirks);
     if (rates.values().stream().anyMatch(rate -> !(rate >= 0))
         || rates.values().stream().mapToDouble(Double::doubleValue).sum() > 1) {
       throw new IllegalArgumentException(
@@ -56,6 +64,7 @@ public record FaultProfile(
   public static FaultProfile parse(String json) {
     Map<String, Duration> durations = new HashMap<>();
     Map<RequestFault, Double> rates = new EnumMap<>(RequestFault.class);
+    Set<Quirk> quirks = EnumSet.noneOf(Quirk.class);
     try {
       JsonNode root = JsonMapper.shared().readTree(json);
       if (!root.isObject()) {
@@ -64,6 +73,8 @@ public record FaultProfile(
       for (Map.Entry<String, JsonNode> field : root.properties()) {
         if (DURATIONS.contains(field.getKey())) {
           durations.put(field.getKey(), Durations.parse(field.getValue().asString()));
+        } else if (field.getKey().equals("quirks") && field.getValue().isArray()) {
+          field.getValue().forEach(name -> quirks.add(Quirk.named(name.asString())));
         } else {
           rates.put(RequestFault.named(field.getKey()), field.getValue().doubleValue());
         }
@@ -76,6 +87,7 @@ public record FaultProfile(
         durations.getOrDefault("jitter", NONE.jitter),
         rates,
         durations.getOrDefault("stallFor", NONE.stallFor),
-        durations.getOrDefault("lateBy", NONE.lateBy));
+        durations.getOrDefault("lateBy", NONE.lateBy),
+        quirks);
   }
 }

@@ -9,7 +9,11 @@ public enum RequestFault {
   /** It is carried out, and the connection is cut. An object's data is cut halfway. */
   LOST_REPLY("lostReply"),
   /** The connection is cut, and the write is carried out later. Other requests are spared. */
-  LATE_WRITE("lateWrite");
+  LATE_WRITE("lateWrite"),
+  /** A POST is not carried out, and gets status 200 with an error as its body. */
+  ERROR_IN_SUCCESS("errorInSuccess"),
+  /** A POST is not carried out, and gets status 200 with only the start of its XML. */
+  CUT_XML("cutXml");
 
   private final String label;
 

@@ -14,7 +14,8 @@ import java.util.Set;
  *
  * @param key empty if the request is about the bucket itself
  */
-record BucketCall(Exchange exchange, String bucketName, Bucket bucket, String key) {
+record BucketCall(
+    Exchange exchange, String bucketName, Bucket bucket, String key, Imitation imitation) {
   private static final int MAX_METADATA_BYTES = 2 << 10;
   private static final int MAX_PAGE = 1_000;
   private static final Set<String> KEPT_HEADERS =

@@ -4,6 +4,7 @@ import dev.mayfly.http.Response;
 import dev.mayfly.storage.server.disk.Description;
 import dev.mayfly.storage.server.disk.MultipartUploads.Upload;
 import dev.mayfly.storage.server.disk.StagedFile;
+import dev.mayfly.storage.server.faults.Quirk;
 import dev.mayfly.storage.signing.SigV4;
 import java.io.IOException;
 import java.security.MessageDigest;
@@ -13,11 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.UUID;
 
 /** Multipart uploads, with S3's limits. Completion joins the parts into an ordinary object. */
 final class MultipartOperations {
   private static final int MAX_PARTS = 10_000;
   private static final int MIN_PART_BYTES = 5 << 20;
+
+  private static final String CRC32C = "x-amz-checksum-crc32c";
 
   private MultipartOperations() {}
 
@@ -36,8 +40,18 @@ final class MultipartOperations {
         staged,
         body -> {
           call.bucket().requireRoomFor(call.key());
+          String etag =
+              call.imitation().has(Quirk.DRAWN_PART_ETAGS)
+                  ? '"' + UUID.randomUUID().toString().replace("-", "") + '"'
+                  : body.etag();
+          String checksum = call.exchange().header(CRC32C);
           var part =
-              new Description(call.key(), staged.size(), body.etag(), Instant.now(), Map.of());
+              new Description(
+                  call.key(),
+                  staged.size(),
+                  etag,
+                  Instant.now(),
+                  checksum == null ? Map.of() : Map.of(CRC32C, checksum));
           if (!upload.storePart(staged, part)) {
             throw S3Error.noSuchUpload();
           }
@@ -47,17 +61,50 @@ final class MultipartOperations {
 
   static Response complete(BucketCall call, Payload body) throws IOException {
     List<XmlRequest> listed = XmlRequest.parse(body.bytes()).all("Part", MAX_PARTS);
-    Upload upload = find(call);
-    String etag = upload.unlessEnded(() -> join(call, upload, checkedParts(upload, listed)));
+    String etag = call.imitation().etagOfCompleted(call);
+    if (etag == null) {
+      Upload upload = find(call);
+      etag = upload.unlessEnded(() -> join(call, upload, checkedParts(upload, listed)));
+    }
     if (etag == null) {
       throw S3Error.noSuchUpload();
     }
-    return about(call, "CompleteMultipartUploadResult").add("ETag", etag).ok();
+    return about(call, "CompleteMultipartUploadResult")
+        .add("ETag", call.imitation().has(Quirk.NO_COMPLETION_ETAG) ? "" : etag)
+        .ok();
   }
 
   static Response abort(BucketCall call) throws IOException {
-    find(call).end();
+    if (call.imitation().etagOfCompleted(call) == null) {
+      find(call).end();
+    }
     return Response.empty(204);
+  }
+
+  static Response listParts(BucketCall call) throws IOException {
+    Upload upload = find(call);
+    String marker = call.has("part-number-marker") ? call.parameter("part-number-marker") : "0";
+    int last = (int) BucketCall.number("The marker", marker, 0, MAX_PARTS);
+    int room = call.pageSize("max-parts");
+    XmlReply reply = about(call, "ListPartsResult").add("UploadId", upload.id());
+    for (int number = last + 1; number <= MAX_PARTS; number++) {
+      Description part = upload.part(number);
+      if (part == null) {
+        continue;
+      }
+      if (room-- == 0) {
+        return reply.add("IsTruncated", true).add("NextPartNumberMarker", last).ok();
+      }
+      XmlReply entry =
+          new XmlReply("Part")
+              .add("PartNumber", number)
+              .add("ETag", part.etag())
+              .add("Size", part.size());
+      String checksum = part.headers().get(CRC32C);
+      reply.add(checksum == null ? entry : entry.add("ChecksumCRC32C", checksum));
+      last = number;
+    }
+    return reply.add("IsTruncated", false).ok();
   }
 
   private static NavigableMap<Integer, Description> checkedParts(
@@ -92,7 +139,10 @@ final class MultipartOperations {
         ofEtags.update(HexFormat.of().parseHex(BucketCall.unquoted(part.getValue().etag()), 0, 32));
       }
       String etag = '"' + HexFormat.of().formatHex(ofEtags.digest()) + "-" + parts.size() + '"';
-      ObjectOperations.store(call, staged, etag, upload.description().headers());
+      if (!call.imitation().isBeaten(call, upload.description().modified())) {
+        ObjectOperations.store(call, staged, etag, upload.description().headers());
+      }
+      call.imitation().completed(call, etag);
       upload.end();
       return etag;
     }

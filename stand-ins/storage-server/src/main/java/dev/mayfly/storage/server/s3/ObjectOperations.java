@@ -87,6 +87,7 @@ final class ObjectOperations {
     if (!call.bucket().delete(keys, body.signature.expiry())) {
       throw new S3Error(403, "RequestTimeTooSkewed", "The request expired before it was applied.");
     }
+    call.imitation().deleted(call, keys);
   }
 
   static Response deleteBatch(BucketCall call, Payload body) throws IOException {

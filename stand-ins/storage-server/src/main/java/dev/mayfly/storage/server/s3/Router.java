@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
  * Finds the operation that a request asks for. Whatever it does not know it refuses, since taking
  * {@code PUT ?tagging} or a copy for a plain PUT would destroy the object.
  */
-record Router(DataFolder data) {
+record Router(DataFolder data, Imitation imitation) {
   /** Query parameters that modify an operation. All others select one. */
   private static final Set<String> ARGUMENTS =
       Set.of(
@@ -34,6 +34,8 @@ record Router(DataFolder data) {
           "fetch-owner",
           "max-uploads",
           "key-marker",
+          "part-number-marker",
+          "max-parts",
           "upload-id-marker");
 
   Operation route(Exchange exchange) throws S3Error {
@@ -54,7 +56,7 @@ record Router(DataFolder data) {
     if (bucket == null) {
       throw new S3Error(404, "NoSuchBucket", "The bucket does not exist.");
     }
-    BucketCall call = new BucketCall(exchange, name, bucket, key);
+    BucketCall call = new BucketCall(exchange, name, bucket, key, imitation);
     return key.isEmpty() ? onBucket(action, call) : onObject(action, call);
   }
 
@@ -98,6 +100,8 @@ record Router(DataFolder data) {
       case "POST uploads" ->
           new Operation("createUpload", OTHER, _ -> MultipartOperations.create(call));
       case "PUT partNumber uploadId" -> MultipartOperations.putPart(call);
+      case "GET uploadId" ->
+          new Operation("listParts", OTHER, _ -> MultipartOperations.listParts(call));
       case "POST uploadId" ->
           new Operation("completeUpload", WRITE, body -> MultipartOperations.complete(call, body));
       case "DELETE uploadId" ->

@@ -50,7 +50,7 @@ public final class S3Handler implements RequestHandler {
   public S3Handler(
       DataFolder data, Credentials credentials, FaultInjector faults, Executor diskThreads) {
     this.verifier = new SigV4Verifier(credentials, "s3");
-    this.router = new Router(data);
+    this.router = new Router(data, new Imitation(faults.quirks()));
     this.faults = faults;
     this.diskThreads = diskThreads;
   }

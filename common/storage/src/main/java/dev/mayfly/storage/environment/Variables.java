@@ -1,4 +1,4 @@
-package dev.mayfly.storage;
+package dev.mayfly.storage.environment;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,7 @@ public final class Variables {
     return null;
   }
 
-  static String required(Map<String, String> environment, String name) {
+  public static String required(Map<String, String> environment, String name) {
     String value = first(environment, name);
     if (value == null) {
       throw new IllegalArgumentException("the environment variable " + name + " is not set");

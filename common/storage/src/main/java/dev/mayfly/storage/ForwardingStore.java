@@ -80,6 +80,11 @@ public abstract class ForwardingStore implements ObjectStore {
   }
 
   @Override
+  public void verifyListing(String prefix, List<ObjectInfo> listed) throws IOException {
+    behind.verifyListing(prefix, listed);
+  }
+
+  @Override
   public boolean hidesFolders() {
     return behind.hidesFolders();
   }

@@ -1,0 +1,2 @@
+/** Opens a store, with the safeguards that its kind needs. */
+package dev.mayfly.storage.connect;

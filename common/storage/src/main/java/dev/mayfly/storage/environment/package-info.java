@@ -1,0 +1,2 @@
+/** Reading settings from environment variables. */
+package dev.mayfly.storage.environment;
