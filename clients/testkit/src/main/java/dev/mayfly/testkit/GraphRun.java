@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.mayfly.api.task.BadInputException;
+import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.client.submit.StageCode;
 import dev.mayfly.proto.Blob;
@@ -34,6 +35,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -72,6 +74,8 @@ final class GraphRun {
   /** The next planned task. As a hint it is wrong when a piece of a split comes first. */
   private @Nullable NextTask next;
 
+  private List<TableCommit.Base> bases = List.of();
+  private TableCommit.@Nullable Result staged;
   private long token;
   private int faultGap;
   private int checkpoints;
@@ -84,6 +88,14 @@ final class GraphRun {
   GraphRun(Sandbox sandbox, Optional<Random> random) {
     this.sandbox = sandbox;
     this.random = random;
+  }
+
+  /** Runs a graph that ends in a commit stage, and keeps the objects that its tables need. */
+  JobTester.Committed commit(TaskGraph graph, List<TableCommit.Base> current) throws IOException {
+    bases = current;
+    JobOutput output = run(graph);
+    return new JobTester.Committed(
+        Objects.requireNonNull(staged, "the job has no commit stage"), output);
   }
 
   JobOutput run(TaskGraph graph) throws IOException {
@@ -120,7 +132,14 @@ final class GraphRun {
               .toList(),
           merges);
     } finally {
-      sandbox.store().delete(keysUnder(folder));
+      Set<String> dead = new HashSet<>(keysUnder(folder));
+      if (staged instanceof TableCommit.NewHeads heads) {
+        for (TableCommit.NewHead table : heads.tables()) {
+          dead.remove(table.head().key());
+          table.added().forEach(dead::remove);
+        }
+      }
+      sandbox.store().delete(List.copyOf(dead));
     }
   }
 
@@ -153,6 +172,7 @@ final class GraphRun {
     Grant.Builder grant = Grant.newBuilder().setCode(stage.getCode());
     grant.setLease(LeaseRef.newBuilder().setJob(job).setStage(outputs.size()));
     stage.getInputsList().forEach(input -> grant.addInputs(outputs.get(input)));
+    bases.forEach(base -> grant.addBases(CommitRecords.encode(base)));
     for (int origin = 0; origin < stage.getTasksCount(); origin++) {
       TaskSpec task = stage.getTasks(origin);
       grant.setLease(grant.getLease().toBuilder().setTask(origin)).setOrigin(origin);
@@ -284,6 +304,9 @@ final class GraphRun {
           ListedSegment.newBuilder().setObject(segment).setOrigin(task.getOrigin()));
     }
     stages.addAll(checkpoint.getPlanList());
+    if (checkpoint.hasStaged()) {
+      staged = CommitRecords.resultOf(checkpoint);
+    }
     findings
         .add(task.getLease().getStage(), task.getLease().getTask(), checkpoint.getFindings())
         .ifPresent(GraphRun::refuse);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.mayfly.api.dataflow.Job;
 import dev.mayfly.api.plan.Output;
 import dev.mayfly.api.task.Catalog;
+import dev.mayfly.api.task.TableCommit;
 import dev.mayfly.api.task.TaskGraph;
 import dev.mayfly.api.task.TaskJob;
 import dev.mayfly.client.input.StoreCatalog;
@@ -128,10 +129,27 @@ public final class JobTester {
    * @throws TaskFailedException as soon as a task fails
    */
   public JobOutput run(TaskGraph graph) throws IOException {
-    ClassLoader loader = Thread.currentThread().getContextClassLoader();
-    Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
-    try (Sandbox sandbox = new Sandbox(store, loader, scratch, heap)) {
+    try (Sandbox sandbox = sandbox()) {
       return new GraphRun(sandbox, seed.map(Random::new)).run(graph);
     }
+  }
+
+  /** What a job's commit stage returned, and what the job went through. */
+  public record Committed(TableCommit.Result result, JobOutput job) {}
+
+  /**
+   * Runs a job that writes tables, which are as given by its end. Their new objects stay in the
+   * store.
+   */
+  public Committed commit(TaskGraph graph, List<TableCommit.Base> tables) throws IOException {
+    try (Sandbox sandbox = sandbox()) {
+      return new GraphRun(sandbox, seed.map(Random::new)).commit(graph, tables);
+    }
+  }
+
+  private Sandbox sandbox() {
+    ClassLoader loader = Thread.currentThread().getContextClassLoader();
+    Path scratch = Path.of(System.getProperty("java.io.tmpdir"));
+    return new Sandbox(store, loader, scratch, heap);
   }
 }

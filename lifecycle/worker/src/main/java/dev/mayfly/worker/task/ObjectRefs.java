@@ -4,14 +4,14 @@ import dev.mayfly.api.task.StoredObject;
 import dev.mayfly.proto.ObjectRef;
 
 /** Converts between the API's and the protocol's description of an object. */
-final class ObjectRefs {
+public final class ObjectRefs {
   private ObjectRefs() {}
 
-  static StoredObject toObject(ObjectRef ref) {
+  public static StoredObject toObject(ObjectRef ref) {
     return new StoredObject(ref.getKey(), ref.getSize(), ref.getCrc32C(), ref.getRows());
   }
 
-  static ObjectRef toRef(StoredObject object) {
+  public static ObjectRef toRef(StoredObject object) {
     return ObjectRef.newBuilder()
         .setKey(object.key())
         .setSize(object.size())

@@ -1,0 +1,39 @@
+package dev.mayfly.testkit;
+
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.api.task.TableCommit;
+import dev.mayfly.proto.Checkpoint;
+import dev.mayfly.proto.StagedCommit;
+import dev.mayfly.proto.TableBase;
+import dev.mayfly.worker.task.ObjectRefs;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** The scheduler's side of what a commit stage is given and returns. */
+final class CommitRecords {
+  private CommitRecords() {}
+
+  static TableBase encode(TableCommit.Base base) {
+    TableBase.Builder record = TableBase.newBuilder().setId(base.id()).setVersion(base.version());
+    return (base.head() == null ? record : record.setHead(ObjectRefs.toRef(base.head()))).build();
+  }
+
+  static TableCommit.Result resultOf(Checkpoint last) {
+    StagedCommit staged = last.getStaged();
+    if (!staged.getConflict().isEmpty()) {
+      return new TableCommit.Conflict(staged.getConflict());
+    }
+    Map<String, StoredObject> segments = new HashMap<>();
+    last.getSegmentsList().forEach(each -> segments.put(each.getKey(), ObjectRefs.toObject(each)));
+    return new TableCommit.NewHeads(
+        staged.getTablesList().stream()
+            .map(
+                table ->
+                    new TableCommit.NewHead(
+                        Objects.requireNonNull(segments.get(table.getHead())),
+                        table.getAddedList()))
+            .toList(),
+        staged.getRows());
+  }
+}

@@ -1,0 +1,94 @@
+package dev.mayfly.sql.tables;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Plan;
+import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Rows of every plain type, with the values at which bounds and partitions go wrong. */
+final class EdgeRows {
+  static final Schema COLUMNS =
+      Schema.parse(
+          "id INTEGER, flag BOOLEAN, i INTEGER, l BIGINT, x DOUBLE, small DECIMAL(7,2), medium"
+              + " DECIMAL(15,3), wide DECIMAL(25,4), s VARCHAR, d DATE, ts TIMESTAMP");
+
+  /** Every transform, of every type that it takes. */
+  static final List<List<String>> PARTITIONINGS =
+      List.of(
+          List.of("flag", "year(ts)"),
+          List.of("i", "year(d)"),
+          List.of("l", "month(ts)"),
+          List.of("x", "month(d)"),
+          List.of("small", "day(ts)"),
+          List.of("wide", "day(d)"),
+          List.of("s", "hour(ts)"),
+          List.of("d", "bucket(s, 5)"),
+          List.of("ts", "bucket(i, 4)"),
+          List.of("truncate(i, 8)", "bucket(l, 3)", "bucket(d, 3)"),
+          List.of("truncate(l, 16)", "bucket(ts, 4)"),
+          List.of("truncate(s, 2)", "bucket(wide, 4)"),
+          List.of("truncate(wide, 50)", "truncate(medium, 7)"));
+
+  private static final String LAST = Character.toString(Character.MAX_CODE_POINT);
+
+  /** For each column after the first. */
+  static final List<List<?>> VALUES =
+      List.of(
+          List.of(true, false),
+          List.of(Integer.MIN_VALUE, Integer.MIN_VALUE + 3, -9, -1, 0, 8, 34, Integer.MAX_VALUE),
+          List.of(Long.MIN_VALUE, -17L, -1L, 0L, 34L, 1L << 40, Long.MAX_VALUE),
+          List.of(
+              Double.NEGATIVE_INFINITY, -1.5, -0.0, 0.0, 2.5, Double.POSITIVE_INFINITY, Double.NaN),
+          parsed(BigDecimal::new, "-99999.99 -0.01 0.00 1.28 14.20 99999.99"),
+          parsed(BigDecimal::new, "-99999999999.999 -0.129 0.000 2.500 999999999999.999"),
+          parsed(
+              BigDecimal::new,
+              "-99999999999999999999.9999 -0.0001 0.0000 14.2000 922337203685477.5808"
+                  + " 999999999999999999999.9999"),
+          List.of(
+              "",
+              "a",
+              "iceberg",
+              "a: b%3A+/é",
+              "sixteen letters.",
+              "sixteen letters. And more",
+              "z".repeat(300),
+              "\uFFFD",
+              "\uD7FF".repeat(17),
+              "😀".repeat(70),
+              LAST.repeat(17)),
+          parsed(
+              LocalDate::parse,
+              "0001-01-01 1968-12-31 1969-12-31 1970-01-01 2017-11-16 9999-12-31"),
+          parsed(
+              LocalDateTime::parse,
+              "0001-01-01T00:00 1969-12-31T00:00 1969-12-31T23:59:59.999999 1970-01-01T00:00"
+                  + " 1970-01-01T00:00:00.000001 2026-03-08T02:30 2026-12-31T23:59:59.999999"
+                  + " 2027-01-01T00:00"));
+
+  private EdgeRows() {}
+
+  private static List<?> parsed(Function<String, ?> parser, String values) {
+    return Stream.of(values.split(" ")).map(parser).toList();
+  }
+
+  static Plan.Values random(long seed, int count) {
+    Random random = new Random(seed);
+    List<Row> rows = new ArrayList<>();
+    for (int id = 0; id < count; id++) {
+      List<Object> row = new ArrayList<>(List.of(id));
+      VALUES.forEach(
+          choices ->
+              row.add(random.nextInt(8) == 0 ? null : choices.get(random.nextInt(choices.size()))));
+      rows.add(Row.of(row.toArray()));
+    }
+    return new Plan.Values(COLUMNS, rows);
+  }
+}

@@ -1,0 +1,171 @@
+package dev.mayfly.sql.tables;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.mayfly.api.data.Row;
+import dev.mayfly.api.data.Schema;
+import dev.mayfly.api.plan.Output;
+import dev.mayfly.api.plan.Plan;
+import dev.mayfly.api.plan.Tuning;
+import dev.mayfly.api.task.StoredObject;
+import dev.mayfly.api.task.TableCommit;
+import dev.mayfly.api.task.TaskGraph;
+import dev.mayfly.operators.planner.Costs;
+import dev.mayfly.operators.planner.Planner;
+import dev.mayfly.sql.ParsedQuery;
+import dev.mayfly.sql.script.Script;
+import dev.mayfly.sql.script.SqlSettings;
+import dev.mayfly.sql.script.Statement;
+import dev.mayfly.sql.script.TableReference;
+import dev.mayfly.storage.MemoryStore;
+import dev.mayfly.tables.Table;
+import dev.mayfly.tables.TableChange;
+import dev.mayfly.tables.TableColumn;
+import dev.mayfly.tables.TableDefinition;
+import dev.mayfly.tables.TableWrite;
+import dev.mayfly.testkit.JobOutput;
+import dev.mayfly.testkit.JobTester;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/**
+ * Tables in memory, with a map for their catalog. In a query, {@code t_ids} is t with its row ids.
+ */
+final class Lake {
+  static final String BUCKET = "lake";
+
+  final MemoryStore store = new MemoryStore();
+  JobTester tester = new JobTester(store);
+  Tuning tuning = Tuning.AUTOMATIC;
+  Costs costs = Costs.CLOUD;
+  JobOutput lastJob;
+  private final Map<String, TableCommit.Base> tables = new HashMap<>();
+
+  static Table define(String name, Schema columns, String... partitioning) {
+    List<TableColumn> optional =
+        columns.columns().stream()
+            .map(each -> new TableColumn(each.name(), each.type(), false, null))
+            .toList();
+    return Table.define(
+        name, new TableDefinition(optional, List.of(partitioning), List.of(), null), BUCKET);
+  }
+
+  void create(String name, String columns, String... partitioning) throws IOException {
+    store(name, define(name, Schema.parse(columns), partitioning));
+  }
+
+  void createAs(String name, Plan rows, String... partitioning) throws IOException {
+    tables.put(name, new TableCommit.Base(name, 0, null));
+    commit(name, plan(TableWrite.append(define(name, rows.schema(), partitioning)), rows));
+  }
+
+  void alter(String name, TableChange change) throws IOException {
+    store(name, table(name).alter(change));
+  }
+
+  void store(String name, Table table) throws IOException {
+    byte[] bytes = table.metadata();
+    String key = "heads/" + UUID.randomUUID() + ".metadata.json";
+    store.put(key, bytes);
+    CRC32C crc = new CRC32C();
+    crc.update(bytes);
+    swap(name, new StoredObject(key, bytes.length, (int) crc.getValue(), 0));
+  }
+
+  private void swap(String name, StoredObject head) {
+    tables.compute(
+        name, (_, old) -> new TableCommit.Base(name, old == null ? 1 : old.version() + 1, head));
+  }
+
+  StoredObject head(String name) {
+    return tables.get(name).head();
+  }
+
+  Table table(String name) throws IOException {
+    return Table.open(name, head(name), BUCKET, tester.catalog());
+  }
+
+  Plan query(String sql) throws IOException {
+    SqlSettings settings = SqlSettings.DEFAULT.inSchema("test");
+    var statement = (Statement.Query) Script.read(sql, settings).statement();
+    ParsedQuery parsed = new ParsedQuery(statement.query(), Set.of(), settings);
+    Map<TableReference, Plan> scans = new HashMap<>();
+    for (TableReference used : parsed.tables()) {
+      String name = used.name().table();
+      Table table = table(name.replace("_ids", ""));
+      scans.put(used, name.endsWith("_ids") ? table.scanWithRowIds() : table.scan());
+    }
+    return parsed.plans(Map.of(), scans).findFirst().orElseThrow();
+  }
+
+  TaskGraph plan(TableWrite write, Plan rows) throws IOException {
+    return write.plan(Stream.of(rows), tuning, tester.catalog(), costs);
+  }
+
+  TaskGraph inserting(String name, String sql) throws IOException {
+    return plan(TableWrite.append(table(name)), query(sql));
+  }
+
+  TaskGraph deleting(String name, String condition) throws IOException {
+    return plan(
+        TableWrite.delete(table(name)),
+        query("SELECT \"$path\", \"$pos\" FROM " + name + "_ids WHERE " + condition));
+  }
+
+  long insert(String name, String sql) throws IOException {
+    return commit(name, inserting(name, sql));
+  }
+
+  /** Runs a job on the table as it is now, and seals it unless it meets a conflict. */
+  TableCommit.Result attempt(String name, TaskGraph job) throws IOException {
+    JobTester.Committed run = tester.commit(job, List.of(tables.get(name)));
+    lastJob = run.job();
+    if (run.result() instanceof TableCommit.NewHeads heads) {
+      swap(name, heads.tables().getFirst().head());
+    }
+    return run.result();
+  }
+
+  /** Returns the count of rows. */
+  long commit(String name, TaskGraph job) throws IOException {
+    TableCommit.Result result = attempt(name, job);
+    assertThat(result).isInstanceOf(TableCommit.NewHeads.class);
+    return ((TableCommit.NewHeads) result).rows();
+  }
+
+  List<String> rows(String sql) throws IOException {
+    return rows(query(sql));
+  }
+
+  /** As sorted lines of CSV. */
+  List<String> rows(Plan plan) throws IOException {
+    return new JobTester(store).run(new Output(plan, "csv")).sortedLines();
+  }
+
+  /** The keys of the files that a query of one table would read. */
+  List<String> files(String sql) throws IOException {
+    List<String> keys = new ArrayList<>();
+    for (Plan.Scan scan : Planner.scansOf(query(sql))) {
+      scan.index().files(scan.conditions()).forEach(file -> keys.add(file.key()));
+    }
+    return keys;
+  }
+
+  List<Row> described(String name, String kind) throws IOException {
+    Plan.Values values = (Plan.Values) table(name).metadataTable(kind).orElseThrow();
+    return values.rows().stream()
+        .map(row -> Row.named(values.schema(), row.values().toArray()))
+        .toList();
+  }
+
+  long lastSnapshot(String name) throws IOException {
+    return (Long) described(name, "snapshots").getLast().get("snapshot_id");
+  }
+}
