@@ -175,13 +175,13 @@ record Launch(Path folder, ClusterSpec spec) {
           .processes()
           .start(
               stopped,
-              () -> {
+              stillRunning -> {
                 StorageSettings storage = StorageSettings.fromEnvironment(Secrets.read(folder));
                 ensureBucket(storage, RetryLimits.DEFAULT);
                 if (spec.externalStore() != null) {
                   var _ = StorageNodes.requireSyncing(storage);
                 }
-                cluster.leader();
+                cluster.leader(stillRunning);
               });
     } catch (IOException | RuntimeException e) {
       cluster.detach();

@@ -215,8 +215,13 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until a scheduler leads, and returns its name. */
   public String leader() throws IOException {
+    return leader(() -> true);
+  }
+
+  String leader(Waits.Condition stillRunning) throws IOException {
     List<String> found = new ArrayList<>();
-    if (!Waits.until(ELECTION, () -> found.addAll(currentLeader().stream().toList()))) {
+    if (!Waits.until(
+        ELECTION, () -> stillRunning.holds() && found.addAll(currentLeader().stream().toList()))) {
       List<String> reasons =
           askMembers().stream().map(member -> member.name() + ": " + member.waitingFor()).toList();
       throw new IOException("no scheduler led within " + ELECTION.toSeconds() + " s " + reasons);

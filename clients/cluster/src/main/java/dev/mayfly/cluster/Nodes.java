@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +28,15 @@ final class Nodes {
     this.lines = lines;
   }
 
-  /** What else must succeed for a start to count. */
+  /** A step that may fail. */
   interface Check {
     void run() throws IOException;
+  }
+
+  /** What else must succeed for a start to count. */
+  interface Readiness {
+    /** {@code stillRunning} throws, with the cause, once a node of this start has failed. */
+    void run(Waits.Condition stillRunning) throws IOException;
   }
 
   /** Says which nodes to start, while no other command can start or stop them. */
@@ -97,17 +104,17 @@ final class Nodes {
           }
           return List.of(node);
         };
-    start(List.of(node), unlessItRuns, variables, () -> {});
+    start(List.of(node), unlessItRuns, variables, _ -> {});
   }
 
   /** Starts all of the chosen nodes or none. */
-  void start(Choice choice, Check afterwards) throws IOException {
+  void start(Choice choice, Readiness afterwards) throws IOException {
     start(lines.topology().nodes(), choice, Map.of(), afterwards);
   }
 
   /** It holds no lock while it waits, since a node may need one that another command starts. */
   private void start(
-      List<Node> among, Choice choice, Map<String, String> variables, Check afterwards)
+      List<Node> among, Choice choice, Map<String, String> variables, Readiness afterwards)
       throws IOException {
     Map<Node, NodeProcess.Starting> spawned = new ConcurrentHashMap<>();
     try {
@@ -116,7 +123,7 @@ final class Nodes {
           List.copyOf(spawned.entrySet()),
           among.size(),
           each -> await(each.getKey(), each.getValue()));
-      afterwards.run();
+      afterwards.run(() -> requireNoneFailed(spawned.values()));
     } catch (IOException | RuntimeException e) {
       boolean interrupted = Thread.interrupted();
       try {
@@ -130,6 +137,17 @@ final class Nodes {
       }
       throw e;
     }
+  }
+
+  private static boolean requireNoneFailed(Collection<NodeProcess.Starting> started)
+      throws IOException {
+    for (NodeProcess.Starting node : started) {
+      // Any other status is a signal's, as from a command that has stopped the node meanwhile.
+      if (!node.process().isAlive() && node.process().exitValue() == 1) {
+        node.await(() -> true);
+      }
+    }
+    return true;
   }
 
   private void spawnAll(

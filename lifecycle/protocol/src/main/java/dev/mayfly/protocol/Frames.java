@@ -8,8 +8,8 @@ import java.io.IOException;
 
 /** A frame is a four-byte big-endian length, then that many bytes of one message. */
 public final class Frames {
-  /** Sent in {@code Hello}. A scheduler refuses any other. */
-  public static final int PROTOCOL_VERSION = 2;
+  /** Sent in {@code Hello}, where every release looks for it. */
+  public static final int PROTOCOL_VERSION = Release.CURRENT.level();
 
   private Frames() {}
 

@@ -39,29 +39,23 @@ public final class JobFindings {
   private final SetAsideCounts counts = new SetAsideCounts();
   private int examples;
 
-  /** The log of 0.2.0 has every record and no counts, and must replay as it did. */
-  private final Map<String, Integer> sentByTable = new HashMap<>(0);
-
   /**
    * Adds a checkpoint's findings, and returns why the job must fail, if they put a table over its
    * limit.
    */
   public Optional<String> add(int stage, int task, Findings found) {
-    return add(stage, task, found, false);
-  }
-
-  /** The same, with {@code everyRecord} for a job of 0.2.0, whose tasks sent each bad record. */
-  public Optional<String> add(int stage, int task, Findings found, boolean everyRecord) {
-    Optional<String> excess = addFacts(found, everyRecord);
+    addFacts(found);
     for (SetAside each : found.getSetAsideList()) {
       counts.add(each.toBuilder().setStage(stage).setTask(task).build());
     }
-    return found.getSetAsideCount() == 0 ? excess : counts.excess(false).map(this::withExample);
+    return found.getSetAsideCount() == 0
+        ? Optional.empty()
+        : counts.excess(false).map(this::withExample);
   }
 
   /** Takes back what {@link #toMessage} gave. */
   public void load(Findings saved) {
-    var _ = addFacts(saved, false);
+    addFacts(saved);
     saved.getSetAsideList().forEach(counts::add);
   }
 
@@ -71,7 +65,7 @@ public final class JobFindings {
   }
 
   /** Inputs are pinned, so these are true whichever attempt found them, and however often. */
-  private Optional<String> addFacts(Findings found, boolean everyRecord) {
+  private void addFacts(Findings found) {
     for (ColumnFinding column : found.getColumnsList()) {
       String key = column.getTable() + '\n' + column.getColumn();
       if (!column.getUnit().isEmpty()) {
@@ -80,32 +74,20 @@ public final class JobFindings {
         columns.put(key, column);
       }
     }
-    String excess = null;
     for (BadFile bad : found.getBadFilesList()) {
       for (BadRecord record : bad.getRecordsList()) {
-        if (everyRecord || bad.getAllowed() > 0) {
-          String table = keep(bad, record, true);
-          if (excess == null && sentByTable.getOrDefault(table, 0) > bad.getAllowed()) {
-            excess =
-                SetAsideCounts.overCount(bad.getTable(), bad.getAllowed()).message()
-                    + example(bad, record);
-          }
-        } else if (examples < MOST_EXAMPLES) {
-          keep(bad, record, false);
+        if (examples < MOST_EXAMPLES) {
+          keep(bad, record);
         }
       }
     }
-    return Optional.ofNullable(excess);
   }
 
-  /** Returns the table under which the record's file was first reported. */
-  private String keep(BadFile bad, BadRecord record, boolean counted) {
+  private void keep(BadFile bad, BadRecord record) {
     File file = files.computeIfAbsent(bad.getFile(), _ -> new File(bad));
     if (file.records.putIfAbsent(record.getOffset(), record) == null) {
       examples++;
-      sentByTable.merge(file.name.getTable(), counted ? 1 : 0, Integer::sum);
     }
-    return file.name.getTable();
   }
 
   private String withExample(SetAsideCounts.Excess excess) {
@@ -151,7 +133,7 @@ public final class JobFindings {
   }
 
   public long badRecordCount() {
-    return counts.total() + sentByTable.values().stream().mapToLong(Integer::longValue).sum();
+    return counts.total();
   }
 
   public BadRecords badRecords() {

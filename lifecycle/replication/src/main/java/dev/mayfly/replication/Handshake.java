@@ -21,7 +21,12 @@ import org.jspecify.annotations.Nullable;
  * an HMAC over both sides' nonces and names. Thread-safe.
  */
 final class Handshake {
-  private static final int VERSION = 1;
+  /**
+   * It was 1 up to 0.4.0, whose members know no levels, and so must not share a log with later
+   * ones.
+   */
+  private static final int VERSION = 2;
+
   private static final int NONCE_BYTES = 32;
   private static final int MAX_BYTES = 1024;
   private static final String HMAC = "HmacSHA256";
@@ -61,7 +66,9 @@ final class Handshake {
     try {
       Wire.Frame hello = wire.receive(MAX_BYTES);
       if (hello.kind() != VERSION) {
-        throw new IOException("this member speaks version " + VERSION + ", not " + hello.kind());
+        throw new IOException(
+            "this member speaks version %d, not %d; stop every scheduler, and start all on one release"
+                .formatted(VERSION, hello.kind()));
       }
       byte[] myNonce = nonce();
       wire.send(0, myNonce);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -14,6 +15,11 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 
 /** Reads a member's folder without opening the log, and so without changing a byte of it. */
 public final class StoredLog {
+  /** Takes a part of the log. */
+  public interface Reader<T> {
+    void accept(T part) throws IOException;
+  }
+
   private StoredLog() {}
 
   /**
@@ -21,7 +27,7 @@ public final class StoredLog {
    * have been committed.
    */
   public static void read(
-      LogSettings settings, Consumer<InputStream> snapshot, Consumer<byte[]> entries)
+      LogSettings settings, Reader<InputStream> snapshot, Reader<byte[]> entries)
       throws IOException {
     Path folder = LogFolder.ratisDir(settings);
     List<Path> files = Files.exists(folder) ? SyncedFiles.tree(folder) : List.of();
@@ -33,13 +39,17 @@ public final class StoredLog {
     }
     long covered = latest == null ? -1 : latest.getIndex();
     for (LogSegmentPath segment : Segments.among(files)) {
+      List<byte[]> later = new ArrayList<>();
       read(
           segment,
           entry -> {
             if (entry.getIndex() > covered && entry.hasStateMachineLogEntry()) {
-              LogMachine.unwrap(entry).ifPresent(entries);
+              LogMachine.unwrap(entry).ifPresent(later::add);
             }
           });
+      for (byte[] entry : later) {
+        entries.accept(entry);
+      }
     }
   }
 

@@ -125,21 +125,12 @@ final class Wire {
   /** Sends a request and returns its answer. It calls {@code moved} as a long request advances. */
   byte[] call(PeerCall call, byte[] request, Runnable moved) throws IOException {
     send(call.ordinal(), request, moved);
-    try {
-      while (true) {
-        Frame frame = receive(MAX_FRAME_BYTES);
-        if (frame.kind() != ARRIVING) {
-          return frame.body();
-        }
-        moved.run();
+    while (true) {
+      Frame frame = receive(MAX_FRAME_BYTES);
+      if (frame.kind() != ARRIVING) {
+        return frame.body();
       }
-    } catch (IOException e) {
-      // That is how 0.3.0, which knows five calls, refuses another.
-      if ("Index %s out of bounds for length 5".formatted(call.ordinal()).equals(e.getMessage())) {
-        throw new IOException(
-            "it runs 0.3.0 or earlier; stop every scheduler, and start all on one release", e);
-      }
-      throw e;
+      moved.run();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.mayfly.client.http;
 
+import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.Refusal;
 import dev.mayfly.scheduler.api.SignedIn;
 import java.io.IOException;
@@ -97,6 +98,7 @@ final class Transport {
       connection.setRequestProperty(SignedIn.GATEWAY_HEADER, gatewaySecret);
     }
     connection.setRequestProperty("User-Agent", "mayfly");
+    connection.setRequestProperty(Release.HEADER, Release.CURRENT.toString());
     connection.setRequestProperty("Accept", "application/json");
     byte[] body = request.body();
     if (body != null) {

@@ -3,6 +3,7 @@ package dev.mayfly.scheduler.core;
 import dev.mayfly.proto.FailJob;
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.LogRecord;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.Attempt;
 import dev.mayfly.scheduler.api.ClusterStatus;
 import dev.mayfly.scheduler.api.JobStatus;
@@ -40,14 +41,11 @@ import org.jspecify.annotations.Nullable;
  * methods must be called from one thread.
  */
 public final class SchedulerCore {
-  /**
-   * The {@code format_version} of the entries that this build writes. It rises with each release
-   * that adds fields, which an earlier one would skip and so replay to another state.
-   */
-  public static final int LOG_FORMAT = 3;
+  /** The level at which a new or an upgraded cluster begins. */
+  public static final int LOG_FORMAT = Release.CURRENT.oldestLevel();
 
-  /** Names the plans and checkpoint state of this build, which can run no others. */
-  public static final int PLAN_FORMAT = 4;
+  /** The level of this build's plans and checkpoints. */
+  public static final int PLAN_FORMAT = Release.CURRENT.level();
 
   private static final int JOBS_NAMED = 5;
 
@@ -97,7 +95,7 @@ public final class SchedulerCore {
    * @throws JobFault once the whole entry is applied, if that reaction failed
    */
   public void apply(LogEntry entry, Instant now) {
-    if (entry.getFormatVersion() < 1 || entry.getFormatVersion() > LOG_FORMAT) {
+    if (!Release.CURRENT.supports(entry.getFormatVersion())) {
       throw new IllegalStateException(
           "the log has an entry of format "
               + entry.getFormatVersion()

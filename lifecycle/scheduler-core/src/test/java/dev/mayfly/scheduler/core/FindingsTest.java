@@ -22,7 +22,7 @@ class FindingsTest {
   private final Rig rig = new Rig(4);
 
   private static Findings.Builder bad(long... offsets) {
-    BadFile.Builder file = BadFile.newBuilder().setTable("t").setFile("t/a.csv").setAllowed(2);
+    BadFile.Builder file = BadFile.newBuilder().setTable("t").setFile("t/a.csv");
     for (long offset : offsets) {
       file.addRecords(BadRecord.newBuilder().setOffset(offset).setLine(offset).setProblem("bad"));
     }
@@ -51,7 +51,7 @@ class FindingsTest {
     rig.objects.add(list);
     Findings.Builder found =
         Findings.newBuilder()
-            .addBadFiles(bad(9).getBadFiles(0).toBuilder().clearAllowed())
+            .addBadFiles(bad(9).getBadFiles(0))
             .addSetAside(
                 SetAside.newBuilder()
                     .setPart(part)
@@ -139,21 +139,6 @@ class FindingsTest {
                     .addLists(ObjectRef.newBuilder().setKey("elsewhere").setRows(1))));
     assertThat(rig.status(job).counts().badRecords()).isZero();
     assertThat(rig.manifests).isEmpty();
-  }
-
-  @Test
-  void theRecordsInTheLogOfTheLastReleaseCountAsTheyDid() {
-    String job = rig.submit(ANA, stage(4));
-    ScriptedWorker worker = rig.dial();
-    finish(worker, bad(1, 2));
-    rig.failOver();
-    worker.dial(false);
-    finish(worker, bad(2));
-    assertThat(rig.status(job).counts().badRecords()).isEqualTo(2);
-    finish(worker, bad(9));
-    assertThat(rig.status(job).failure().message())
-        .isEqualTo(
-            "'t' has more bad records than max_bad_records = 2 allows. One is t/a.csv line 9: bad");
   }
 
   @ParameterizedTest

@@ -21,6 +21,7 @@ import dev.mayfly.scheduler.server.members.Directory;
 import dev.mayfly.scheduler.server.members.MemberAddress;
 import dev.mayfly.scheduler.server.metrics.MeteredStore;
 import dev.mayfly.scheduler.server.metrics.Metrics;
+import dev.mayfly.scheduler.server.upgrade.Upgrade;
 import dev.mayfly.scheduler.server.workers.WorkerPort;
 import dev.mayfly.storage.Credentials;
 import dev.mayfly.storage.ObjectStore;
@@ -125,7 +126,7 @@ final class Scheduler implements AutoCloseable {
       throws IOException {
     Users users = new Users(options.users, tickets.gatewaySecret());
     Files.createDirectories(options.dir);
-    Upgrade.check(options.dir, logSettings(), settings);
+    Upgrade.check(options.dir, logSettings());
     LambdaInvoker invoker = own(new LambdaInvoker(platform(), settings, this::invocation));
     StoredOutputs outputs = new StoredOutputs(store, options.sharedFolders());
     Outside outside = new Outside(invoker::invoke, own(new ChoreRunner(store, outputs))::start);
@@ -142,7 +143,8 @@ final class Scheduler implements AutoCloseable {
                 audit,
                 fatal));
     running.complete(driver);
-    ReplicatedLog log = own(ReplicatedLog.open(logSettings(), driver.listener()));
+    ReplicatedLog log =
+        own(ReplicatedLog.open(logSettings(), new Upgrade(driver.listener(), openLog)));
     openLog.complete(log);
     own(
         WorkerPort.open(

@@ -2,6 +2,7 @@ package dev.mayfly.scheduler.server;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.mayfly.proto.BillJob;
 import dev.mayfly.proto.LogEntry;
 import dev.mayfly.proto.LogRecord;
 import dev.mayfly.proto.ReserveJob;
@@ -10,7 +11,7 @@ import dev.mayfly.replication.LogSettings;
 import dev.mayfly.replication.LogTuning;
 import dev.mayfly.replication.Member;
 import dev.mayfly.replication.ReplicatedLog;
-import dev.mayfly.scheduler.core.Settings;
+import dev.mayfly.scheduler.server.upgrade.Upgrade;
 import dev.mayfly.testports.TestPorts;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -66,7 +67,7 @@ class UpgradeCheckTest {
             "secret",
             null,
             LogTuning.DEFAULT);
-    Upgrade.check(folder, settings, Settings.DEFAULTS);
+    Upgrade.check(folder, settings);
 
     var job =
         ReserveJob.newBuilder()
@@ -75,17 +76,17 @@ class UpgradeCheckTest {
             .setFirstTriedAtMs(1)
             .setMaxJobs(1)
             .setMaxJobsPerAnalyst(1)
-            .setPlanFormat(3);
+            .setPlanFormat(4);
     var entry =
         LogEntry.newBuilder()
-            .setFormatVersion(2)
-            .addRecords(LogRecord.newBuilder().setReserve(job));
+            .setFormatVersion(3)
+            .addRecords(LogRecord.newBuilder().setReserve(job))
+            .addRecords(LogRecord.newBuilder().setBill(BillJob.newBuilder().setJob("unfinished")));
     Earlier earlier = new Earlier(new CompletableFuture<>());
     try (ReplicatedLog log = ReplicatedLog.open(settings, earlier)) {
       log.append(earlier.term().get(), entry.build().toByteArray()).get();
     }
 
-    assertThatThrownBy(() -> Upgrade.check(folder, settings, Settings.DEFAULTS))
-        .hasMessageContaining("(unfinished)");
+    assertThatThrownBy(() -> Upgrade.check(folder, settings)).hasMessageContaining("(unfinished)");
   }
 }

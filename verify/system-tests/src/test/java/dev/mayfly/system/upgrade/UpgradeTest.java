@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -42,24 +43,45 @@ class UpgradeTest {
   @AutoClose Ports.Claim claim;
 
   static List<String> releases() {
-    return List.of("0.1.0", "0.2.0", "0.3.0");
+    return List.of("0.1.0", "0.2.0", "0.3.0", "0.4.0");
   }
 
   private void unpack(String release) throws Exception {
-    Process tar = new ProcessBuilder("tar", "-xzf", "-", "-C", folder.toString()).start();
+    extract(release, folder);
+    moveToFreePorts();
+  }
+
+  /**
+   * Gives the finished cluster of an older release as it is after the start that the refusal asks
+   * for.
+   */
+  private void unpackReady(String release) throws Exception {
+    unpack(release);
+    if (!release.equals("0.4.0")) {
+      Path cluster = folder.resolve("finished");
+      for (String node : List.of("scheduler-1", "storage-1")) {
+        Files.move(cluster.resolve(node), folder.resolve(node));
+      }
+      extract("0.4.0", cluster, "--strip-components=1", "from-" + release);
+    }
+  }
+
+  private void extract(String release, Path into, String... options) throws Exception {
+    List<String> command = new ArrayList<>(List.of("tar", "-xzf", "-", "-C", into.toString()));
+    command.addAll(List.of(options));
+    Process tar = new ProcessBuilder(command).start();
     try (InputStream fixture =
             getClass().getResourceAsStream("/upgrade-from-" + release + ".tar.gz");
         OutputStream in = tar.getOutputStream()) {
       fixture.transferTo(in);
     }
     assertThat(tar.waitFor()).isZero();
-    moveToFreePorts();
   }
 
   @ParameterizedTest
   @MethodSource("releases")
   void resultsUsersAndHistoryAreWholeAndOldJarsRun(String release) throws Exception {
-    unpack(release);
+    unpackReady(release);
     Path cluster = folder.resolve("finished");
     Command.run(cluster, UP).assertSucceeded();
     try {
@@ -97,7 +119,7 @@ class UpgradeTest {
 
   @Test
   void badRecordsAndAFolderThatTwoAnalystsFilledCarryOver() throws Exception {
-    unpack("0.2.0");
+    unpackReady("0.2.0");
     Path cluster = folder.resolve("finished");
     Command.run(cluster, UP).assertSucceeded();
     try {
@@ -120,17 +142,20 @@ class UpgradeTest {
 
   @Test
   void appendsPutsAndRemovalsCarryOver() throws Exception {
-    unpack("0.3.0");
+    unpackReady("0.3.0");
     Path cluster = folder.resolve("finished");
     Command.run(cluster, UP).assertSucceeded();
     try {
       String numbers =
           "CREATE EXTERNAL TABLE t (n BIGINT) LOCATION '%s'; SELECT n FROM t ORDER BY n";
-      retried("direct/1", "add.sql", "--param=day=1", "--output=total");
-      for (int day : List.of(3, 2, 3, 2)) {
-        retried("add/" + day, "add.sql", "--param=day=" + day, "--output=staged");
-        retried("copy/" + day, "copy.sql", "--output=total");
-      }
+      String keep = "--on-change=keep";
+      retried("direct/1", "add.sql", "--param=day=1", "--output=total", keep);
+      retried("add/3", "add.sql", "--param=day=3", "--output=staged", keep);
+      retried("copy/3", "copy.sql", "--output=total", keep);
+      // Day 3 has replaced what day 2 staged, so its rows need a new key.
+      retry("add/2", "add.sql", "--param=day=2", "--output=staged")
+          .assertFailedWith("has succeeded under the key 'add/2'", "a new key");
+      retried("direct/2", "add.sql", "--param=day=2", "--output=total");
       assertThat(ana("sql", numbers.formatted("total")).lines())
           .containsExactly("n", "0", "1", "2", "3");
 
@@ -148,35 +173,112 @@ class UpgradeTest {
                   folder.resolve("totals.sql"),
                   "--output=removed",
                   "--key=removed",
-                  "--retry"))
+                  "--retry",
+                  "--on-change=rerun"))
           .contains("removed/manifest-0000000003-");
     } finally {
       Command.run(cluster, "down").assertSucceeded();
     }
   }
 
+  @Test
+  void retriedKeysAndAnAppendCarryOverAndOutlastARestart() throws Exception {
+    unpack("0.4.0");
+    Path cluster = folder.resolve("finished");
+    for (List<Integer> days : List.of(List.of(1, 2, 3), List.of(3, 2, 1))) {
+      Command.run(cluster, UP).assertSucceeded();
+      try {
+        for (int day : days) {
+          retried("direct/" + day, "add.sql", "--param=day=" + day, "--output=total");
+        }
+        retried("rerun", "late.sql", "--output=rerun");
+
+        assertThat(lines(download("total"))).containsExactly("0", "1", "2", "3", "n");
+        assertThat(lines(download("rerun"))).containsExactly("3", "n");
+        assertThat(JsonMapper.shared().readTree(ana("jobs", "--json")))
+            .as("only day 3 ran")
+            .hasSize(JsonMapper.shared().readTree(folder.resolve("jobs.json")).size() + 1);
+      } finally {
+        Command.run(cluster, "down").assertSucceeded();
+      }
+    }
+  }
+
+  /**
+   * Their logs hold a rerun that today's rules would refuse, and one ends in the middle of a job.
+   */
+  @Test
+  void membersThatStoppedAtDifferentPlacesAllComeToTheSameHistory() throws Exception {
+    unpack("0.4.0");
+    Path cluster = folder.resolve("three");
+    Command.run(cluster, UP).assertSucceeded();
+    try {
+      for (String member : List.of("scheduler-2", "scheduler-3", "scheduler-1")) {
+        Command.run(cluster, "stop", member).assertSucceeded();
+        assertContains(
+            JsonMapper.shared().readTree(Command.run(cluster, "jobs", "--json").assertSucceeded()),
+            JsonMapper.shared().readTree(folder.resolve("three-jobs.json")));
+        Command.run(cluster, "start", member).assertSucceeded();
+      }
+    } finally {
+      Command.run(cluster, "down").assertSucceeded();
+    }
+  }
+
+  @Test
+  void threeMembersWithAnUnfinishedJobDeclineAgainAndAgain() throws Exception {
+    unpack("0.4.0");
+    Path cluster = folder.resolve("three-busy");
+    Map<Path, String> bucket = digests(cluster.resolve("storage-1"));
+    String job = Files.readString(folder.resolve("three-busy-job")).strip();
+
+    for (int start = 0; start < 2; start++) {
+      Command up = Command.run(cluster, UP);
+      Command.run(cluster, "down").assertSucceeded();
+      up.assertFailedWith("another version of Mayfly", job, "Start that version again");
+    }
+
+    assertThat(digests(cluster.resolve("storage-1"))).isNotEmpty().isEqualTo(bucket);
+  }
+
   private void retried(String key, String query, String... more) throws Exception {
+    retry(key, query, more).assertSucceeded();
+  }
+
+  private Command retry(String key, String query, String... more) throws Exception {
     var words =
         new ArrayList<Object>(
             List.of("sql", folder.resolve(query), "--key=" + key, "--retry", "--replace"));
     words.addAll(List.of(more));
-    ana(words.toArray());
+    return Command.run(folder.resolve("ana"), words.toArray());
+  }
+
+  @Test
+  void anUnfinishedJobStopsTheStart() throws Exception {
+    unpack("0.4.0");
+    String job = Files.readString(folder.resolve("unfinished-job")).strip();
+
+    assertDeclinedUnchanged(
+        "unfinished", "another version of Mayfly", job, "Start that version again");
   }
 
   @ParameterizedTest
-  @MethodSource("releases")
-  void anUnfinishedJobStopsTheStartAndItsLogAndBucketStayAsTheyWere(String release)
-      throws Exception {
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  void anOlderReleaseMustGoByWayOfTheLast(String release) throws Exception {
     unpack(release);
-    Path cluster = folder.resolve("unfinished");
+
+    assertDeclinedUnchanged("finished", "Start 0.4.0 on it", "--set scheduler.snapshot-entries=1");
+  }
+
+  private void assertDeclinedUnchanged(String name, String... reasons) throws Exception {
+    Path cluster = folder.resolve(name);
     Map<Path, String> log = digests(cluster.resolve("scheduler-1"));
     Map<Path, String> bucket = digests(cluster.resolve("storage-1"));
-    String job = Files.readString(folder.resolve("unfinished-job")).strip();
 
     Command up = Command.run(cluster, UP);
     Command.run(cluster, "down").assertSucceeded();
 
-    up.assertFailedWith("another version of Mayfly", job, "Start that version again");
+    up.assertFailedWith(reasons);
     assertThat(digests(cluster.resolve("scheduler-1"))).isNotEmpty().isEqualTo(log);
     assertThat(digests(cluster.resolve("storage-1"))).isNotEmpty().isEqualTo(bucket);
   }

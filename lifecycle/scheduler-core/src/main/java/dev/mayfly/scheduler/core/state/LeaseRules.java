@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Grants, checkpoints and ends of leases. This is where an attempt is fenced. */
 final class LeaseRules {
-  private static final int PLANS_OF_0_2_0 = 2;
 
   private static final int WHOLE_BUDGET = 1000;
 
@@ -104,11 +103,7 @@ final class LeaseRules {
     }
     Job job = task.job();
     Optional<String> excess =
-        job.findings.add(
-            task.stage().index(),
-            task.index(),
-            commit.getCheckpoint().getFindings(),
-            job.planFormat() == PLANS_OF_0_2_0);
+        job.findings.add(task.stage().index(), task.index(), commit.getCheckpoint().getFindings());
     job.badRecords = job.findings.badRecordCount();
     if (excess.isPresent()) {
       endings.failJob(job, excess.get(), at);

@@ -13,8 +13,6 @@ import java.util.function.Predicate;
 
 /** Whether the stages in a checkpoint may be added to its job. */
 final class PlanChecks {
-  /** Up to these, splits and merges counted towards a job's tasks, and its records replay so. */
-  private static final int PLANS_OF_0_3_0 = 3;
 
   private PlanChecks() {}
 
@@ -29,10 +27,8 @@ final class PlanChecks {
         || task.stage().taskCount != 1) {
       return Optional.of("only the result of the last stage's one task may plan more stages");
     }
-    long tasks = PlanLoad.tasks(task.job()) + PlanLoad.tasks(plan);
-    if (task.job().planFormat() > PLANS_OF_0_3_0) {
-      tasks -= PlanLoad.addedByLeader(task.job());
-    }
+    long tasks =
+        PlanLoad.tasks(task.job()) + PlanLoad.tasks(plan) - PlanLoad.addedByLeader(task.job());
     if (stages.size() + plan.size() > Limits.JOB_STAGES || tasks > Limits.JOB_TASKS) {
       return Optional.of(
           "the job has grown to %s stages and %s tasks, and may have %s and %s"

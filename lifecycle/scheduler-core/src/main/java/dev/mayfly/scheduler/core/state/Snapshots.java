@@ -9,6 +9,7 @@ import dev.mayfly.proto.SavedStage;
 import dev.mayfly.proto.SavedState;
 import dev.mayfly.proto.SavedTask;
 import dev.mayfly.proto.SubmitTry;
+import dev.mayfly.protocol.Release;
 import dev.mayfly.scheduler.api.JobState;
 import java.io.IOException;
 import java.io.InputStream;
@@ -19,8 +20,7 @@ import java.util.List;
 
 /** The state as bytes, laid out as snapshot.proto says. Equal states give equal bytes. */
 public final class Snapshots {
-  /** It rises when the log's does. Every earlier one is still read. */
-  private static final int FORMAT = 3;
+  private static final int FORMAT = Release.CURRENT.level();
 
   private Snapshots() {}
 
@@ -58,7 +58,7 @@ public final class Snapshots {
   public static State read(InputStream bytes) {
     CodedInputStream in = CodedInputStream.newInstance(bytes);
     SavedState saved = next(in, SavedState.parser());
-    if (saved.getFormatVersion() < 1 || saved.getFormatVersion() > FORMAT) {
+    if (saved.getFormatVersion() != FORMAT) {
       throw new IllegalStateException(
           "the snapshot has format " + saved.getFormatVersion() + ", from a newer Mayfly; upgrade");
     }

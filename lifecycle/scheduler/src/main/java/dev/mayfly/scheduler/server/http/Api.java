@@ -223,7 +223,7 @@ public final class Api implements RequestHandler, AutoCloseable {
       Access access = authenticate(exchange);
       String request = exchange.method() + " " + exchange.path();
       access.require(request);
-      EarlierCommands.refuse(request, exchange);
+      Releases.admit(exchange);
       for (Route route : routes) {
         Matcher matcher = route.request().matcher(request);
         if (matcher.matches()) {
